@@ -53,7 +53,8 @@ spellings, 38 new questions on the yardstick that were written to need the small
 | mechanism | without it | now |
 | --- | --- | --- |
 | strides and lists of values in the search | `sum(2 * p.queue ...) == 7001` is `incomplete`; it had been confirmed only in part | deleted |
-| sufficient conditions read off a witness | `gate` or `first` proves the same | deleted |
+| guessed sufficient conditions | `gate` or `first` proved the same | deleted, and put back: see below |
+| one process keeping up with another, as edges of a slice | a bound on 512 channels beside two sums takes 6 s instead of 1 | deleted |
 | extremes in flight as `any`; `abs` over pairs | the join takes them; one `definitely` takes 2.3 s instead of 1.1 | deleted |
 | a second walk for exact sums | annealing finds the same | deleted |
 | annealing, or only its jumps by a flow | 3 of the new questions are `incomplete`, or 2 | stays |
@@ -69,6 +70,8 @@ three walks that rewrite comparisons, two interval arithmetics in the search.
 
 **One switch at a time is too hopeful, again.** `barrier_by_count` went to `gate` without the guess "every process at its best", so I deleted that.
 Half an hour later the guard lost the verdict. By then the flows had been rewritten, and `gate` no longer hit on a moment of the barrier. The guess is back.
+So is the other guess, "every process as it is at a true cut": a further set of new questions had `all_agree_on_batch_5`, which nothing else decides.
+On that question `first` used up all the steps of planning, so it now has a share like the others.
 
 **One event at a time is slow.** I rebuilt the schedule that avoids a conjunction on the depth-first scheduler that the search had. It took 99 ms
 instead of 30. Now both close each request at once and sort by rank, in `LazyScheduler`.

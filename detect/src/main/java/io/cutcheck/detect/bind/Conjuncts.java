@@ -47,8 +47,9 @@ final class Conjuncts {
       case Expr.Comparison it ->
           new Expr.Comparison(it.relation().opposite(), it.left(), it.right(), it.span());
       case Expr.HasKey it -> new Expr.HasKey(it.map(), it.key(), !it.negated(), it.span());
-      case Expr.Aggregate it when it.fold() == Fold.ALL -> new Expr.Aggregate(Fold.ANY, negation(it.body()), it.clauses(), it.span());
-default -> new Expr.Not(condition, condition.span());
+      case Expr.Aggregate it when it.fold() == Fold.ALL ->
+          new Expr.Aggregate(Fold.ANY, negation(it.body()), it.clauses(), it.span());
+      default -> new Expr.Not(condition, condition.span());
     };
   }
 

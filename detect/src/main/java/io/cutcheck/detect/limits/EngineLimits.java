@@ -38,6 +38,7 @@ public final class EngineLimits {
 
   public static final int PIVOT_PASSES = 1_500;
   public static final int CUTTING_PLANE_PASSES = 600;
+  public static final int FIRST_TIME_PASSES = 1_000;
   public static final int BOTTLENECK_PASSES = 300;
   public static final int BOTTLENECK_TEST_PASSES = 200;
   public static final int OVERLAP_PASSES = 600;

@@ -187,6 +187,11 @@ public final class RuleTable {
               "looks for such intervals for one of its disjuncts"),
           method(
               DEFINITELY,
+              "interval",
+              OverlapRule.AS_AT_A_TRUE_CUT,
+              "looks for such intervals of the states that one true cut has"),
+          method(
+              DEFINITELY,
               "first",
               new FirstTimeRule(),
               "shows that it is true as soon as an unavoidable part of it is"),

@@ -32,9 +32,10 @@ import java.util.stream.Stream;
 public final class FirstTimeRule implements Rule<DefinitelyGoal> {
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
+    PlanningContext limited = context.nested(context.stepsOfPasses(EngineLimits.FIRST_TIME_PASSES));
     return FormulaFactory.disjuncts(goal.formula()).stream()
         .limit(EngineLimits.FIRST_TIME_DISJUNCTS)
-        .flatMap(disjunct -> decide(disjunct, goal, context).stream())
+        .flatMap(disjunct -> decide(disjunct, goal, limited).stream())
         .findFirst();
   }
 

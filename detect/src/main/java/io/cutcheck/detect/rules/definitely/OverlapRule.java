@@ -2,17 +2,22 @@ package io.cutcheck.detect.rules.definitely;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.interval.IntervalOverlap;
 import io.cutcheck.detect.interval.Passage;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.rules.possibly.PossiblyGoal;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * A conjunction of local conditions is unavoidable exactly if some true intervals, one for each
@@ -26,7 +31,12 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
    * If something that implies one disjunct is unavoidable, so is the whole. For a sum, that is
    * every process at its best, as at a barrier that a count asks most of them to reach.
    */
-  OF_A_DISJUNCT;
+  OF_A_DISJUNCT,
+
+  /** Likewise for every process being as it is at some true cut, as when all agree on a value. */
+  AS_AT_A_TRUE_CUT;
+
+  private static final int MOST_PARTS = 20_000;
 
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
@@ -34,6 +44,17 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
       return goal.formula() instanceof Formula.All
           ? decide(goal.formula(), goal, context)
           : Optional.empty();
+    }
+    if (this == AS_AT_A_TRUE_CUT) {
+      Function<int[], Optional<Conclusion>> attempt =
+          cut ->
+              decide(asAt(cut, goal.formula(), context), goal, context)
+                  .filter(Conclusion.Unavoidable.class::isInstance);
+      Conclusion possibly = context.solve(new PossiblyGoal(goal.order(), goal.formula(), context));
+      return (possibly instanceof Conclusion.Witness(int[] cut, _)
+              ? attempt.apply(cut)
+              : Optional.<Conclusion>empty())
+          .or(() -> goal.trials().witness().flatMap(attempt));
     }
     return goal.firstOf(
         FormulaFactory.disjuncts(goal.formula()).stream()
@@ -76,13 +97,49 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
     return context
         .linear(formula)
         .filter(sum -> !sum.exact() && sum.ceiling() >= sum.bound())
-        .map(
-            sum ->
-                formulas.all(
-                    sum.parts().stream()
-                        .map(it -> formulas.compare(Relation.AT_LEAST, it, it.range().greatest()))
-                        .toList()))
+        .map(sum -> each(sum.parts(), Relation.AT_LEAST, it -> it.range().greatest(), formulas))
         .orElse(Formula.FALSE);
+  }
+
+  /** As {@link #atBest}, with every process doing as well as it does at this true cut. */
+  private static Formula asAt(int[] cut, Formula formula, PlanningContext context) {
+    FormulaFactory formulas = context.formulas();
+    context.meter().charge(Normaliser.STEPS_PER_REWRITE);
+    ToLongFunction<StepFunction> value = steps -> steps.valueAt(cut[steps.process()]);
+    return switch (formula) {
+      case Formula.Truth _, Formula.Local _ -> formula;
+      case Formula.All(List<Formula> parts) ->
+          formulas.all(parts.stream().map(part -> asAt(cut, part, context)).toList());
+      case Formula.Any(List<Formula> parts) ->
+          asAt(
+              cut,
+              parts.stream().filter(it -> context.isTrue(it, cut)).findFirst().orElseThrow(),
+              context);
+      case Formula.Compare _ ->
+          context
+              .linear(formula)
+              .map(
+                  sum ->
+                      each(
+                          sum.parts(),
+                          sum.exact() ? Relation.EQUAL : Relation.AT_LEAST,
+                          value,
+                          formulas))
+              .or(
+                  () ->
+                      Subformulas.localValues(formula, MOST_PARTS)
+                          .map(read -> each(read, Relation.EQUAL, value, formulas)))
+              .orElse(Formula.FALSE);
+    };
+  }
+
+  private static Formula each(
+      List<StepFunction> values,
+      Relation relation,
+      ToLongFunction<StepFunction> bound,
+      FormulaFactory formulas) {
+    return formulas.all(
+        values.stream().map(it -> formulas.compare(relation, it, bound.applyAsLong(it))).toList());
   }
 
   /** The conjuncts that are about one process. */
