@@ -33,7 +33,7 @@ public final class WindowCache {
    * The windows of a longest chain through the run: all of them, or only a few thousand. They suit
    * no question in particular, but often settle it.
    */
-  public Windows ofLongestChain(boolean thinned, Meter meter) {
+  public ChainWindows ofLongestChain(boolean thinned, Meter meter) {
     meter.charge(9L * whole.run().events());
     int most = thinned ? CheckerLimits.MOST_THINNED_WINDOWS : Integer.MAX_VALUE;
     return ChainWindows.ofLongestChain(whole, most, meter);

@@ -7,10 +7,7 @@ import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import io.cutcheck.verify.term.TermBuilder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 
 /** Adds up by how much each event changes a sum. */
@@ -22,11 +19,9 @@ public final class EventWeightsBuilder {
   private final Meter meter;
   private long[] dense;
 
-  /** Without the array: what has been added, which may have an event twice. */
-  private IntArrayList events = new IntArrayList();
+  /** What has been added, until there is an array. */
+  private final Int2LongOpenHashMap sparse = new Int2LongOpenHashMap();
 
-  private LongArrayList amounts = new LongArrayList();
-  private boolean ascending = true;
   private long constant;
 
   public EventWeightsBuilder(Run run, Meter meter) {
@@ -38,7 +33,10 @@ public final class EventWeightsBuilder {
   public static EventWeightsBuilder ofLinearParts(GroundTerm term, Run run, Meter meter) {
     var table = new EventWeightsBuilder(run, meter);
     table.addConstant(Inequality.constantOf(term));
-    Inequality.partsOf(term).forEach(table::addIfLinear);
+    List<Part> parts = Inequality.partsOf(term);
+    table.expect(
+        parts.stream().mapToInt(it -> it.term() instanceof Local local ? local.pieces() : 0).sum());
+    parts.forEach(table::addIfLinear);
     return table;
   }
 
@@ -47,28 +45,20 @@ public final class EventWeightsBuilder {
   }
 
   public void add(int event, long amount) {
-    if (amount == 0) {
-      return;
-    }
     if (dense != null) {
       dense[event] = Math.addExact(dense[event], amount);
-    } else {
-      ascending &= events.isEmpty() || events.topInt() <= event;
-      events.add(event);
-      amounts.add(amount);
-      if (!ascending && events.size() > run.events() / DENSE) {
-        spread();
-      }
+    } else if (amount != 0) {
+      sparse.mergeLong(event, amount, Math::addExact);
+      expect(sparse.size());
     }
   }
 
-  private void spread() {
-    dense = new long[run.events()];
-    for (int i = 0; i < events.size(); i++) {
-      add(events.getInt(i), amounts.getLong(i));
+  /** Moves to the array if so many events are too many for the map. */
+  private void expect(int count) {
+    if (dense == null && count > run.events() / DENSE) {
+      dense = new long[run.events()];
+      sparse.int2LongEntrySet().fastForEach(it -> dense[it.getIntKey()] = it.getLongValue());
     }
-    events.clear();
-    amounts.clear();
   }
 
   /** The sum, with one local for each process. */
@@ -94,13 +84,7 @@ public final class EventWeightsBuilder {
       }
     } else if (linear.term() instanceof Traffic(int[] messages, long[] weights, _, _)) {
       meter.charge(6L * messages.length);
-      if (dense == null && messages.length > run.events() / DENSE) {
-        spread();
-      }
-      if (dense != null) {
-        addDensely(messages, weights, factor);
-        return;
-      }
+      expect(messages.length);
       for (int i = 0; i < messages.length; i++) {
         long amount = Math.multiplyExact(factor, weights[i]);
         add(run.send(messages[i]), amount);
@@ -111,27 +95,13 @@ public final class EventWeightsBuilder {
     }
   }
 
-  /**
-   * Receives are scattered all over the array, so the loop is kept short enough for misses to
-   * overlap.
-   */
-  private void addDensely(int[] messages, long[] weights, long factor) {
-    for (int i = 0; i < messages.length; i++) {
-      long amount = Math.multiplyExact(factor, weights[i]);
-      int send = run.send(messages[i]);
-      int receive = run.receive(messages[i]);
-      dense[send] = Math.addExact(dense[send], amount);
-      if (receive != Run.LOST) {
-        dense[receive] = Math.subtractExact(dense[receive], amount);
-      }
-    }
-  }
-
   /** The form of this sum plus something that lies between the two values. */
   public LinearForm toForm(long low, long high) {
-    collect();
-    int[] events = this.events.toIntArray();
-    long[] weights = amounts.toLongArray();
+    int[] events = dense != null ? changingInArray() : changingInMap();
+    long[] weights = new long[events.length];
+    for (int i = 0; i < events.length; i++) {
+      weights[i] = dense != null ? dense[events[i]] : sparse.get(events[i]);
+    }
     long unit = 0;
     for (int i = 0; i < events.length && unit != 1; i++) {
       unit = gcd(weights[i], unit);
@@ -147,47 +117,23 @@ public final class EventWeightsBuilder {
         Math.addExact(constant, high));
   }
 
-  /** Leaves in the lists each event that changes the sum, once and in order. */
-  private void collect() {
-    if (dense != null) {
-      meter.charge(dense.length);
-      int count = 0;
-      for (long weight : dense) {
-        count += weight == 0 ? 0 : 1;
-      }
-      int[] changing = new int[count + 1];
-      for (int event = 0, at = 0; event < dense.length; event++) {
-        changing[at] = event;
-        dense[at] = dense[event];
-        at += dense[event] == 0 ? 0 : 1;
-      }
-      events = IntArrayList.wrap(changing, count);
-      amounts = LongArrayList.wrap(dense, count);
-      return;
-    }
-    if (!ascending) {
-      sort();
-    }
+  private int[] changingInArray() {
+    meter.charge(dense.length);
     int count = 0;
-    for (int next = 0; next < events.size(); ) {
-      int event = events.getInt(next);
-      long weight = 0;
-      for (; next < events.size() && events.getInt(next) == event; next++) {
-        weight = Math.addExact(weight, amounts.getLong(next));
-      }
-      events.set(count, event);
-      amounts.set(count, weight);
-      count += weight != 0 ? 1 : 0;
+    for (long weight : dense) {
+      count += weight == 0 ? 0 : 1;
     }
-    events.size(count);
-    amounts.size(count);
+    int[] events = new int[count];
+    for (int event = 0, at = 0; at < count; event++) {
+      events[at] = event;
+      at += dense[event] == 0 ? 0 : 1;
+    }
+    return events;
   }
 
-  private void sort() {
-    meter.charge(10L * events.size());
-    long[] keys = events.intStream().asLongStream().toArray();
-    LongArrays.radixSort(keys, amounts.elements(), 0, keys.length);
-    Arrays.setAll(events.elements(), i -> i < keys.length ? (int) keys[i] : 0);
+  private int[] changingInMap() {
+    meter.charge(10L * sparse.size());
+    return sparse.keySet().intStream().filter(event -> sparse.get(event) != 0).sorted().toArray();
   }
 
   private static long gcd(long a, long b) {

@@ -108,7 +108,9 @@ public final class SumBoundCheck {
     }
     var ceiling = new SumCeiling(sum, slice, new ArcCheck(cuts, slice, meter), meter);
     if (cuts.isWhole() && bound.windows().isEmpty()) {
-      long most = ceiling.over(windowCache.ofLongestChain(false, meter), cuts.run());
+      long most =
+          ceiling.over(
+              windowCache.ofLongestChain(false, meter), List.of(), bound.most(), cuts.run());
       if (most <= bound.most()) {
         return most;
       }

@@ -6,7 +6,6 @@ import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
-import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
@@ -40,12 +39,6 @@ final class SumCeiling {
     this.meter = meter;
   }
 
-  /** A bound on the sum, from windows that all have cuts. */
-  long over(Windows windows, Run run) {
-    long[] ceilings = new WindowBounds(run, windows, meter).bound(guarded(), true);
-    return Arrays.stream(ceilings, 0, windows.size()).max().orElseThrow();
-  }
-
   /** A bound on the sum. Flows are moved only where it is above {@code enough} without them. */
   long over(ChainWindows windows, List<SumBound.Window> flows, long enough, Run run) {
     long[] ceilings = new WindowBounds(run, windows, meter).bound(guarded(), true);
@@ -60,7 +53,11 @@ final class SumCeiling {
             .forEach(i -> ceilings[i] = Math.min(ceilings[i], ceiling));
       }
     }
-    return occupied.stream().mapToLong(window -> ceilings[window]).max().orElse(enough);
+    long most = occupied.isEmpty() ? enough : Long.MIN_VALUE;
+    for (int window = 0; window < windows.size(); window++) {
+      most = occupied.get(window) ? Math.max(most, ceilings[window]) : most;
+    }
+    return most;
   }
 
   /** The same sum, but each process is at its worst in the states that the slice forbids. */
