@@ -16,6 +16,12 @@ import java.util.Arrays;
 public final class CaseCuts {
   private static final int STEPS_PER_RANGE = 3;
 
+  /** By row, the last position of a chain that its ranges put in all of its cuts. */
+  final int[] floors;
+
+  /** The first position that they put in none. */
+  final int[] ceilings;
+
   private final BlockContext context;
   private final Precedence order;
   private final int[] kept;
@@ -37,6 +43,8 @@ public final class CaseCuts {
     this.order = context.order;
     this.kept = new int[context.sizes.batch()];
     this.isLoose = new boolean[kept.length];
+    this.floors = new int[kept.length];
+    this.ceilings = new int[kept.length];
   }
 
   /** The other methods are then about this batch. */
@@ -87,24 +95,28 @@ public final class CaseCuts {
     return (ordered || process == other) && order.surelyNeeds(process, state, other, otherState);
   }
 
-  /** The last position of the chain that the ranges put in all of the row's cuts. */
-  int floor(int row, ChainLabels chain) {
-    int floor = 0;
-    for (int range = 0; range < from.length; range++) {
-      floor = Math.max(floor, chain.past().at(processes[range][row], from[range][row]));
-    }
-    return floor;
+  /** Works out the {@link #floors} and {@link #ceilings} of the first so many rows. */
+  void date(ChainLabels chain, int count) {
+    Arrays.setAll(kept, row -> row);
+    date(chain, count, null);
   }
 
-  /** The first position that they put in none. */
-  int ceiling(int row, ChainLabels chain) {
-    int ceiling = EventLabels.NEVER;
+  /** The same for the rows in {@link #kept}, and without the range that has these first states. */
+  private void date(ChainLabels chain, int count, int[] skipped) {
+    Arrays.fill(floors, 0);
+    Arrays.fill(ceilings, EventLabels.NEVER);
     for (int range = 0; range < from.length; range++) {
-      if (to[range] != null) {
-        ceiling = Math.min(ceiling, chain.future().at(processes[range][row], to[range][row] + 1));
+      int[] others = processes[range];
+      int[] starts = from[range];
+      int[] ends = to[range];
+      for (int i = 0; i < count && starts != skipped; i++) {
+        int row = kept[i];
+        floors[row] = Math.max(floors[row], chain.past().at(others[row], starts[row]));
+        if (ends != null) {
+          ceilings[row] = Math.min(ceilings[row], chain.future().at(others[row], ends[row] + 1));
+        }
       }
     }
-    return ceiling;
   }
 
   /** False if the row has no cut. If the test is exact, true only if it has one. */
@@ -152,9 +164,14 @@ public final class CaseCuts {
     }
     int count = 0;
     for (int row = 0; row < batch.size; row++) {
-      if (isLoose[row] && least[row] <= greatest[row]) {
-        narrowByChains(row, process[row], least, greatest);
-      }
+      kept[count] = row;
+      count += isLoose[row] && least[row] <= greatest[row] ? 1 : 0;
+    }
+    for (int chain = 0; count > 0 && chain < order.chainCount(); chain++) {
+      narrowBy(order.chains()[chain], count, process, least, greatest);
+    }
+    count = 0;
+    for (int row = 0; row < batch.size; row++) {
       kept[count] = row;
       count += least[row] <= greatest[row] ? 1 : 0;
     }
@@ -189,12 +206,14 @@ public final class CaseCuts {
     }
   }
 
-  private void narrowByChains(int row, int process, int[] least, int[] greatest) {
-    for (ChainLabels chain : order.chains()) {
+  private void narrowBy(ChainLabels chain, int count, int[] process, int[] least, int[] greatest) {
+    date(chain, count, least);
+    for (int i = 0; i < count; i++) {
+      int row = kept[i];
       least[row] =
-          chain.future().lastBelow(floor(row, chain) + 1, process, least[row], greatest[row]);
+          chain.future().lastBelow(floors[row] + 1, process[row], least[row], greatest[row]);
       greatest[row] =
-          chain.past().lastBelow(ceiling(row, chain), process, least[row], greatest[row]);
+          chain.past().lastBelow(ceilings[row], process[row], least[row], greatest[row]);
     }
   }
 }

@@ -14,11 +14,6 @@ final class ReachedEvaluator extends Evaluator {
 
   private final CaseCuts cuts;
 
-  /** By chain, the last position that all cuts of the box have, and the first that none has. */
-  private int[] boxFloors;
-
-  private int[] boxCeilings;
-
   ReachedEvaluator(BlockContext context, Reached reached, EvaluatorCompiler compiler) {
     super(context);
     this.name = reached.state().name();
@@ -29,18 +24,15 @@ final class ReachedEvaluator extends Evaluator {
 
   @Override
   public void evaluate(RowBatch batch) {
-    ChainLabels[] labels = null;
-    if (states.locate(batch)) {
-      states.date(batch);
-      labels = Arrays.copyOf(context.order.chains(), context.order.lastingChains());
-      dateBox(labels);
-    }
+    boolean hasZones = states.locate(batch);
     cuts.load(batch);
+    if (hasZones) {
+      states.date(batch);
+      compareTimes(batch.size);
+    }
     for (int row = 0; row < batch.size; row++) {
       if (states.isOnOneProcess(row)) {
         compareStates(row, states.process(row), states.from(row), states.to(row));
-      } else {
-        compareTimes(row, labels);
       }
     }
   }
@@ -63,30 +55,24 @@ final class ReachedEvaluator extends Evaluator {
     }
   }
 
-  private void compareTimes(int row, ChainLabels[] labels) {
-    boolean surely = false;
-    boolean possibly = true;
-    for (int chain = 0; chain < labels.length; chain++) {
-      Evaluator time = states.times().get(chain);
-      surely |= time.high[row] <= Math.max(boxFloors[chain], cuts.floor(row, labels[chain]));
-      possibly &= time.low[row] < Math.min(boxCeilings[chain], cuts.ceiling(row, labels[chain]));
-    }
-    // Both can hold only of a case that has no cut.
-    set(row, surely && possibly ? 1 : 0, possibly ? 1 : 0, SplitHint.NONE);
-  }
-
-  private void dateBox(ChainLabels[] labels) {
-    if (boxFloors == null) {
-      boxFloors = new int[labels.length];
-      boxCeilings = new int[labels.length];
-      Arrays.fill(boxCeilings, EventLabels.NEVER);
-      for (int chain = 0; chain < labels.length; chain++) {
-        for (int process = 0; process < context.run.processes(); process++) {
-          int past = labels[chain].past().at(process, context.box.lower()[process]);
-          int next = labels[chain].future().at(process, context.box.upper()[process] + 1);
-          boxFloors[chain] = Math.max(boxFloors[chain], past);
-          boxCeilings[chain] = Math.min(boxCeilings[chain], next);
-        }
+  private void compareTimes(int count) {
+    Arrays.fill(low, 0, count, 0);
+    Arrays.fill(high, 0, count, 1);
+    Arrays.fill(hints, 0, count, SplitHint.NONE);
+    for (int index = 0; index < states.times().size(); index++) {
+      ChainLabels chain = context.order.chains()[index];
+      int floor = 0;
+      int ceiling = EventLabels.NEVER;
+      for (int process = 0; process < context.run.processes(); process++) {
+        floor = Math.max(floor, chain.past().at(process, context.box.lower()[process]));
+        ceiling = Math.min(ceiling, chain.future().at(process, context.box.upper()[process] + 1));
+      }
+      cuts.date(chain, count);
+      Evaluator time = states.times().get(index);
+      for (int row = 0; row < count; row++) {
+        high[row] &= time.low[row] < Math.min(ceiling, cuts.ceilings[row]) ? 1 : 0;
+        // It can be both surely in and surely out only if the case has no cut.
+        low[row] = high[row] & (time.high[row] <= Math.max(floor, cuts.floors[row]) ? 1 : low[row]);
       }
     }
   }

@@ -12,14 +12,14 @@ import java.util.stream.IntStream;
  * Where the states that a term means lie in the order of events. For a bound name they are a range
  * on one process. For a zone of a table they may be on many, and then only their times are known.
  *
- * @param times for each of the order's lasting chains, an evaluator of {@link JoinFormula.Time}
+ * @param times for each of the order's chains, an evaluator of {@link JoinFormula.Time}
  */
 record StateBounds(Evaluator process, Evaluator state, List<Evaluator> times) {
   static StateBounds of(StatePath term, Precedence order, EvaluatorCompiler compiler) {
     return new StateBounds(
         compiler.compile(new Position(term, Axis.PROCESS)),
         compiler.compile(new Position(term, Axis.STATE)),
-        IntStream.range(0, order.lastingChains())
+        IntStream.range(0, order.chainCount())
             .mapToObj(chain -> compiler.compile(new Time(term, order, chain)))
             .toList());
   }

@@ -56,9 +56,6 @@ public final class CheckerLimits {
   /** The windows of a thinned chain. Bounds on most terms cost their size times this. */
   public static final int MOST_THINNED_WINDOWS = 4096;
 
-  /** The processes that are a chain of their own at one time, at eight bytes an event each. */
-  public static final int MOST_LABELLED_PROCESSES = 2;
-
   /** The array entries that a search of schedules may keep. */
   public static final long MAX_STORED = 32_000_000;
 

@@ -90,11 +90,6 @@ final class CausalSweep {
     }
   }
 
-  /** Labels against the given events, each of which happens before the next. */
-  ChainLabels labels(int[] chain, Meter meter) {
-    return spread(ChainLabels.blank(run, 0).with(chain), meter);
-  }
-
   int[] longestChain() {
     int[] firstReceipts = run.firstReceipts();
     int[] sends = run.sendsReceived();

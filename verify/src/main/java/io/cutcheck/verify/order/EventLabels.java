@@ -56,17 +56,21 @@ public final class EventLabels {
 
   /** The last state in the range whose label is less than this one; or else the range's first. */
   public int lastBelow(int label, int process, int from, int to) {
-    if (from == to || label == NEVER && at(process, to) < NEVER) {
+    int low = Math.max(from, lower[process]);
+    int high = Math.min(to, upper[process]);
+    if (label == NEVER && at(process, to) < NEVER) {
       return to;
     }
-    // Two threads may both build it; its fields are final, so either is whole when seen.
-    Index known = index;
-    if (known == null) {
-      index = known = index();
+    if (high - low > 2 * STATES_PER_ENTRY) {
+      // Two threads may both build it; its fields are final, so either is whole when seen.
+      Index known = index;
+      if (known == null) {
+        index = known = index();
+      }
+      int entry = process * known.width + Math.min(label >> known.bits, known.width - 2);
+      low = Math.max(low, known.states[entry]);
+      high = Math.min(high, known.states[entry + 1]);
     }
-    int entry = process * known.width + Math.min(label >> known.bits, known.width - 2);
-    int low = Math.max(from, known.states[entry]);
-    int high = Math.min(to, known.states[entry + 1]);
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       if (labels[base[process] + middle] < label) {

@@ -1,22 +1,16 @@
 package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Tells whether one state <em>needs</em> another: whether every cut that has got as far as the
  * first has got as far as the second. The quick test uses clocks and labels, and may miss that. The
- * exact one then walks back from the later event. A process whose events have cost too many walks
- * gets labels of its own, which answer for it at once. For one question, on one thread.
+ * exact one then walks back from the later event. For one question, on one thread.
  */
 public final class Precedence {
   private static final int STEPS_PER_EVENT = 4;
@@ -26,8 +20,6 @@ public final class Precedence {
 
   private final Run run;
   private final Meter meter;
-  private final Map<Integer, ChainLabels> processLabels = new LinkedHashMap<>();
-  private final long[] walked;
 
   /** By process, one more than the last event that the present walk has reached; or 0. */
   private final int[] reached;
@@ -41,21 +33,21 @@ public final class Precedence {
     this.groups = new GroupClocks(order.clocks, groups, meter);
     this.run = order.run();
     this.meter = meter;
-    this.walked = new long[run.processes()];
+
     this.reached = new int[run.processes()];
   }
 
-  /** How many of the first {@link #chains} stay the same for the whole question. */
-  public int lastingChains() {
+  /** How many {@link #chains} there are, without making them. */
+  public int chainCount() {
     return order.hasTicks() ? 2 : 1;
   }
 
-  /** The chain of the ticks if there are any, a longest one, and then those of single processes. */
+  /** The chain of the ticks if there are any, and a longest one. */
   public ChainLabels[] chains() {
     if (chains == null) {
       longest = order.clocks.longestChain(meter);
       chains =
-          Stream.concat(Stream.of(order.ticks, longest.labels()), processLabels.values().stream())
+          Stream.of(order.ticks, longest.labels())
               .filter(Objects::nonNull)
               .toArray(ChainLabels[]::new);
     }
@@ -112,15 +104,12 @@ public final class Precedence {
 
   /** Searches back from the later event, breadth first, through all that may follow the earlier. */
   private boolean walk(int earlier, int later) {
-    int target = run.processOf(earlier);
-    if (!mayFollow(later, earlier)
-        || processLabels.containsKey(target)
-        || processLabels.containsKey(run.processOf(later))) {
+    if (!mayFollow(later, earlier)) {
       return false;
     }
     int[] firstReceipts = run.firstReceipts();
     int[] sends = run.sendsReceived();
-    int targetEnd = run.first(target + 1);
+    int targetEnd = run.first(run.processOf(earlier) + 1);
     boolean found = false;
     long events = 0;
     queue.clear();
@@ -140,10 +129,7 @@ public final class Precedence {
     for (int i = 0; i < queue.size(); i++) {
       reached[run.processOf(queue.getInt(i))] = 0;
     }
-    events += queue.size();
-    meter.charge(STEPS_PER_EVENT * events);
-    noteWalk(run.processOf(later), events);
-    noteWalk(target, events);
+    meter.charge(STEPS_PER_EVENT * (events + queue.size()));
     return found;
   }
 
@@ -155,20 +141,5 @@ public final class Precedence {
         && past[event] >= past[earlier]
         && future[event] >= future[earlier]
         && order.lastTickBefore(event) >= order.lastTickBefore(earlier);
-  }
-
-  /** Labels the process once walks from or to it have cost as much as that does. */
-  private void noteWalk(int process, long events) {
-    walked[process] += events;
-    if (walked[process] > 2L * run.events()) {
-      meter.charge(2L * STEPS_PER_EVENT * run.events());
-      if (processLabels.size() == CheckerLimits.MOST_LABELLED_PROCESSES) {
-        processLabels.remove(processLabels.keySet().iterator().next());
-      }
-      int[] own = IntStream.range(run.first(process), run.first(process + 1)).toArray();
-      processLabels.put(process, order.clocks.sweep().labels(own, meter));
-      chains = null;
-      Arrays.fill(walked, 0);
-    }
   }
 }

@@ -47,7 +47,11 @@ public final class RunClocks {
   synchronized LongestChain longestChain(Meter meter) {
     if (longestChain == null) {
       int[] events = sweep().longestChain();
-      longestChain = new LongestChain(events, sweep.labels(events, meter), sweep.lamportTimes);
+      longestChain =
+          new LongestChain(
+              events,
+              sweep.spread(ChainLabels.blank(run, 0).with(events), meter),
+              sweep.lamportTimes);
     }
     return longestChain;
   }

@@ -39,10 +39,4 @@ public final class WindowCache {
     return ChainWindows.ofLongestChain(whole, most, meter);
   }
 
-  /** A few thousand windows of that chain which, unlike those, keep to the ticks and have spans. */
-  public ChainWindows alongLongestChain(Meter meter) {
-    int[] chain = clocks.longestChain(meter).events();
-    int stride = 1 + chain.length / CheckerLimits.MOST_THINNED_WINDOWS;
-    return of(whole, ChainWindows.every(stride, chain), meter).orElseThrow();
-  }
 }

@@ -215,28 +215,13 @@ final class RefutationReplay {
 
   private List<OpenCase> firstThatCloses(
       List<Derivation> candidates, OpenCase open, SumFacts facts) {
-    if (candidates.size() > 2 && isEliminated(open)) {
-      return List.of();
-    }
+
     List<OpenCase> fewest = null;
     for (int i = 0; i < candidates.size() && (fewest == null || !fewest.isEmpty()); i++) {
       List<OpenCase> left = replay(candidates.get(i), open, facts);
       fewest = fewest == null || left.size() < fewest.size() ? left : fewest;
     }
     return fewest;
-  }
-
-  /**
-   * A law under a guard cancels once the guard has narrowed the box, on each side of its "!=". That
-   * costs less than trying the derivations of all the cases that have the same processes.
-   */
-  private boolean isEliminated(OpenCase open) {
-    return refuter.narrow(open).stream()
-        .allMatch(
-            left ->
-                left.term().disjuncts().size() == 2
-                    && left.term().disjuncts().stream()
-                        .allMatch(side -> refuter.narrow(left.with(side)).isEmpty()));
   }
 
   private List<OpenCase> stateSplit(Derivation.StateSplit step, OpenCase open, SumFacts facts) {

@@ -89,24 +89,13 @@ final class Refuter {
     }
     return splitter
         .byFewDisjuncts(open)
-        .or(() -> byLongestChain(open))
-        .orElseGet(() -> splitter.inTwoOrMore(open));
+        .orElseGet(() -> isFalseInSharedWindows(open) ? List.of() : splitter.inTwoOrMore(open));
   }
 
-  /** Nothing, unless every window that stays open is much smaller than the case. */
-  private Optional<List<OpenCase>> byLongestChain(OpenCase open) {
-    if (open.stage() != Stage.WHOLE) {
-      return Optional.empty();
-    }
-    if (WindowBounds.refute(
-        open.term(), windowCache.ofLongestChain(true, meter), open.cuts().run(), meter)) {
-      return Optional.of(List.of());
-    }
-
-    List<OpenCase> windows = byWindows(open, windowCache.alongLongestChain(meter));
-    long width = open.cuts().width();
-    return Optional.of(windows)
-        .filter(_ -> windows.stream().allMatch(it -> 4 * it.cuts().width() <= 3 * width));
+  private boolean isFalseInSharedWindows(OpenCase open) {
+    return open.stage() == Stage.WHOLE
+        && WindowBounds.refute(
+            open.term(), windowCache.ofLongestChain(true, meter), open.cuts().run(), meter);
   }
 
   /** The case's part of each window in which bounds do not show its term to be false. */
