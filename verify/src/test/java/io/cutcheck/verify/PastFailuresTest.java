@@ -121,6 +121,16 @@ class PastFailuresTest {
         .isEmpty();
   }
 
+  /** It was counted once for each time that it came, and the false claim was confirmed. */
+  @Test
+  void aKeyThatComesBackIsCountedOnce() throws Exception {
+    Trace trace =
+        run("{'set':{'m':{'k':1}}}\n{'set':{'m':{'k':null}}}\n{'set':{'m':{'k':1}}}").trace();
+    String table = "query = 'possibly any(count(true for k in p.m) == 1 for p in procs)'";
+    assertThat(certify(trace, table, Verdicts.NEVER_HELD, Proof.of(Derivation.JOIN_AS_WRITTEN)))
+        .isEqualTo(Finding.Level.REFUSED);
+  }
+
   @Test
   void aKeyMayHaveALoneSurrogate() throws Exception {
     RandomRun run =

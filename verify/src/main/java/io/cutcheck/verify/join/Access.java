@@ -48,16 +48,22 @@ record Access(
 
   /** Messages come from an index, if a conjunct tests a field that is a string, such as a kind. */
   static Access members(BlockContext context, Name name, Block block) {
-    UnaryOperator<Sink> scan = next -> Scans.members(context, name, next);
-    for (JoinFormula conjunct : block.conjuncts().reversed()) {
+    for (JoinFormula conjunct : block.conjuncts()) {
       if (conjunct instanceof Apply(LongUnaryOperator test, Attribute read, _, _)
           && read.name().equals(name)
           && read.function() instanceof MessageField field
           && context.run.fieldType(field.name()).orElse(null) == ValueType.STRING) {
-        scan = next -> Scans.messages(context, (Name.Messages) name, field, test, next);
+        UnaryOperator<Sink> scan =
+            next -> Scans.messages(context, (Name.Messages) name, field, test, next);
+        return of(List.of(name), scan, it -> it, conjunct, Constant.TRUE);
       }
     }
-    return of(List.of(name), scan, it -> it, Constant.TRUE, Constant.TRUE);
+    return of(
+        List.of(name),
+        next -> Scans.members(context, name, next),
+        it -> it,
+        Constant.TRUE,
+        Constant.TRUE);
   }
 
   private static Access of(
@@ -75,7 +81,8 @@ record Access(
     return of(
         List.of(state, key),
         next ->
-            Scans.holders(context, entry.table(), entry.state(), key, keyOf(entry), trimmed, next),
+            Scans.holders(
+                context, entry.table(), entry.state(), key, keyOf(entry), extent(trimmed), next),
         it -> it,
         trimmed ? entry : Constant.TRUE,
         Constant.TRUE);
@@ -87,14 +94,22 @@ record Access(
     return translation.from() == null ? _ -> MapVariable.ABSENT : translation.inverse();
   }
 
-  /** The keys at which the entry, a conjunct, is ever true on the process of its known state. */
+  private static Scans.Extent extent(boolean trimmed) {
+    return trimmed ? Scans.Extent.STRETCHES : Scans.Extent.WHOLE;
+  }
+
+  /**
+   * The keys at which the entry, a conjunct, is ever true on the process of its known state. Only
+   * the key is bound, so it must have one row, or it would be counted twice.
+   */
   static Access keysOf(BlockContext context, Read entry, Name key) {
     int[] all = context.run.matching(Glob.ALL);
     var twin = new Name.States(context.newSlot(), null, Name.Tense.HISTORY, all);
     StatePath term = StatePath.of(twin);
     return new Access(
         List.of(twin, key),
-        next -> Scans.holders(context, entry.table(), term, key, keyOf(entry), true, next),
+        next ->
+            Scans.holders(context, entry.table(), term, key, keyOf(entry), Scans.Extent.HULL, next),
         formula ->
             formula.rewritten(
                 it ->
@@ -106,7 +121,7 @@ record Access(
         List.of(JoinFormula.compare(Operator.EQUAL, Axis.PROCESS, term, entry.state())),
         List.of(JoinFormula.compare(Operator.EQUAL, Axis.STATE, term, entry.state())),
         false,
-        new Read(term, entry.table(), entry.key()),
+        Constant.TRUE,
         Constant.TRUE);
   }
 
@@ -123,7 +138,13 @@ record Access(
         List.of(state, twin),
         next ->
             Scans.holders(
-                context, entry.table(), entry.state(), twin, JoinFormula.ITSELF, trimmed, next),
+                context,
+                entry.table(),
+                entry.state(),
+                twin,
+                JoinFormula.ITSELF,
+                extent(trimmed),
+                next),
         formula ->
             formula.rewritten(
                 it ->

@@ -20,6 +20,7 @@ final class ConjunctFilter implements Consumer<RowBatch> {
   private final int[] bits;
   private final List<Supplier<Evaluator>> evaluators;
   private final int[] kept;
+  private final long[] zeros;
 
   /** The masks are the slot's first column. A conjunct is compiled when it is first open. */
   ConjunctFilter(
@@ -33,6 +34,7 @@ final class ConjunctFilter implements Consumer<RowBatch> {
         conjuncts.stream().map(it -> Lazy.of(() -> compiler.apply(it.formula()))).toList();
     this.kept = new int[context.sizes.batch()];
     this.hints = new long[kept.length];
+    this.zeros = new long[kept.length];
   }
 
   /** The conjuncts that are open in some row. */
@@ -53,18 +55,24 @@ final class ConjunctFilter implements Consumer<RowBatch> {
       if (bits[index] == 0 || (open & bits[index]) != 0) {
         Evaluator conjunct = evaluators.get(index).get();
         conjunct.evaluate(batch);
-        batch.keep(kept, sift(conjunct, bits[index], batch.members(slot), batch.size));
+        boolean dropsAll = Arrays.equals(conjunct.high, 0, batch.size, zeros, 0, batch.size);
+        batch.keep(
+            kept, dropsAll ? 0 : sift(conjunct, bits[index], batch.members(slot), batch.size));
       }
     }
   }
 
   private int sift(Evaluator conjunct, int bit, int[] masks, int size) {
+    long[] low = conjunct.low;
+    long[] high = conjunct.high;
+    long[] own = conjunct.hints;
     int count = 0;
     for (int row = 0; row < size; row++) {
-      masks[row] &= ~(bit & -(int) conjunct.low[row]);
-      hints[count] = Math.max(hints[row], (masks[row] & bit) == 0 ? 0 : conjunct.hints[row]);
+      int mask = masks[row] & ~(bit & -(int) low[row]);
+      masks[row] = mask;
+      hints[count] = Math.max(hints[row], (mask & bit) == 0 ? 0 : own[row]);
       kept[count] = row;
-      count += (int) conjunct.high[row];
+      count += (int) high[row];
     }
     return count;
   }

@@ -10,13 +10,22 @@ import io.cutcheck.verify.formula.StatePath;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /** The operators that bind a name, in a batch of one row, to all that it can stand for. */
 final class Scans {
   private Scans() {}
+
+  /** The states that a scan gives of each series. */
+  enum Extent {
+    /** One row with all. */
+    WHOLE,
+    /** One row, from the first state in which it is not 0 to the last. */
+    HULL,
+    /** A row for each stretch in which it is not 0. */
+    STRETCHES
+  }
 
   static Sink members(BlockContext context, Name name, Sink next) {
     var buffer = new RowBuffer(context, name.number(), name instanceof Name.States, next);
@@ -30,7 +39,7 @@ final class Scans {
               }
             }
             case Name.Messages it ->
-                addMessages(context.run, it, context.run.messages(), index -> index, buffer);
+                addMessages(context.run, it, context.run.messages(), null, buffer);
             case Name.Keys it -> {
               for (int key = 0; it.map() != null && key < it.map().keyCount(); key++) {
                 buffer.add(0, key);
@@ -52,17 +61,18 @@ final class Scans {
         _ -> {
           for (IntArrayList group : context.columns.messagesBy(field.name(), context.meter)) {
             if (test.applyAsLong(field.applyAsLong(group.getInt(0))) != 0) {
-              addMessages(context.run, name, group.size(), group::getInt, buffer);
+              addMessages(context.run, name, group.size(), group.elements(), buffer);
             }
           }
         });
   }
 
+  /** The first so many of the list; or without one, of the run. */
   private static void addMessages(
-      Run run, Name.Messages name, int count, IntUnaryOperator messageAt, RowBuffer buffer) {
+      Run run, Name.Messages name, int count, int[] listed, RowBuffer buffer) {
     boolean mayBeLost = name.stage() != Expr.MessageStage.RECEIVED;
     for (int index = 0; index < count; index++) {
-      int message = messageAt.applyAsInt(index);
+      int message = listed == null ? index : listed[index];
       if (mayBeLost || run.receive(message) != Run.LOST) {
         buffer.add(0, message);
       }
@@ -73,7 +83,6 @@ final class Scans {
    * Binds a state and a key to each series of a table.
    *
    * @param keyOf gives the name's number for a key of the table, or none
-   * @param trimmed whether to give only the stretches of states in which it is not 0
    */
   static Sink holders(
       BlockContext context,
@@ -81,7 +90,7 @@ final class Scans {
       StatePath path,
       Name key,
       IntToLongFunction keyOf,
-      boolean trimmed,
+      Extent extent,
       Sink next) {
     var state = (Name.States) path.name();
     boolean[] isAllowed = new boolean[context.run.processes()];
@@ -98,7 +107,7 @@ final class Scans {
                     at < table.firstSeries[own + 1] && keys[row] != MapVariable.ABSENT;
                     at++) {
                   if (isAllowed[table.processes[at]]) {
-                    addSeries(context, table, path, at, trimmed, row, series);
+                    addSeries(context, table, path, at, extent, row, series);
                   }
                 }
               }
@@ -119,13 +128,13 @@ final class Scans {
       StepTable table,
       StatePath path,
       int series,
-      boolean trimmed,
+      Extent extent,
       int row,
       RowBuffer buffer) {
     int process = table.processes[series];
     int from = firstState(context, (Name.States) path.name(), process);
     int to = lastState(context, process);
-    if (!trimmed) {
+    if (extent == Extent.WHOLE) {
       buffer.add(row, process, from, to);
       return;
     }
@@ -134,6 +143,7 @@ final class Scans {
         step++) {
       if (table.values[step] != 0) {
         int start = table.states[step] == 0 ? 0 : table.states[step] + path.back();
+        step = extent == Extent.HULL ? end - (table.values[end - 1] == 0 ? 2 : 1) : step;
         int last = step + 1 == end ? to : table.states[step + 1] + path.back() - 1;
         buffer.add(row, process, Math.max(from, start), Math.min(to, last));
       }

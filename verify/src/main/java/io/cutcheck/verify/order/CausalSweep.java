@@ -67,14 +67,14 @@ final class CausalSweep {
   ChainLabels spread(ChainLabels chain, Meter meter) {
     for (int from = 0; from < entries.length; from += ENTRIES_BETWEEN_POLLS) {
       int to = Math.min(entries.length, from + ENTRIES_BETWEEN_POLLS);
-      forwards(chain.past().labels, from, to);
-      backwards(chain.future().labels, entries.length - to, entries.length - from);
+      forwards(entries, chain.past().labels, from, to);
+      backwards(entries, chain.future().labels, entries.length - to, entries.length - from);
       meter.poll(to - from);
     }
     return chain;
   }
 
-  private void forwards(int[] labels, int from, int to) {
+  private static void forwards(int[] entries, int[] labels, int from, int to) {
     for (int at = from; at < to; at += 3) {
       int event = entries[at];
       labels[event] =
@@ -82,11 +82,13 @@ final class CausalSweep {
     }
   }
 
-  private void backwards(int[] labels, int from, int to) {
+  private static void backwards(int[] entries, int[] labels, int from, int to) {
     for (int at = to - 3; at >= from; at -= 3) {
       int label = labels[entries[at]];
-      labels[entries[at + 1]] = Math.min(labels[entries[at + 1]], label);
-      labels[entries[at + 2]] = Math.min(labels[entries[at + 2]], label);
+      int previous = entries[at + 1];
+      int other = entries[at + 2];
+      labels[previous] = Math.min(labels[previous], label);
+      labels[other] = Math.min(labels[other], label);
     }
   }
 

@@ -61,14 +61,10 @@ public final class ChainWindows implements Windows {
   static ChainWindows ofLongestChain(CutInterval whole, int most, Meter meter) {
     RunClocks.LongestChain longest = whole.order().clocks.longestChain(meter);
     int thinning = Integer.SIZE - Integer.numberOfLeadingZeros(longest.events().length / most);
-    int[] chain = thinning == 0 ? longest.events() : every(1 << thinning, longest.events());
+    int[] all = longest.events();
+    int[] chain = new int[all.length >> thinning];
+    Arrays.setAll(chain, i -> all[(i + 1 << thinning) - 1]);
     return new ChainWindows(whole, chain, whole.allProcesses(), longest.labels(), thinning);
-  }
-
-  static int[] every(int stride, int[] chain) {
-    return IntStream.rangeClosed(1, chain.length / stride)
-        .map(i -> chain[i * stride - 1])
-        .toArray();
   }
 
   /** Nothing, if the events are no chain. Windows that lie beyond the interval are left off. */

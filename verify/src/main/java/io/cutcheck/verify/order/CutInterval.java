@@ -59,20 +59,6 @@ public record CutInterval(HappenedBefore order, int[] lower, int[] upper) {
         : Optional.empty();
   }
 
-  /** The cuts that are in both intervals, if there are any. */
-  public Optional<CutInterval> intersect(CutInterval other) {
-    int[] least = new int[lower.length];
-    int[] greatest = new int[lower.length];
-    for (int process = 0; process < lower.length; process++) {
-      least[process] = Math.max(lower[process], other.lower[process]);
-      greatest[process] = Math.min(upper[process], other.upper[process]);
-      if (least[process] > greatest[process]) {
-        return Optional.empty();
-      }
-    }
-    return Optional.of(new CutInterval(order, least, greatest));
-  }
-
   /** How many events are in some of the cuts and not in all. */
   public long width() {
     long width = 0;

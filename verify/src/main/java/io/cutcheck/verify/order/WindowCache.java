@@ -10,11 +10,11 @@ import java.util.Optional;
 public final class WindowCache {
 
   private final CutInterval whole;
-  private final RunClocks clocks;
+
   private final MeteredCache<IntArrayList, Optional<ChainWindows>> byChain = new MeteredCache<>(3);
 
   public WindowCache(HappenedBefore order) {
-    this.clocks = order.clocks;
+
     this.whole = CutInterval.whole(order);
   }
 
@@ -38,5 +38,4 @@ public final class WindowCache {
     int most = thinned ? CheckerLimits.MOST_THINNED_WINDOWS : Integer.MAX_VALUE;
     return ChainWindows.ofLongestChain(whole, most, meter);
   }
-
 }

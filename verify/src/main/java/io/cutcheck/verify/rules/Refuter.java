@@ -2,7 +2,6 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
-import io.cutcheck.verify.order.ChainWindows;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.WindowCache;
 import io.cutcheck.verify.rules.OpenCase.Stage;
@@ -12,10 +11,7 @@ import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.Restriction;
 import io.cutcheck.verify.term.WindowBounds;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -96,36 +92,5 @@ final class Refuter {
     return open.stage() == Stage.WHOLE
         && WindowBounds.refute(
             open.term(), windowCache.ofLongestChain(true, meter), open.cuts().run(), meter);
-  }
-
-  /** The case's part of each window in which bounds do not show its term to be false. */
-  List<OpenCase> byWindows(OpenCase open, ChainWindows windows) {
-    BitSet possible =
-        new WindowBounds(open.cuts().run(), windows, meter)
-            .possible(open.term(), windows.occupied());
-    List<OpenCase> cases = new ArrayList<>();
-    addWindows(open, windows, IntList.of(possible.stream().toArray()), cases);
-    return cases;
-  }
-
-  /** Restricts the term by halves, so that no window pays for all of a large term. */
-  private void addWindows(OpenCase open, ChainWindows windows, IntList some, List<OpenCase> cases) {
-    if (some.isEmpty()) {
-      return;
-    }
-    meter.charge(open.cuts().lower().length);
-    CutInterval cuts =
-        windows
-            .span(some.getInt(0), some.getInt(some.size() - 1))
-            .intersect(open.cuts())
-            .orElse(null);
-    GroundTerm term = cuts == null ? Constant.ZERO : Restriction.of(open.term(), cuts, meter);
-    OpenCase part = new OpenCase(term, cuts, Stage.WINDOW);
-    if (term.max() != 0 && some.size() == 1) {
-      cases.add(part);
-    } else if (term.max() != 0) {
-      addWindows(part, windows, some.subList(0, some.size() / 2), cases);
-      addWindows(part, windows, some.subList(some.size() / 2, some.size()), cases);
-    }
   }
 }

@@ -33,8 +33,7 @@ final class ScheduleCheck {
   /** Why this is not a way from the empty cut to the full one through consistent cuts. */
   static Optional<String> fault(HappenedBefore order, Schedule schedule, Meter meter) {
     Run run = order.run();
-    int[] firstReceipt = run.firstReceipts();
-    int[] sends = run.sendsReceived();
+    int[] positions = new int[run.events()];
     int[] next = IntStream.range(0, run.processes()).map(run::first).toArray();
     int ticks = 0;
     int done = 0;
@@ -48,26 +47,34 @@ final class ScheduleCheck {
         return Optional.of(
             "turn " + (turn + 1) + " of the schedule runs events that the run lacks");
       }
-      meter.charge(2L * length);
-      done += length;
-      for (int event = next[process], end = event + length; event < end; next[process] = ++event) {
-        for (int slot = firstReceipt[event]; slot < firstReceipt[event + 1]; slot++) {
-          if (sends[slot] >= next[run.processOf(sends[slot])]) {
+      for (int end = done + length; done < end; done++) {
+        int event = next[process]++;
+        positions[event] = done;
+        if (order.hasTicks()) {
+          if (order.firstTickAfter(event) <= ticks) {
             return Optional.of(
-                "the schedule runs %s before the send at %s"
-                    .formatted(run.describe(event), run.describe(sends[slot])));
+                "the schedule runs " + run.describe(event) + " later than the skew allows");
           }
+          ticks = Math.max(ticks, order.lastTickBefore(event));
         }
-        if (order.firstTickAfter(event) <= ticks) {
-          return Optional.of(
-              "the schedule runs " + run.describe(event) + " later than the skew allows");
-        }
-        ticks = Math.max(ticks, order.lastTickBefore(event));
       }
     }
+    meter.charge(2L * done);
     return done < run.events()
         ? Optional.of("the schedule runs " + done + " of the " + run.events() + " events")
-        : Optional.empty();
+        : earlyReceive(run, positions);
+  }
+
+  private static Optional<String> earlyReceive(Run run, int[] positions) {
+    for (int message = 0, count = run.messages(); message < count; message++) {
+      int receive = run.receive(message);
+      if (receive != Run.LOST && positions[receive] <= positions[run.send(message)]) {
+        return Optional.of(
+            "the schedule runs %s before the send at %s"
+                .formatted(run.describe(receive), run.describe(run.send(message))));
+      }
+    }
+    return Optional.empty();
   }
 
   /** The first cut of a faultless schedule at which the term is true, if there is one. */
