@@ -1,5 +1,7 @@
 # Conservation laws
 
+The induction was [rewritten later](#second-round-one-addend-at-a-time), and `invariant` removed. The sections before that tell of the first version.
+
 ## The problem
 
 "Is the money conserved?" is the first thing that anyone asks of a payments system, and on Tollgate it was what the engine did worst. At 0a21eca, on
@@ -95,3 +97,28 @@ for "the entries above a watermark" that keeps them in flat arrays from the star
 
 `EventInductionTest` compares the amounts with the sum at every cut of random runs, and also requires that a linear sum is found to be so. `ConservationLawsTest` asks
 five laws of a small pipeline in 21 spellings, against brute force, with and without skew, and checks that a witness is the least cut of the first guilty event.
+
+## Second round: one addend at a time
+
+The sweep spent about a microsecond on each change, mostly waiting for memory: it went through a graph of up to a million nodes in the order of time. Counting the
+nodes showed that nearly every addend is a product of two or three step functions, of a few steps each.
+
+So now each addend is followed alone, through its own few events (d24ff448). Where an event's change depends on another process, the box is halved, and each case adds
+a term "so much, if the cut has these events" to one polynomial. The two sides of a transfer cancel there, without anybody grouping them. Only the terms that are left ask the order of events,
+and drop those that precede another. That form is unique, so no linear sum is missed unless an addend has too many cases. A comparison with a number keeps only the steps of a watermark
+that cross it, which replaced the sorted comparisons. The package went from 1,100 lines to 850.
+
+| deciding, ms of CPU, on a busy machine | before | after |
+| --- | --- | --- |
+| `bank_total`, warm | 500 | 270 to 310 |
+| `revenue_conserved` of the fulfilment system, second time | 615 | 280 |
+| `q35`, with the quick compiler | 3,200 | 1,600 |
+| a guard around each scheduler's whole sum, with the checker, first time | 16,600 | 1,800 |
+
+Part of that is cheaper writing out, which is now over half of the engine's time for a law.
+
+- **A pure polynomial** would need no intervals at all. I did not build it: a comparison of two busy values has a term for each two steps.
+- **I forgot the early exit.** A sweep by time stops at the first event that is not linear, and one by addend does not. `hot_key_crowd`, which is no law, went from 2 s to 12. Now, once a busy addend leaves a
+  product, later events are left out, and the whole run is done only if that product cancels.
+- **A hash.** Two spellings of `q35` remember an inner aggregate by partition and offset. Lists of small numbers collide in Java's hash, which cost 1.5 s of 3.5.
+- **`invariant` is gone.** With it switched off, the guard lost nothing: the join decides all of those questions.

@@ -43,3 +43,17 @@ The last two include the timeline, about 130, as they were the first to need it,
   right size took only an eighth off that (345 to 304). `InboxCeiling` now reads the messages themselves: each is an interval of its
   destination's states, and a difference array adds them up, as in the design's trial. That is about 200, and 129 MB for 513. Two
   fifths of what is left is sorting the messages by destination.
+
+## Second round
+
+`SparseNetwork` is now `SparseSegments`, which only picks the nodes: [the network is built as the exact one is](sums.md#second-round-one-network-and-no-array-of-weights).
+
+**The latest receipts.** A lease is mostly taken at the very event that receives it. So for a sum that at most one event in 128 changes, a network with
+only the receipts of each rise and of the event before it is tried first. It needs no timeline and no pass over the messages. With the quick compiler,
+deciding the yardstick's two questions about two leases went from about 70 ms each, beyond the timeline, to 8 and 5.
+
+It also refutes `acked_le_committed` and `q17`, which change more often. But it fails on `credits_le_committed` and `q10`, and a failure costs a whole flow. So the limit stays at 128.
+
+**Why `backpressure` took six times as long for twice the events.** It is a threshold, and no quadratic cost. `InboxCeiling` uses only what a sender has heard
+directly from the destination. On a run of 4 million events, three of the 511 inboxes get a bound above 500 that way, and on one of 2 million none does. Each of the three is then decided by
+elimination, which is a pass over the run in the engine and several in the checker: 1.4 s in all, for 0.33. A flow for those three was no faster. This is not mended.

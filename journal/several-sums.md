@@ -53,3 +53,14 @@ afresh, where the trial did so once for all mixes, and the checker reads every w
 
 On a ring and a pipeline (`bench/topologies.py`, 500,000 events) news travels badly, so windows are large. Two sums at six
 thresholds each, from 80% to 103% of one sum's maximum, were all decided and confirmed in full, in 1 to 6 s on a busy machine. Those thresholds were not at the exact edge.
+
+## Second round
+
+The ten had become slower, and cutting planes were not to blame. `three_of_four` is 0 at the three cuts that are sampled, so it looked like a
+[conservation law](conservation.md), and the induction spent 7 s on each of its two thresholds before it gave up. An addend now has an allowance for each of its events.
+Flows also [cost only their window](sums.md#second-round-one-network-and-no-array-of-weights) now.
+
+The bounds on each sum over the whole run are gone (15852d70), for their 55 lines. That doubles the time of the count over pairs, from 2.6 to 4.9 s warm, and it
+takes half of the steps that the rule may. The other eight were not affected beyond noise.
+
+All ten in one process, certified, with the quick compiler, took 43 s of CPU before and 26 s after. That is one try each, on a busy machine.

@@ -108,3 +108,48 @@ as cheap as verdicts. That is the next thing to try if certifying every verdict 
 
 By the sizes of its arrays, a solve of the whole order needs about 70 MB on the yardstick, and about 230 MB where nothing
 contracts (2 million nodes, as on the chain).
+
+## Second round: one network, and no array of weights
+
+The sections above describe the first version. It had three ways to build a network, two solvers of boxes, and an array of two million
+weights for each sum. Each flow also allocated bit sets for the whole run, however small its window. Commit 122ef7fa replaced those.
+
+- **Weights stay step functions.** The ceiling and the sweep now cost the sum's changes. The sweep weighs 32,000 evenly spaced cuts in
+  place of all, so the glance went. A spike that it misses is found by the windows.
+- **One `Contraction`.** The exact network and [the sparse one](counters.md) differ only in which events are nodes. Both round a receipt
+  forward and a send back, and both now drop a message that brings no later news of its sender.
+- **The cycles of a slice stay in the network.** They had been contracted, and the flow routed through them afterwards, in 140 lines.
+  I expected a large cycle to be slow. A slice in which no message at all is in flight took 0.8 s before and after.
+- **A maximum comes with its proof**, in one pass over the windows. It need no longer be the least of the heaviest cuts.
+- **`valley` uses the same solver** (83284500), and got 10 to 20% faster by it.
+
+`bench/Sums.java` on the yardstick, in ms, one try each on a busy machine, old and new at the same time:
+
+| weights | max / 5 | max | max + 1 | exact maximum |
+| --- | --- | --- | --- | --- |
+| credits | 0 to 12 | 166 to 118 | 227 to 209 | 218 to 161 |
+| credits, on a slice | 0 to 3 | 42 to 22 | 53 to 24 | 47 to 23 |
+| flags | 0 to 0 | 29 to 12 | 64 to 58 | 85 to 65 |
+| one inbox | 0 to 0 | 14 to 1 | 2 to 0 | 5 to 1 |
+
+### What went, and what each cost
+
+Each was switched off, and the guard run, before it was deleted.
+
+| mechanism | without it |
+| --- | --- |
+| the last closure and the last window, kept for the next question | a second threshold of one sum builds its ceiling again, in about 15 ms |
+| a random walk for an exact sum | nothing on the guard. `sum(3 * m.credits + 1 for m in inflight) == 150001` now needs the search: 1.6 s, for 0.3 |
+| `span`'s split of a sum with few values | nothing on the guard. `span` itself stays: `holder_with_the_longest_queue` is `incomplete` without it |
+| `chain`, a rule for mutual exclusion (eb2886ea) | 40 ms of a yardstick run when warm, but 140 with the quick compiler. [The latest receipts](counters.md#second-round) won that back |
+
+These were tried and stay:
+
+| mechanism | without it |
+| --- | --- |
+| `direct` for any sum around one process | one spelling of `backpressure` takes 8 s, for 1.2 |
+| `InboxCeiling` | deciding `backpressure` takes 340 ms, for 150 |
+| `BalanceRule` | Tollgate's `q03` takes 14 s, for 1 |
+
+One way to collect a sum's changes (`EventChanges`, 47e0a0f7) replaced a dense and a sparse one. I had hoped that adding up one process at a
+time would be faster too. It was not: filing the changes by process costs what the cache misses did.
