@@ -62,3 +62,14 @@ report equals the local one. The text of log lines is fetched only by whoever di
   (four tries on a busy machine), of which about 0.11 s is the one pass that checks `skew`; the aim was 0.2 s. They get no warning, and neither does the yardstick's suite.
 
 Jazzer ran 1.5 million inputs through the new parser and fit in three minutes, and found nothing.
+
+## Records as JSON
+
+Proofs, reasons and diagnoses each had a writer and a reader by hand, 750 lines, and every new step of a proof had to be added to both. `RecordJson` binds
+them by their components (4d99da89), in 300. Jackson's data binding would need fewer still, but I did not try it: starting it takes longer than a small
+check, and every failure has a reason to write. A verdict's own keys stay by hand, since every check writes them and a schedule must be streamed. On a payments run with
+bugs the reports were the same but for a join's `loops`, which are now plain lists.
+
+I looked for more to delete in the parser, the warnings and the reasons, and found little. The interval evaluator serves both the overflow check and the warnings
+already, and the walks in `check` are parts of one walk. What went: the cache of partly scanned columns, which gained nothing, and the simulation behind a diagnosis's
+timestamp order, which is a sort by the greatest `ts` in each event's past.

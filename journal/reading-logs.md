@@ -70,7 +70,9 @@ A log that is cut short must never pass for a shorter run, and the usual readers
   at every byte found it. `ZstdDecoder` drives the library's context directly.
 - The JDK's `GZIPInputStream` ignores what follows a member, so Commons Compress reads gzip.
 - Tar readers take a missing end marker or a zeroed header for the end, and throw one exception for damage and for a
-  failing disk. We also need entries in name order. So the index is our own; Commons Compress writes tars, and the tests'.
+  failing disk. We also need entries in name order. So the index is our own. At first its parser of headers was too. Now Commons Compress
+  reads one entry's headers at a time, and we keep only the rule about the end. That is 100 lines fewer and 70 ms more in a new JVM, and it mended a bug:
+  a GNU tar with a sparse file in it had been taken for damaged. Five minutes of Jazzer on tars (491,461 inputs) found nothing.
 
 ## Testing
 

@@ -99,3 +99,35 @@ The launcher scales them wherever there is more than one core.
 The reference reader knows maps, labels, timestamps and duplicates. Every random run, whole or damaged, is also read in
 several groups, and must give the same facts, numbering and problems. Five minutes of Jazzer on lines (712,298 inputs) found
 nothing.
+
+## A second pass: one kind of column, and one table of keys
+
+**Problem.** Reading was a quarter of a warm payments check, and the aim was a third less. A Tollgate run allocated 1,080 MB while it was read, and a third of
+the time went to finding keys: its maps share the same payment ids, and each map interned them for itself and looked each up as it was parsed.
+
+**Result.** Whole reads by 2da0e4fb and by b4da8878, in turn in one JVM, on one core of a busy machine. Each figure is the median ratio of three or six pairs.
+
+| new against old | both compilers, warm | the quick compiler only |
+| --- | --- | --- |
+| payments | 0.86 | 0.65 |
+| Tollgate (garbage 1,080 to 540 MB) | 0.69 | 0.58 |
+| yardstick | **0.95 to 1.06** | 0.77 |
+
+So the third came off a cold check, and off runs with many keys. **Warm, payments missed it, and the yardstick gained nothing.** zstd is now 30% of a warm read.
+
+- **All maps share one `KeyTable`.** A map's writes wait in a list until its log ends, and are then replayed to drop those that change nothing.
+  The replay's cache misses overlap, where the parser's came one at a time. A change is now counted at 40 bytes and not 20, and a key once and not once a map.
+- **One `ColumnBuilder`** holds variables, fields, labels, timestamps, line numbers and the changes of maps. An entry is four bytes or twelve. That is more
+  than the one to eight before, but finding their number had taken `numberOfLeadingZeros`, and each entry's place had depended on the one before.
+- **The quick compiler has no instruction** for counting zeros or for a 128-bit product, and calls Java code for them. Those were a fifth of its reading. The hash is now
+  UMAC's NH, and the first marked byte is found by a multiplication. The latter is a real trade: a tenth off parsing under the quick compiler, 4% more under the other.
+- **`PackedLongs`** takes a power of two of bits a value, and is read without a branch. It knows its least and greatest value, so fitting a query no longer scans columns for them.
+- A `ts` with decimals went to the general number parser, digit by digit. The fast parser now reads it, which takes a quarter off a yardstick run that is logged so.
+
+**What failed.**
+
+- I expected the warm parser to be bound by its calls: an integer's step is about 225 instructions. Forcing everything inline gained 10%, and raising the JVM's
+  limits on inlining nothing that I could see. Parsing in two passes, first the places of the values and then one column at a time, might gain a third, and is not built.
+- Finding an event's process from a table of block starts, with a loop, saved 4 MB and was slower under the quick compiler (25b782e3, undone by b0d632aa).
+- Comparing short strings without their copies in `StringTable.heads` would save 30 lines, and cost 3 to 8% of parsing.
+- Timings in separate JVMs varied by half, since cores are shared. Only loading both versions into one JVM, and taking turns, showed differences of 5%.

@@ -5,8 +5,8 @@
  * <p>{@code RunReader} takes a run through these stages:
  *
  * <ol>
- *   <li>Files: a {@code FolderArchive} or {@code TarArchive} lists them, and {@code RunFiles} picks
- *       the logs. Each {@code LogGroup} of them is parsed by one thread.
+ *   <li>Files: an {@code Archive} lists those of a folder or a tar, and {@code RunFiles} picks the
+ *       logs. Each {@code LogGroup} of them is parsed by one thread.
  *   <li>Bytes: {@code LogInput} decompresses, and {@code LineBuffer} cuts chunks of whole lines.
  *   <li>Lines: {@code LineParser} knows the grammar, and teaches {@code ShapeLearner} the spellings
  *       that it meets; {@code FastLineParser} reads those fast. Both fill the group's {@code
