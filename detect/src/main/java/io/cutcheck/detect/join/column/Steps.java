@@ -1,6 +1,5 @@
 package io.cutcheck.detect.join.column;
 
-import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.detect.range.ExtremeTree;
 import io.cutcheck.detect.range.Range;
 
@@ -8,15 +7,13 @@ import io.cutcheck.detect.range.Range;
  * A sequence of values, each with the position at which it starts, and its extremes over ranges.
  */
 public final class Steps {
-  private static final int LONGEST_SCAN = 4;
+  private static final int LONGEST_SCAN = 8;
 
   private final int[] starts;
   private final long[] values;
   private final int size;
 
-  /** Made when first needed. Threads may race to make them, which does no harm. */
-  private RankedBitSet.Numbering falls;
-
+  /** Made when first needed. Threads may race to make it, which does no harm. */
   private ExtremeTree extremes;
 
   /** Takes the arrays over. They may be longer than the size. */
@@ -47,8 +44,6 @@ public final class Steps {
         least = Math.min(least, values[step]);
         greatest = Math.max(greatest, values[step]);
       }
-    } else if (neverFalls(first, last)) {
-      greatest = values[last];
     } else {
       Range range = extremes().range(first, last);
       least = range.least();
@@ -56,25 +51,6 @@ public final class Steps {
     }
     low[row] = least;
     high[row] = greatest;
-  }
-
-  private boolean neverFalls(int first, int last) {
-    RankedBitSet.Numbering known = falls;
-    if (known == null) {
-      known = findFalls();
-      falls = known;
-    }
-    return known.floor(first) == known.floor(last);
-  }
-
-  private RankedBitSet.Numbering findFalls() {
-    RankedBitSet found = new RankedBitSet(size);
-    for (int step = 1; step < size; step++) {
-      if (values[step] < values[step - 1]) {
-        found.add(step);
-      }
-    }
-    return found.numbering();
   }
 
   private ExtremeTree extremes() {

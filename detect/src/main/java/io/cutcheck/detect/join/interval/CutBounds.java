@@ -17,10 +17,7 @@ import java.util.Arrays;
  * and may hold more.
  */
 public final class CutBounds {
-  /**
-   * Clocks cost a pass over their cluster, and ticks two over the run, which a few cases do not
-   * repay.
-   */
+  /** The timeline costs two passes over the run, which a few cases do not repay. */
   private static final int EVENTS_PER_REQUEST = 128;
 
   private static final int STEPS_PER_SEARCH = 8;
@@ -33,10 +30,6 @@ public final class CutBounds {
   private final int[] greatest;
   private final boolean singleCut;
 
-  /** By process: its cluster's clocks, or null until they have been asked for often enough. */
-  private final GroupClocks[] clocks;
-
-  private final int[] requests;
   private long requestsForTicks;
 
   /** By row, after {@link #findTicks}: every cut of the case has a tick in this range. */
@@ -54,8 +47,6 @@ public final class CutBounds {
     this.least = least;
     this.greatest = greatest;
     this.singleCut = Arrays.equals(least, greatest);
-    this.clocks = new GroupClocks[least.length];
-    this.requests = new int[least.length];
   }
 
   /** The process's least state in any case. */
@@ -120,10 +111,8 @@ public final class CutBounds {
       if (other[row] == process[row]) {
         from[row] = Math.max(from[row], otherFrom[row]);
         to[row] = Math.min(to[row], otherTo[row]);
-      } else if (byOrder
-          && clusters.areClustered(other[row], process[row])
-          && hasClocks(other[row])) {
-        GroupClocks group = clocks[other[row]];
+      } else if (byOrder && clusters.areClustered(other[row], process[row])) {
+        GroupClocks group = clusters.clocksOf(other[row]);
         int member = clusters.positionOf(other[row]);
         int place = clusters.positionOf(process[row]);
         from[row] = Math.max(from[row], group.least(member, otherFrom[row], place));
@@ -148,14 +137,6 @@ public final class CutBounds {
       state = sent <= events.countOf(process) ? Math.max(state, sent) : state;
     }
     return state;
-  }
-
-  private boolean hasClocks(int process) {
-    if (clocks[process] == null
-        && requests[process]++ >= events.countOf(process) / EVENTS_PER_REQUEST) {
-      clocks[process] = clusters.clocksOf(process);
-    }
-    return clocks[process] != null;
   }
 
   /** Counts these rows as having asked for the timeline, and says whether enough have. */

@@ -37,13 +37,13 @@ public final class ReachedStateNode extends Node {
       if (partlySure || state.to[row] > greatest[row]) {
         if (splits.level() == name.level()) {
           int boundary = partlySure ? least[row] : greatest[row];
-          splits.proposeOne(row, name.slot(), process, boundary + 1, 1);
+          splits.propose(row, Split.before(name.slot(), process, boundary + 1, 1));
         }
       } else if (splits.level() == 0) {
         // Of several events of one process, that nearest the middle of its bounds weighs most.
         int middle = (state.from[row] + state.to[row] + 1) >>> 1;
         int weight = Math.min(middle - least[row], greatest[row] - middle + 1);
-        splits.proposeOne(row, Splits.OF_CUT, process, middle, weight);
+        splits.propose(row, Split.before(Split.OF_CUT, process, middle, weight));
       }
     }
   }

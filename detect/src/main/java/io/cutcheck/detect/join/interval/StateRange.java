@@ -80,8 +80,10 @@ public final class StateRange {
   /** Proposes to split a row at the steps after the first, up to the last. */
   void proposeSteps(int row, Steps steps, int first, int last, int origin, Splits splits) {
     if (splits.level() == name.level()) {
-      int slot = name.followsCut() ? Splits.OF_CUT : name.slot();
-      splits.propose(row, slot, process[row], steps, first + 1, last - first, stepsBack - origin);
+      int slot = name.followsCut() ? Split.OF_CUT : name.slot();
+      int count = last - first;
+      splits.propose(
+          row, new Split(slot, process[row], steps, first + 1, count, stepsBack - origin, count));
     }
   }
 

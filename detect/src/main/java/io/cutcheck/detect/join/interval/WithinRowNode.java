@@ -34,7 +34,7 @@ public final class WithinRowNode extends Node {
       int first = batch.column(slot + ROW_OFFSET)[row];
       int after = batch.column(slot + ROW_OFFSET + 1)[row] + 1;
       int boundary = batch.column(slot + 1)[row] < first ? first : after;
-      splits.proposeOne(row, Splits.OF_CUT, batch.column(slot)[row], boundary, 1);
+      splits.propose(row, Split.before(Split.OF_CUT, batch.column(slot)[row], boundary, 1));
     }
   }
 }

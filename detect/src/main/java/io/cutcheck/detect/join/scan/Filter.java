@@ -112,7 +112,7 @@ final class Filter {
         Node condition = i < stale ? evaluate(i, batch) : conditions.get(i);
         condition.proposeSplits(batch, Batch.ALL_ROWS, batch.size(), scratch);
         for (int row = 0; row < batch.size(); row++) {
-          best.preferFewer(row, scratch);
+          best.preferFewer(row, scratch.of(row));
         }
       }
     }

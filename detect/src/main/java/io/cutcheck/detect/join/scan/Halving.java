@@ -2,6 +2,7 @@ package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.join.interval.Split;
 import io.cutcheck.detect.join.interval.Splits;
 import io.cutcheck.detect.limits.EngineLimits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -138,14 +139,13 @@ final class Halving implements Stage {
     int stuck = 0;
     for (int row = 0; row < batch.size(); row++) {
       closed[stuck] = row;
-      stuck += round.splits.has(row) ? 0 : 1;
+      stuck += round.splits.of(row) == null ? 1 : 0;
     }
-    if (stuck > 0 && level > 0) {
+    if (stuck > 0 && level == 0) {
+      throw new JoinAbandoned();
+    }
+    if (stuck > 0) {
       sink.accept(batch, closed, stuck);
-    } else if (stuck > 0) {
-      // Clocks are made when they have been missed often, which may have decided these meanwhile.
-      round.parts.copy(batch, closed, stuck);
-      settle(round.parts, depth + 1);
     }
     split(batch, round, depth);
   }
@@ -171,32 +171,28 @@ final class Halving implements Stage {
   private void split(Batch batch, Round round, int depth) {
     Splits splits = round.splits;
     for (int row = 0; row < batch.size(); row++) {
-      if (splits.has(row)) {
-        boolean ofCut = splits.slot(row) == Splits.OF_CUT;
-        round.slotOfRow[row] = ofCut ? windowOf(batch, row, splits.process(row)) : splits.slot(row);
+      if (splits.of(row) instanceof Split split) {
+        boolean ofCut = split.slot() == Split.OF_CUT;
+        round.slotOfRow[row] = ofCut ? windowOf(batch, row, split.process()) : split.slot();
       }
     }
     for (int row = 0; row < batch.size(); row++) {
-      if (splits.has(row)) {
-        splitRow(batch, row, round, depth);
+      if (splits.of(row) instanceof Split split) {
+        splitRow(batch, row, split, round, depth);
       }
     }
     flush(batch, round, depth);
   }
 
   /** Splits of the cut are in two, since those of several processes multiply. */
-  private void splitRow(Batch batch, int row, Round round, int depth) {
+  private void splitRow(Batch batch, int row, Split split, Round round, int depth) {
     int slot = round.slotOfRow[row];
-    long stretches = round.splits.changeCount(row) + 1L;
-    int parts =
-        (int) Math.min(stretches, round.splits.slot(row) == Splits.OF_CUT ? 2 : goal.mostParts());
+    long stretches = split.count() + 1L;
+    int parts = (int) Math.min(stretches, split.slot() == Split.OF_CUT ? 2 : goal.mostParts());
     int from = batch.column(slot + 1)[row];
     int last = batch.column(slot + 2)[row];
     for (int part = 1; part <= parts; part++) {
-      int next =
-          part == parts
-              ? last + 1
-              : round.splits.stateAfter(row, (int) (stretches * part / parts) - 1);
+      int next = part == parts ? last + 1 : split.stateAfter((int) (stretches * part / parts) - 1);
       round.parents[round.size] = row;
       round.slots[round.size] = slot;
       round.from[round.size] = from;

@@ -103,7 +103,7 @@ final class ReduceNode extends Node implements Nest {
     run(undecided);
     proposing = false;
     for (int i = 0; i < count; i++) {
-      splits.proposeSame(rows[i], ofRows, i);
+      splits.propose(rows[i], ofRows.of(i));
     }
   }
 
@@ -147,7 +147,7 @@ final class ReduceNode extends Node implements Nest {
   private void passProposalsUp(Batch members, int[] rows, int count) {
     int[] parents = members.column(parentSlot);
     for (int i = 0; i < count; i++) {
-      ofRows.proposeSame(parents[rows[i]], ofMembers, rows[i]);
+      ofRows.propose(parents[rows[i]], ofMembers.of(rows[i]));
     }
   }
 

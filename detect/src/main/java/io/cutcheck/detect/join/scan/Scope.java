@@ -6,10 +6,8 @@ import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.column.ColumnStore;
-import io.cutcheck.detect.join.interval.BoundKeyNode;
 import io.cutcheck.detect.join.interval.ColumnNode;
 import io.cutcheck.detect.join.interval.EntryNode;
-import io.cutcheck.detect.join.interval.FieldNode;
 import io.cutcheck.detect.join.interval.HappensBeforeNode;
 import io.cutcheck.detect.join.interval.KeyNumberNode;
 import io.cutcheck.detect.join.interval.MemberNode;
@@ -163,10 +161,13 @@ final class Scope {
     return new EntryNode(read, range(read.state()), key, context.indexes);
   }
 
+  /** A name's key has a number already, so it needs no lookup by its text. */
   private Node keyNumber(Scalar.KeyNumber number) {
-    return number.key() instanceof Scalar.OfKey(BoundName name, _)
-        ? new BoundKeyNode(slots.get(name), context.indexes.keyNumbers(name.map(), number.map()))
-        : new KeyNumberNode(compile(number.key()), number.map(), number.keyIsText());
+    if (number.key() instanceof Scalar.OfKey(BoundName name, _)) {
+      int[] numbers = context.indexes.keyNumbers(name.map(), number.map());
+      return new MemberNode(slots.get(name), key -> numbers[key]);
+    }
+    return new KeyNumberNode(compile(number.key()), number.map(), number.keyIsText());
   }
 
   private Node inCut(BoundName name, StateTerm.Anchor anchor) {
@@ -203,7 +204,7 @@ final class Scope {
     Messages messages = context.trace.messages();
     NameSlot name = slots.get(read.message());
     return switch (read.attribute()) {
-      case FIELD -> new FieldNode(name, read.field());
+      case FIELD -> new MemberNode(name, read.field()::valueOf);
       case NUMBER -> new MemberNode(name, message -> message);
       case LOST ->
           new MemberNode(name, message -> messages.receiveEvent(message) == Messages.LOST ? 1 : 0);

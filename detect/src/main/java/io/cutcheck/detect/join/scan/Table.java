@@ -7,6 +7,7 @@ import io.cutcheck.detect.join.algebra.Shapes;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.join.interval.Split;
 import io.cutcheck.detect.join.interval.Splits;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
@@ -291,10 +292,11 @@ final class Table {
     int[] from = rows.column(slots[1]);
     int[] to = rows.column(slots[2]);
     for (int row = 0; row < rows.size(); row++) {
-      int changes = splits.has(row) ? splits.changeCount(row) : 0;
+      Split split = splits.of(row);
+      int changes = split == null ? 0 : split.count();
       int first = from[row];
       for (int change = 0; change <= changes; change++) {
-        int next = change == changes ? to[row] + 1 : splits.stateAfter(row, change);
+        int next = change == changes ? to[row] + 1 : split.stateAfter(change);
         appendRange(process[row], first, next - 1, key[row]);
         first = next;
       }
