@@ -1,7 +1,6 @@
 package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Messages;
-import io.cutcheck.trace.Trace;
 
 /**
  * Edges between events in flat arrays: those that leave event {@code e} are {@code first(e)} up to
@@ -20,21 +19,6 @@ public final class Edges {
   /** From each receive to its send. */
   static Edges toSends(Messages messages) {
     return new Edges(messages.firstReceipts(), messages.sendsReceived());
-  }
-
-  /** From each send to its receive. Messages are numbered by send, so nothing need be sorted. */
-  static Edges toReceives(Trace trace) {
-    Messages messages = trace.messages();
-    int[] first = new int[trace.events().count() + 1];
-    int[] receives = new int[messages.firstReceipt(trace.events().count())];
-    int found = 0;
-    for (int message = 0; message < messages.count(); message++) {
-      if (messages.receiveEvent(message) != Messages.LOST) {
-        receives[found++] = messages.receiveEvent(message);
-        first[messages.sendEvent(message) + 1]++;
-      }
-    }
-    return new Edges(runningTotals(first), receives);
   }
 
   /** From each of the first so many sources to the target in the same place. */

@@ -179,8 +179,7 @@ public final class EventOrder {
   /** {@link #needs}, turned round. */
   public synchronized Edges neededBy() {
     if (neededBy == null) {
-      boolean onlyMessages = sweep == trace.order() && trace.ticked().isEmpty();
-      neededBy = onlyMessages ? Edges.toReceives(trace) : needs.reversed();
+      neededBy = needs.reversed();
     }
     return neededBy;
   }

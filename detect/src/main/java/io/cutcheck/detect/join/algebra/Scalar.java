@@ -81,16 +81,6 @@ public sealed interface Scalar {
     }
   }
 
-  /**
-   * Where a state's event stands in the order. Each never falls along a process; state 0 has -1.
-   */
-  record OfPosition(StateTerm state, Position position) implements Scalar {
-    @Override
-    public List<StateTerm> states() {
-      return List.of(state);
-    }
-  }
-
   record AtFullCut() implements Scalar {}
 
   /** Combines the body's values for all members of the names that meet the conditions. */
@@ -111,12 +101,10 @@ public sealed interface Scalar {
     /** The number of the process's last state. */
     LAST_SEQ,
     LABEL,
-    TS
-  }
-
-  /** The rank in a topological order, and the ticks of the timeline between which an event lies. */
-  enum Position {
+    TS,
+    /** The place of the state's event in a topological order, or -1. Only zones read this. */
     RANK,
+    /** Likewise, the ticks of the timeline between which the event lies. */
     FIRST_TICK,
     LAST_TICK
   }

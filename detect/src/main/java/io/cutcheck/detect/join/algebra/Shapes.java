@@ -27,7 +27,6 @@ public final class Shapes {
       case Scalar.KeyNumber it -> List.of(it.map(), it.keyIsText(), operands);
       case Scalar.OfKey it -> List.of(it.asText(), rename.apply(it.key()));
       case Scalar.HappensBefore _ -> states;
-      case Scalar.OfPosition it -> List.of(it.position(), states);
       case Scalar.Literal _, Scalar.AtFullCut _ -> scalar;
       case Scalar.Reduce _ -> throw new IllegalArgumentException("an aggregate has no shape");
     };

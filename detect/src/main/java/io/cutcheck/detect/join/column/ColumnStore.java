@@ -108,6 +108,7 @@ public final class ColumnStore {
       case SEQ -> everyState((_, state) -> state);
       case LABEL -> everyState(trace.labels()::codeAt);
       case TS -> everyState(trace.timestamps()::floorAt);
+      default -> throw new IllegalArgumentException("depends on the order: " + read);
     };
   }
 

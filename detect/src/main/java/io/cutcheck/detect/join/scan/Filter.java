@@ -27,11 +27,6 @@ final class Filter {
   /** The conditions that some row has passed without being sure to meet them. */
   private final BitSet doubted = new BitSet();
 
-  /** The conditions from this place on still have the values of this batch's rows. */
-  private Batch lastBatch;
-
-  private int firstUpToDate;
-
   /** By row that is left: 1 if all conditions are true throughout, and otherwise 0. */
   final int[] sure = new int[Batch.CAPACITY];
 
@@ -55,8 +50,6 @@ final class Filter {
   /** Whether any row is left. */
   boolean apply(Batch batch) {
     Arrays.fill(sure, 0, batch.size(), 1);
-    lastBatch = batch;
-    firstUpToDate = 0;
     for (int i = 0; i < costs.length && batch.size() > 0; i++) {
       Node condition = evaluate(i, batch);
       int count = 0;
@@ -70,10 +63,7 @@ final class Filter {
       if (doubts != 0) {
         doubted.set(i);
       }
-      if (count < batch.size()) {
-        keep(batch, kept, count);
-        firstUpToDate = i + 1;
-      }
+      keep(batch, kept, count);
     }
     return batch.size() > 0;
   }
@@ -83,7 +73,6 @@ final class Filter {
     if (count < batch.size()) {
       Batch.gather(sure, rows, count, sure);
       batch.keep(rows, count);
-      firstUpToDate = costs.length;
     }
   }
 
@@ -104,12 +93,10 @@ final class Filter {
 
   /** Goes by the condition that the fewest splits would decide, as it may close a case soonest. */
   void proposeSplits(Batch batch, Splits best, Splits scratch) {
-    int stale = batch == lastBatch ? firstUpToDate : costs.length;
-    lastBatch = null;
     for (int i = 0; i < costs.length; i++) {
       if (!conditions.get(i).isExact()) {
         scratch.reset(best.level());
-        Node condition = i < stale ? evaluate(i, batch) : conditions.get(i);
+        Node condition = evaluate(i, batch);
         condition.proposeSplits(batch, Batch.ALL_ROWS, batch.size(), scratch);
         for (int row = 0; row < batch.size(); row++) {
           best.preferFewer(row, scratch.of(row));

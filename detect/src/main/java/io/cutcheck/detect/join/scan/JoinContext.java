@@ -36,6 +36,7 @@ public final class JoinContext {
 
   final Trace trace;
   final EventOrder order;
+  final int[] ranks;
   final ClusterClocks clusters;
   final RunIndexes indexes;
   final StringCodes codes;
@@ -59,6 +60,7 @@ public final class JoinContext {
   public JoinContext(
       EventOrder order, RunIndexes indexes, ColumnStore columns, CutBounds bounds, Meter meter) {
     this.order = order;
+    this.ranks = order.ranks();
     this.trace = order.trace();
     this.clusters = indexes.clusters();
     this.indexes = indexes;

@@ -23,7 +23,6 @@ final class Matches {
   private final List<BoundName> names;
   private final JoinContext context;
   private final CutBounds bounds;
-  private final int[] ranks;
   private final int[] kept = new int[Batch.CAPACITY];
   private int earliestRank = Integer.MAX_VALUE;
 
@@ -38,7 +37,6 @@ final class Matches {
     this.names = names;
     this.context = scope.context;
     this.bounds = context.bounds;
-    this.ranks = context.order.ranks();
   }
 
   Optional<JoinResult> earliest() {
@@ -134,7 +132,7 @@ final class Matches {
       int process = batch.column(window)[row];
       int from = batch.column(window + 1)[row];
       if (from > bounds.least(process)) {
-        rank = Math.max(rank, ranks[context.order.events().event(process, from)]);
+        rank = Math.max(rank, context.ranks[context.order.events().event(process, from)]);
       }
     }
     return rank;

@@ -18,7 +18,7 @@ import io.cutcheck.detect.join.interval.PerStateNode;
 import io.cutcheck.detect.join.interval.ReachedStateNode;
 import io.cutcheck.detect.join.interval.StateRange;
 import io.cutcheck.detect.join.interval.WithinRowNode;
-import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import java.util.Collection;
 import java.util.HashMap;
@@ -111,7 +111,6 @@ final class Scope {
       case Scalar.Apply apply when isWorthAColumn(apply) -> column(apply);
       case Scalar.Apply apply -> new OperatorNode(apply.operator(), compile(apply.operands()));
       case Scalar.OfState read -> attribute(read);
-      case Scalar.OfPosition read -> position(read);
       case Scalar.OfMessage read -> attribute(read);
       case Scalar.OfKey(BoundName key, boolean asText) ->
           new MemberNode(slots.get(key), asText ? key.map()::keyCode : key.map()::keyInteger);
@@ -196,6 +195,9 @@ final class Scope {
           range.isSingle() || context.indexes.timestampsNeverFall()
               ? new PerStateNode(range, context.trace.timestamps()::floorAt)
               : column(read);
+      case RANK -> ofEvent(range, event -> context.ranks[event]);
+      case FIRST_TICK -> ofEvent(range, context.order.timeline()::since);
+      case LAST_TICK -> ofEvent(range, context.order.timeline()::until);
       case NAME, VARIABLE, MAP_SIZE, LAST_SEQ -> column(read);
     };
   }
@@ -212,18 +214,10 @@ final class Scope {
     };
   }
 
-  private Node position(Scalar.OfPosition read) {
-    EventOrder order = context.order;
-    int[] ranks = order.ranks();
-    IntUnaryOperator ofEvent =
-        switch (read.position()) {
-          case RANK -> event -> ranks[event];
-          case FIRST_TICK -> order.timeline()::since;
-          case LAST_TICK -> order.timeline()::until;
-        };
+  private Node ofEvent(StateRange range, IntUnaryOperator value) {
+    Events events = context.order.events();
     return new PerStateNode(
-        range(read.state()),
-        (process, state) ->
-            state == 0 ? -1 : ofEvent.applyAsInt(order.events().event(process, state)));
+        range,
+        (process, state) -> state == 0 ? -1 : value.applyAsInt(events.event(process, state)));
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.Scalar.StateAttribute;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.Batch;
@@ -144,17 +145,16 @@ final class ZoneFilter {
 
   /** False unless their ranks are in order, and then true if the timeline parts the two. */
   private Node before(Scalar.HappensBefore it, Table cases) {
-    Node apart = compile(less(it, Scalar.Position.LAST_TICK, Scalar.Position.FIRST_TICK), cases);
-    Node inOrder = compile(less(it, Scalar.Position.RANK, Scalar.Position.RANK), cases);
+    Node apart = compile(less(it, StateAttribute.LAST_TICK, StateAttribute.FIRST_TICK), cases);
+    Node inOrder = compile(less(it, StateAttribute.RANK, StateAttribute.RANK), cases);
     Node ifInOrder = new OperatorNode(ScalarOperator.OR, List.of(apart, Node.fixed(0, 1)));
     return new OperatorNode(ScalarOperator.AND, List.of(inOrder, ifInOrder));
   }
 
-  private static Scalar less(
-      Scalar.HappensBefore it, Scalar.Position first, Scalar.Position second) {
+  private static Scalar less(Scalar.HappensBefore it, StateAttribute first, StateAttribute second) {
     return Scalars.apply(
         ScalarOperator.LESS,
-        new Scalar.OfPosition(it.earlier(), first),
-        new Scalar.OfPosition(it.later(), second));
+        new Scalar.OfState(it.earlier(), first, null),
+        new Scalar.OfState(it.later(), second, null));
   }
 }

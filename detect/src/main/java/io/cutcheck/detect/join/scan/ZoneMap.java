@@ -148,11 +148,10 @@ final class ZoneMap {
   }
 
   private void sortByTime(Table table, int[] rows) {
-    int[] ranks = context.order.ranks();
     long[] keyed = new long[end - start];
     for (int place = start; place < end; place++) {
       int opening = table.openingEvent(rows[place]);
-      long time = opening == NO_EVENT ? 0 : ranks[opening] + 1L;
+      long time = opening == NO_EVENT ? 0 : context.ranks[opening] + 1L;
       keyed[place - start] = time << Integer.SIZE | rows[place];
     }
     Arrays.sort(keyed);
