@@ -42,6 +42,7 @@ class ThresholdsTest {
           join never_held | possibly any(p.lease and q.lease and count(r.up > p.up + # for r in procs) > 1 for p, q in pairs(procs))
           join never_held; join held | possibly any(m.credits > # and any(n.credits != m.credits and n.credits > # for n in inflight) for m in inflight)
           join held; join never_held | possibly any(p.up * (q.x - prev(q).x) == # + p.term for p, q in pairs(procs))
+          join held; join never_held | possibly max(p.up for p in procs) > min(p.up for p in procs) + # and any(p.a for p in procs)
           join held; join never_held | possibly max(p.x for p in procs if p.a) - min(p.up for p in procs if p.b) > # - 3
           join held; join never_held | possibly max(p.up for p in procs) == min(p.x for p in procs if p.a) + #
           join held; join never_held | possibly min(p.x for p in procs if p.b) + 4 >= # - max(-p.up for p in procs if p.a)

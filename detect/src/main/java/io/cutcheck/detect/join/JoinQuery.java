@@ -76,10 +76,7 @@ public final class JoinQuery {
   /** Whether it is a condition that each of some processes must meet alone. */
   private static boolean isOfAll(Scalar condition) {
     return Scalars.not(condition) instanceof Scalar.Reduce exception
-        && exception.names().size() == 1
-        && exception.names().getFirst().sort() == BoundName.Sort.CURRENT_STATE
-        && exception.conditions().stream()
-            .allMatch(it -> Scalars.readsOnly(it, exception.names().getFirst()));
+        && ConjunctiveQuery.isOfOneProcess(exception);
   }
 
   /** Whether it looks for a process, and compares that with others but with nothing else. */

@@ -84,8 +84,8 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
   }
 
   /**
-   * Weaker queries, without the conditions on sums, extremes or pairs that read none of its names.
-   * A count that must be above 0 still needs some member.
+   * Weaker queries, without the conditions on sums, extremes, messages or pairs that read none of
+   * its names. A count that must be above 0 still needs some member.
    */
   public List<ConjunctiveQuery> withoutTotals() {
     List<Scalar> weaker =
@@ -100,12 +100,16 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
   private boolean isTotal(Scalar condition) {
     return Collections.disjoint(names, Scalars.freeNames(condition))
         && Scalars.parts(condition)
-            .anyMatch(
-                part ->
-                    part instanceof Scalar.Reduce it
-                        && (it.reduction() != Scalar.Reduction.EXISTS
-                            || it.names().size() > 1
-                            || it.conditions().stream().anyMatch(Scalars::hasAggregate)));
+            .anyMatch(part -> part instanceof Scalar.Reduce it && !isOfOneProcess(it));
+  }
+
+  /** Whether it only asks for some process that meets a condition of its own. */
+  public static boolean isOfOneProcess(Scalar.Reduce reduce) {
+    BoundName name = reduce.names().getFirst();
+    return reduce.reduction() == Scalar.Reduction.EXISTS
+        && reduce.names().size() == 1
+        && name.sort() == BoundName.Sort.CURRENT_STATE
+        && reduce.conditions().stream().allMatch(it -> Scalars.readsOnly(it, name));
   }
 
   /** The conditions, and all that is inside them. */

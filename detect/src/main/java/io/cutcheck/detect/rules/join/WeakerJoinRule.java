@@ -7,26 +7,41 @@ import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * A total over the whole run depends on too much of the cut for a join. But the conditions beside
- * it may have no match even without it, or one at which it happens to hold. Cost: a join of those,
- * and one on a single cut.
+ * Joins only the part of a predicate that is about pairs. The rest may depend on too much of the
+ * cut for a join, as a total over the whole run does. But the part may have no match, or one at
+ * which the rest happens to hold. Cost: a join of the part, and one on a single cut.
  */
 public final class WeakerJoinRule implements Rule<SymbolicGoal> {
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     JoinQuery query = JoinQuery.of(goal.predicate(), context.trace()).orElse(null);
-    if (goal.modality() != Modality.POSSIBLY
-        || query == null
-        || !(query.withoutTotals().orElse(null) instanceof JoinQuery weaker)
-        || !weaker.isAboutPairs()) {
+    if (goal.modality() != Modality.POSSIBLY || query == null) {
       return Optional.empty();
     }
+    List<Expr> conjuncts =
+        goal.predicate() instanceof Expr.And and && !query.suitsJoin() && !query.isAboutPairs()
+            ? and.operands()
+            : List.of();
+    return Stream.concat(
+            query.withoutTotals().stream(),
+            conjuncts.stream().flatMap(it -> JoinQuery.of(it, context.trace()).stream()))
+        .filter(JoinQuery::isAboutPairs)
+        .findFirst()
+        .flatMap(weaker -> settle(query, weaker, context));
+  }
+
+  private static Optional<Conclusion> settle(
+      JoinQuery query, JoinQuery weaker, PlanningContext context) {
     PlanningContext nested = context.nested(context.stepsOfPasses(EngineLimits.JOIN_PASSES));
-    Conclusion conclusion = nested.solve(new JoinGoal(Modality.POSSIBLY, weaker, goal.order()));
+    Conclusion conclusion =
+        nested.solve(new JoinGoal(Modality.POSSIBLY, weaker, context.wholeRun()));
     if (conclusion instanceof Conclusion.Witness(int[] cut, _)
         && nested.joins().solve(query, cut, cut, nested.meter())
             instanceof JoinResult.Match match) {
