@@ -55,15 +55,18 @@ public final class JoinSolver {
   }
 
   /** Looks at the consistent cuts between two of them. */
-  public JoinResult solve(JoinQuery query, int[] least, int[] greatest, Meter meter) {
+  public JoinResult solve(JoinQuery query, int[] least, int[] greatest, Meter all) {
+    Meter meter = all.share(Long.MAX_VALUE); // a first match lowers its limit
     List<List<JoinPlan.Name>> loops = new ArrayList<>();
     JoinResult.Match earliest = null;
     boolean complete = true;
     for (ConjunctiveQuery alternative : query.alternatives()) {
       switch (solveOne(query, alternative, new CutRange(least, greatest), meter)) {
-        case JoinResult.Match match ->
-            earliest =
-                earliest == null || size(match.cut()) < size(earliest.cut()) ? match : earliest;
+        case JoinResult.Match match -> {
+          earliest =
+              earliest == null || size(match.cut()) < size(earliest.cut()) ? match : earliest;
+          meter.allowOnly(EngineLimits.stepsForEarlierMatch(order.events().count()));
+        }
         case JoinResult.NoMatch(JoinPlan plan) -> loops.addAll(plan.loops());
         case JoinResult.Unfinished _ -> complete = false;
       }
