@@ -27,9 +27,6 @@ import java.util.stream.IntStream;
  * until it is, and each part gives the change times a product that says that the cut is in it.
  */
 final class AddendExpansion {
-  /** An event's past is first taken from the receives of so many events up to it. */
-  private static final int FEW_EVENTS = 4;
-
   /** The order is asked at once about a process with more open events than this. */
   private static final int MOST_OPEN = 64;
 
@@ -55,8 +52,8 @@ final class AddendExpansion {
     /** State 0, and then the state after each event. A <em>place</em> is an index here. */
     int[] states = new int[4];
 
-    /** For each place, a place of every track that is known to be in its past. */
-    int[] pasts = {};
+    /** By track, a place that is known to be in the past of this one's last. */
+    int[] past = {};
 
     int last = NOT_IN_ADDEND;
 
@@ -89,7 +86,7 @@ final class AddendExpansion {
   private Part addend;
   private Polynomial sum;
   private Track own;
-  private final int[] past;
+  private int[] past;
   private int partsLeft;
   private int credit;
   private boolean hasMessages;
@@ -104,7 +101,6 @@ final class AddendExpansion {
     this.effect = new EventEffect(run.processes(), meter);
     this.trackOf = IntStream.range(0, run.processes()).mapToObj(Track::new).toArray(Track[]::new);
     this.tracks = new Track[run.processes()];
-    this.past = new int[run.processes()];
   }
 
   void expand(Part newAddend, Polynomial into) {
@@ -123,17 +119,12 @@ final class AddendExpansion {
           into);
       return;
     }
-    if ((long) events.size() * width > CheckerLimits.MOST_KEPT_ENTRIES) {
-      throw new CheckerLimitReached("an addend has too many events");
-    }
     meter.charge((16L + width) * events.size());
     Arrays.sort(events.elements(), 0, events.size());
     for (int i = 0; i < width; i++) {
       tracks[i].index = i;
-      past[i] = 0;
-    }
-    for (int i = 0; i < width; i++) {
-      keepPast(tracks[i]);
+      tracks[i].past = IntArrays.grow(tracks[i].past, width);
+      Arrays.fill(tracks[i].past, 0, width, 0);
       setRange(tracks[i], 0, 0);
     }
     value = effect.valueAtTop(addend.term());
@@ -175,17 +166,9 @@ final class AddendExpansion {
 
   private void pass(int event) {
     own = trackOf[run.processOf(event)];
-    int state = event - run.first(own.process) + 1;
-    boolean isAnyOpen = false;
-    for (int i = 0; i < width; i++) {
-      past[i] = own.pasts[own.last * width + i];
-      isAnyOpen |= past[i] < tracks[i].last;
-    }
-    if (isAnyOpen) {
-      learnFromReceives(event + 1 - Math.min(FEW_EVENTS, state - own.states[own.last]), event);
-    }
+    past = own.past;
     own.states = IntArrays.grow(own.states, own.last + 2);
-    own.states[++own.last] = state;
+    own.states[++own.last] = event - run.first(own.process) + 1;
     past[own.index] = own.last;
     enterBox(MOST_OPEN);
     long before = value;
@@ -201,33 +184,6 @@ final class AddendExpansion {
       boolean wasHalved = partsLeft < CheckerLimits.MOST_PARTS_OF_A_BOX - 1;
       credit = Math.min(MOST_CREDIT, credit + (!asks ? 0 : wasHalved ? -STAKE : STAKE));
     }
-    keepPast(own);
-  }
-
-  private void keepPast(Track track) {
-    track.pasts = IntArrays.grow(track.pasts, (track.last + 1) * width);
-    for (int i = 0; i < width; i++) {
-      track.pasts[track.last * width + i] = past[i];
-    }
-  }
-
-  private void learnFromReceives(int firstEvent, int lastEvent) {
-    int[] slots = run.firstReceipts();
-    for (int slot = slots[firstEvent]; slot < slots[lastEvent + 1]; slot++) {
-      int send = run.sendsReceived()[slot];
-      Track sender = trackOf[run.processOf(send)];
-      if (sender.last > 0) {
-        int found = Arrays.binarySearch(sender.states, 0, sender.last + 1, run.number(send));
-        learn(sender, found >= 0 ? found : -found - 2);
-      }
-    }
-  }
-
-  /** That place is in the present event's past, and so is its own past. */
-  private void learn(Track track, int place) {
-    for (int i = 0; i < width; i++) {
-      past[i] = Math.max(past[i], track.pasts[place * width + i]);
-    }
   }
 
   /** First asks the order about each track that has more open events than allowed. */
@@ -238,7 +194,7 @@ final class AddendExpansion {
         int middle = (past[i] + end + 1) >>> 1;
         meter.charge(20);
         if (order.needs(own.process, own.states[own.last], track.process, track.states[middle])) {
-          learn(track, middle);
+          past[i] = middle;
         } else {
           end = middle - 1;
         }

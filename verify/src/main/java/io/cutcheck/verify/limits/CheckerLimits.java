@@ -77,9 +77,6 @@ public final class CheckerLimits {
   /** The parts into which an induction halves the box of one event. */
   public static final int MOST_PARTS_OF_A_BOX = 4096;
 
-  /** The entries of an induction's vector clocks that are kept, at four bytes each. */
-  public static final long MOST_KEPT_ENTRIES = 32_000_000;
-
   /** The combinations of its variables' values that an equation is tried on. */
   public static final int MOST_COMBINATIONS = 1 << 16;
 
