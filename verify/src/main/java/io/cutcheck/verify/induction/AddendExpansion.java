@@ -3,6 +3,7 @@ package io.cutcheck.verify.induction;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.MessageEliminator;
@@ -72,12 +73,15 @@ final class AddendExpansion {
   private final EventEffect effect;
   private final Track[] trackOf;
 
+  /** Under a bound on skew, each event's place in an order that keeps to the clocks; else null. */
+  private final int[] ranks;
+
   /** The first so many are the present addend's, in order of process. */
   private final Track[] tracks;
 
   private int width;
 
-  /** Each has a time in its high half and an event in the low. */
+  /** Each has a rank in its high half and an event in the low. */
   private final LongArrayList events = new LongArrayList();
 
   private final IntArrayList product = new IntArrayList();
@@ -100,7 +104,25 @@ final class AddendExpansion {
     this.meter = meter;
     this.effect = new EventEffect(run.processes(), meter);
     this.trackOf = IntStream.range(0, run.processes()).mapToObj(Track::new).toArray(Track[]::new);
+    this.ranks = order.order.hasTicks() ? ranksByTick(order.order) : null;
     this.tracks = new Track[run.processes()];
+  }
+
+  /** The sort is stable, so the result keeps to the messages too. */
+  private int[] ranksByTick(HappenedBefore ticked) {
+    meter.charge(4L * run.events());
+    int[] next = new int[ticked.first(ticked.processes()) - run.events() + 2];
+    for (int event = 0; event < run.events(); event++) {
+      next[ticked.lastTickBefore(event) + 1]++;
+    }
+    for (int tick = 1; tick < next.length; tick++) {
+      next[tick] += next[tick - 1];
+    }
+    int[] places = new int[run.events()];
+    for (int event : run.topologicalOrder()) {
+      places[event] = next[ticked.lastTickBefore(event)]++;
+    }
+    return places;
   }
 
   void expand(Part newAddend, Polynomial into) {
@@ -153,7 +175,7 @@ final class AddendExpansion {
   }
 
   private void note(int event, int process) {
-    events.add((long) order.timeOf(event) << Integer.SIZE | event);
+    events.add((long) (ranks == null ? run.rank(event) : ranks[event]) << Integer.SIZE | event);
     if (trackOf[process].last == NOT_IN_ADDEND) {
       trackOf[process].last = 0;
       int index = width++;

@@ -26,13 +26,14 @@ public final class Induction {
   private final Precedence order;
   private final TermBuilder terms;
   private final Meter meter;
-  private final AddendExpansion expansion;
+
+  /** Null until an addend is not linear. */
+  private AddendExpansion expansion;
 
   public Induction(HappenedBefore order, TermBuilder terms, Meter meter) {
     this.order = new Precedence(order, List.of(), meter);
     this.terms = terms;
     this.meter = meter;
-    this.expansion = new AddendExpansion(this.order, meter);
   }
 
   /**
@@ -74,8 +75,13 @@ public final class Induction {
       } else if (nonLinear++ == 0) {
         waiting = addend;
       } else {
-        expansion.expand(addend, polynomial);
+        expand(addend);
       }
+    }
+
+    private void expand(Part addend) {
+      expansion = expansion == null ? new AddendExpansion(order, meter) : expansion;
+      expansion.expand(addend, polynomial);
     }
 
     Optional<GroundTerm> finish() {
@@ -86,7 +92,7 @@ public final class Induction {
         return Optional.of(terms.sum(constant, linear));
       }
       if (waiting != null) {
-        expansion.expand(waiting, polynomial);
+        expand(waiting);
       }
       if (!polynomial.isLinear()) {
         return Optional.empty();

@@ -61,7 +61,7 @@ final class Polynomial {
 
   private boolean follows(int later, int event) {
     meter.charge(20);
-    return order.timeOf(later) > order.timeOf(event)
+    return later != event
         && order.needs(
             run.processOf(later), run.number(later), run.processOf(event), run.number(event));
   }

@@ -54,7 +54,7 @@ public final class Precedence {
     return chains;
   }
 
-  /** A number that rises along the order. */
+  /** A number that rises along each process and message, and tends to with the ticks. */
   public int timeOf(int event) {
     chains();
     return longest.lamportTimes()[event] + order.lastTickBefore(event);

@@ -3,7 +3,9 @@ package io.cutcheck.verify.induction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Queries;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.fit.Fitter;
@@ -25,6 +27,7 @@ import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +123,25 @@ class InductionTest {
     assertThat(finding(trace, question.withSkew(ClockSkew.parse("0")), INDUCTION, 30_000_000))
         .isEqualTo(Finding.Level.IN_FULL);
     assertThat(finding(trace, question, INDUCTION, 30_000_000)).isNotEqualTo(Finding.Level.IN_FULL);
+  }
+
+  /** The writer logs more events, so by Lamport times each write comes after its read. */
+  @Test
+  void theClocksMayOrderEventsAgainstTheirLamportTimes() {
+    var writes = new StringBuilder();
+    var reads = new StringBuilder();
+    for (int n = 1; n <= 3_000; n++) {
+      writes.append("{}\n{}\n{\"ts\":%d,\"set\":{\"n\":%d}}\n".formatted(10 * n, n));
+      reads.append("{\"ts\":%d,\"set\":{\"n\":%d}}\n".formatted(10 * n + 5, n));
+    }
+    Map<String, String> logs = Map.of("w.jsonl", writes.toString(), "r.jsonl", reads.toString());
+    var run = new Run(new RandomRun("no messages", logs).trace());
+    Expr breach =
+        Queries.parse("possibly max(p.n for p in procs) - proc(\"w\").n != 0").predicate();
+    var order = new RunClocks(run).order(ClockSkew.parse("1"));
+    Meter meter = Meter.of(5_000_000, SafePoint.ON_INTERRUPT);
+    assertThat(Grounding.of(breach, true, order, new RunColumns(run), meter))
+        .isEqualTo(Constant.ZERO);
   }
 
   private static Finding.Level finding(
