@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.simulation;
 
-import io.cutcheck.cluster.catalog.VersionedTree;
 import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.peer.Member;

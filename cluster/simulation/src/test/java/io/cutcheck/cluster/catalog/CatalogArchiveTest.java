@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.VersionedTree;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;

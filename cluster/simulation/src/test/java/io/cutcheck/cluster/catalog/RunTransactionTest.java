@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.VersionedTree;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,5 +1,8 @@
-package io.cutcheck.cluster.catalog;
+package io.cutcheck.cluster.simulation;
 
+import io.cutcheck.cluster.catalog.Znode;
+import io.cutcheck.cluster.catalog.ZnodeOp;
+import io.cutcheck.cluster.catalog.ZnodeTree;
 import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
@@ -9,7 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * The rules of a {@link ZnodeTree}, in memory, for this module's tests and for the simulation. It
+ * The rules of a {@link ZnodeTree}, in memory, for the simulation and for the catalog's tests. It
  * keeps every earlier state, so that a reader can lag.
  */
 public final class VersionedTree {

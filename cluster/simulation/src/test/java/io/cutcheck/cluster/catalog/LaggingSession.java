@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.VersionedTree;
 import java.io.Closeable;
 import java.util.List;
 import java.util.Optional;
