@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.coordination;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Collection;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,16 +17,22 @@ import org.apache.zookeeper.client.HostProvider;
  * and keeps only the random one of up to a second. A client without one waits longer the larger the
  * cluster is, so that servers which are starting see the same few attempts a second from any number
  * of nodes.
+ *
+ * <p>A client with a session also passes over servers whose machines do not answer at once, unless
+ * none does. An attempt on a leader whose machine has died would cost a third of the session, and
+ * outlast the election.
  */
 final class ReconnectBackoff implements HostProvider {
   private static final int MILLIS_A_NODE = 8;
   private static final int MILLIS_A_FAILURE = 250;
   private static final int LONGEST_MILLIS = 8000;
+  private static final int PROBE_MILLIS = 250;
 
   private final HostProvider servers;
   private final IntSupplier crowd;
   private final CountDownLatch noMorePauses = new CountDownLatch(1);
   private int failures;
+  private volatile boolean hasSession;
 
   ReconnectBackoff(HostProvider servers, IntSupplier crowd) {
     this.servers = servers;
@@ -40,7 +48,21 @@ final class ReconnectBackoff implements HostProvider {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return servers.next(0);
+    InetSocketAddress server = servers.next(0);
+    for (int tried = 1; hasSession && tried <= servers.size() && !accepts(server); tried++) {
+      server = servers.next(0);
+    }
+    return server;
+  }
+
+  /** Its kernel answers, however busy the server is. */
+  private static boolean accepts(InetSocketAddress server) {
+    try (var probe = new Socket()) {
+      probe.connect(server, PROBE_MILLIS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** A node that has never joined can tell a crowd only by how often it is turned away. */
@@ -61,6 +83,7 @@ final class ReconnectBackoff implements HostProvider {
 
   @Override
   public void onConnected() {
+    hasSession = true;
     end();
     servers.onConnected();
   }
