@@ -104,8 +104,12 @@ final class RepairQueue {
     return lastCopies;
   }
 
-  List<DueRuns> otherLanes() {
-    return List.of(repairs, reviews);
+  DueRuns repairs() {
+    return repairs;
+  }
+
+  DueRuns reviews() {
+    return reviews;
   }
 
   private DueRuns laneOf(String run) {

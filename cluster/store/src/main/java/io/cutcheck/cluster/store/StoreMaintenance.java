@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(StoreMaintenance.class);
-  private static final int WORKERS_A_LANE = 2;
+  private static final int REVIEW_WORKERS = 2;
+
+  /** Repairing a small run is nearly all waiting, for peers, their disks and the catalog. */
+  private static final int REPAIR_WORKERS = 6;
 
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
   private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
@@ -78,18 +81,21 @@ final class StoreMaintenance {
   void start() {
     disk.onDamage(run -> repairs.lacking(run, Duration.ZERO));
     peers.onChange(repairs::joined, node -> repairs.left(node, settings.repairAfter()));
-    for (int i = 0; i < WORKERS_A_LANE; i++) {
-      // Nothing in this lane is throttled, or a run that has just got a second copy would block it.
-      tasks.repeat("repair", Duration.ZERO, () -> review(repairs.lastCopies().take(), false));
-      for (DueRuns lane : repairs.otherLanes()) {
-        tasks.repeat("repair", Duration.ZERO, () -> review(lane.take(), true));
-      }
-    }
+    // Nothing in this lane is throttled, or a run that has just got a second copy would block it.
+    work(repairs.lastCopies(), REPAIR_WORKERS, false);
+    work(repairs.repairs(), REPAIR_WORKERS, true);
+    work(repairs.reviews(), REVIEW_WORKERS, true);
     tasks.repeat("anti-entropy scan", Duration.ofSeconds(1), this::scan);
     Duration sweepEvery = Collections.min(List.of(SWEEP_EVERY, settings.retention().dividedBy(4)));
     tasks.repeat("set-aside sweep", sweepEvery, () -> collector.sweepSetAside(retention));
     tasks.repeat("scrub", Duration.ZERO, new Scrubber(disk, tasks)::scrubForAWhile);
     tasks.repeat("sample", Duration.ofSeconds(5), this::sample);
+  }
+
+  private void work(DueRuns lane, int workers, boolean mayWait) {
+    for (int i = 0; i < workers; i++) {
+      tasks.repeat("repair", Duration.ZERO, () -> review(lane.take(), mayWait));
+    }
   }
 
   private void review(String run, boolean mayWait) throws InterruptedException {
