@@ -104,7 +104,7 @@ public final class Node implements AutoCloseable {
       jobs =
           NodeServices.create(
               settings.jobs(), settings.search(), catalog, peers, store, metrics, tasks);
-      store.limitRepair(settings.repairBytesASecond(), jobs.scheduler()::isBusy);
+      store.limitRepair(settings.repairBytesASecond(), jobs.scheduler()::usesAllCores);
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
       settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
       addRoutes();

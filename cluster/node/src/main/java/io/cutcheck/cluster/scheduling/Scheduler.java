@@ -119,6 +119,11 @@ public final class Scheduler {
     return recentUse >= BUSY_FROM;
   }
 
+  /** Whether every core has work other than spare work, at this moment. */
+  public synchronized boolean usesAllCores() {
+    return permits.stream().filter(p -> p.workClass != WorkClass.SPARE).count() >= cores;
+  }
+
   /** The core time that a class of work has had since the node started. */
   public synchronized Duration timeUsedBy(WorkClass workClass) {
     return Duration.ofNanos(allocator.usedNanos(workClass));

@@ -9,25 +9,35 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
- * Gives repair and catching up their share of a node. While the node is busy checking, the copies
- * that it sends and receives for them move at one rate between them. An idle node is not limited.
+ * Gives repair and catching up their share of a node: all the time in which a core has nothing else
+ * to do, and otherwise one rate of bytes for the copies that it sends and receives between them.
  *
  * <p>The share is a rate of bytes, and not a turn on a core, because a copy takes two nodes at once
- * and much of its cost is in their kernels. The slower side sets the pace.
+ * and much of its cost is in their kernels. The slower side sets the pace. A copy moves in bursts,
+ * since a trickle of small packets costs those kernels several times as much.
  */
 final class RepairThrottle {
+  /** A burst has the bytes of this much time. */
+  private static final Duration BURST = Duration.ofSeconds(1);
+
+  /** However many copies share the rate, none may pass for silent. */
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
   private final Clock clock;
   private volatile BooleanSupplier busy = () -> false;
-  private long bytesASecond;
-  private long freeAtNanos;
+  private volatile long burstBytes = Long.MAX_VALUE;
+  private long bytesLeftInBurst;
+  private long nextBurstAtNanos;
 
   RepairThrottle(Clock clock) {
     this.clock = clock;
-    this.freeAtNanos = clock.nanoTime();
+    this.nextBurstAtNanos = clock.nanoTime();
   }
 
-  synchronized void limit(long rate, BooleanSupplier whileBusy) {
-    bytesASecond = rate;
+  void limit(long bytesASecond, BooleanSupplier whileBusy) {
+    burstBytes = Math.max(1, bytesASecond * BURST.toMillis() / 1000);
     busy = whileBusy;
   }
 
@@ -36,24 +46,34 @@ final class RepairThrottle {
       @Override
       public int read(byte[] buffer, int from, int length) throws IOException {
         int count = super.read(buffer, from, length);
-        if (count > 0 && busy.getAsBoolean()) {
-          try {
-            clock.sleep(delayFor(count));
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the copy was cancelled");
-          }
+        if (count > 0) {
+          awaitShare(count);
         }
         return count;
       }
     };
   }
 
-  /** A reader waits for the bytes of those before it. Its own delay the next. */
-  private synchronized Duration delayFor(int bytes) {
-    long now = clock.nanoTime();
-    long delay = Math.max(0, freeAtNanos - now);
-    freeAtNanos = now + delay + Duration.ofSeconds(bytes).toNanos() / bytesASecond;
-    return Duration.ofNanos(delay);
+  private void awaitShare(int bytes) throws InterruptedIOException {
+    long start = clock.nanoTime();
+    try {
+      while (busy.getAsBoolean() && !take(bytes, clock.hasElapsed(LONGEST_PAUSE, start))) {
+        clock.sleep(LOOK_EVERY);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the copy was cancelled");
+    }
+  }
+
+  /** What overdraws a burst is taken from the next ones. */
+  private synchronized boolean take(int bytes, boolean overdue) {
+    if (clock.nanoTime() - nextBurstAtNanos >= 0) {
+      nextBurstAtNanos = clock.nanoTime() + BURST.toNanos();
+      bytesLeftInBurst = Math.min(0, bytesLeftInBurst) + burstBytes;
+    }
+    boolean granted = overdue || bytesLeftInBurst > 0;
+    bytesLeftInBurst -= granted ? bytes : 0;
+    return granted;
   }
 }
