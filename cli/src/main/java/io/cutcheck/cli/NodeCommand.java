@@ -94,7 +94,7 @@ final class NodeCommand implements Callable<Integer> {
       description =
           "What a busy node sends and receives a second, for each core, to restore copies"
               + DEFAULT)
-  private long repairMib = 4;
+  private long repairMib = 6;
 
   @Option(
       names = "--disk-reserve",

@@ -103,8 +103,15 @@ public final class Node implements AutoCloseable {
       store = openStore();
       jobs =
           NodeServices.create(
-              settings.jobs(), settings.search(), catalog, peers, store, metrics, tasks);
-      store.limitRepair(settings.repairBytesASecond(), jobs.scheduler()::usesAllCores);
+              settings.jobs(),
+              settings.search(),
+              catalog,
+              peers,
+              store,
+              metrics,
+              tasks);
+      store.limitRepair(
+          settings.repairBytesASecond(), jobs.scheduler()::isBusy, jobs.scheduler()::usesAllCores);
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
       settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
       addRoutes();

@@ -130,6 +130,10 @@ public final class ReplicaFetcher {
         if (scratch.freeBytes() < blob.bytes() && disk.files(request.run()).isEmpty()) {
           throw new Unavailable("this node's disk is full");
         }
+        // The reports that follow a trace are small, and only their sender counts them.
+        if (request.paced() && blob.equals(request.files().getFirst())) {
+          throttle.awaitTurn(blob.bytes());
+        }
         Optional<HashedFile> here = scratch.borrow(request.run(), blob);
         try (HashedFile spool =
             here.isPresent()
@@ -211,7 +215,7 @@ public final class ReplicaFetcher {
         nodes,
         paced,
         in -> {
-          HashedFile spool = scratch.spool(paced ? throttle.paced(in) : in, blob.bytes());
+          HashedFile spool = scratch.spool(in, blob.bytes());
           if (spool.blob().equals(blob)) {
             return spool;
           }

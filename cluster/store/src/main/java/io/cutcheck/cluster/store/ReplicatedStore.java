@@ -257,8 +257,9 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
-  public void limitRepair(long bytesASecond, BooleanSupplier whileBusy) {
-    throttle.limit(bytesASecond, whileBusy);
+  public void limitRepair(
+      long bytesASecond, BooleanSupplier whileBusy, BooleanSupplier coresInUse) {
+    throttle.limit(bytesASecond, whileBusy, coresInUse);
   }
 
   @Override

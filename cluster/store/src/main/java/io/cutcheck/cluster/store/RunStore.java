@@ -67,8 +67,13 @@ public interface RunStore {
   /** A hint that the node is busy moving bytes, and should get no new copies for a while. */
   void avoid(String node);
 
-  /** Limits the bytes that this node sends and receives to restore copies, while it is busy. */
-  void limitRepair(long bytesASecond, BooleanSupplier whileBusy);
+  /**
+   * Limits the bytes that this node sends and receives to restore copies, while it is busy.
+   *
+   * @param whileBusy whether it has lately been checking
+   * @param coresInUse whether it has no idle core at this moment
+   */
+  void limitRepair(long bytesASecond, BooleanSupplier whileBusy, BooleanSupplier coresInUse);
 
   ScratchFolder scratch();
 

@@ -71,6 +71,32 @@ class RepairShareTest {
   }
 
   @Test
+  void repairYieldsToCoresThatAreNeverIdleAndStillEnds() {
+    var took = new ArrayList<Duration>();
+    for (boolean neverIdle : List.of(false, true)) {
+      play(
+          true,
+          (cluster, stores) -> {
+            cluster
+                .nodes()
+                .forEach(
+                    node ->
+                        stores.of(node).limitRepair(BYTES_A_SECOND, () -> true, () -> neverIdle));
+            long start = cluster.clock().nanoTime();
+            cluster.node("n1").kill();
+            while (!withFewerCopiesThan(3, cluster).isEmpty()) {
+              cluster.clock().sleep(Duration.ofSeconds(1));
+            }
+            took.add(cluster.clock().since(start));
+          });
+    }
+    Duration withGaps =
+        took.subList(0, took.size() / 2).stream().reduce(Duration.ZERO, Duration::plus);
+    Duration without = took.stream().reduce(Duration.ZERO, Duration::plus).minus(withGaps);
+    assertThat(without).isBetween(withGaps.multipliedBy(5).dividedBy(4), withGaps.multipliedBy(2));
+  }
+
+  @Test
   void aLastCopyWaitsNeitherForOtherRepairsNorForTheThrottle() {
     play(
         true,
@@ -102,7 +128,8 @@ class RepairShareTest {
             cluster.clock().sleep(Duration.ofSeconds(20));
             cluster
                 .nodes()
-                .forEach(node -> stores.of(node).limitRepair(BYTES_A_SECOND, () -> busy));
+                .forEach(
+                    node -> stores.of(node).limitRepair(BYTES_A_SECOND, () -> busy, () -> false));
             scenario.play(cluster, stores);
           }
         });

@@ -171,7 +171,8 @@ public final class BucketStore implements RunStore {
   }
 
   @Override
-  public void limitRepair(long bytesASecond, BooleanSupplier whileBusy) {
+  public void limitRepair(
+      long bytesASecond, BooleanSupplier whileBusy, BooleanSupplier coresInUse) {
     // The object store repairs itself.
   }
 
