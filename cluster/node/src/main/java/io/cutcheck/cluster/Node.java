@@ -34,6 +34,7 @@ import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.reports.IssueService;
 import io.cutcheck.cluster.s3.S3Service;
 import io.cutcheck.cluster.s3.SourceBuckets;
+import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.services.Handover;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.CatalogRebuilder;
@@ -105,6 +106,7 @@ public final class Node implements AutoCloseable {
           NodeServices.create(
               settings.jobs(),
               settings.search(),
+              Processor.SYSTEM,
               catalog,
               peers,
               store,

@@ -15,6 +15,7 @@ import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.services.CheckingSettings;
 import io.cutcheck.cluster.services.NodeServices;
@@ -74,6 +75,7 @@ public final class Neighbour implements AutoCloseable {
         NodeServices.create(
             work,
             new SearchSettings(Duration.ofDays(1), Optional.empty()),
+            Processor.SYSTEM,
             catalog,
             peers,
             store,

@@ -1,31 +1,21 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.PeerEndpoint.Download;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.RunStore;
-import io.cutcheck.cluster.upload.UploadForwarder.Offer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 
 /** The calls that nodes make to each other. They are no part of the public API. */
 public record PeerRoutes(RunStore store, NodeServices jobs) {
-  private static final int MOST_BYTES = 2 << 20;
   private static final int BUFFER_BYTES = 128 << 10;
 
   public void addTo(Routes routes) {
     store.endpoints().forEach(endpoint -> add(routes, endpoint));
-    routes.peer(
-        "GET", "/peer/backlog", call -> call.reply(200, jobs.uploads().admission().backlog()));
-    routes.peer("POST", "/peer/uploads", this::upload);
-    routes.peer("GET", "/peer/uploads/{upload}", this::offered);
-    routes.peer("POST", "/peer/progress", this::progress);
-    routes.peer("POST", JobCanceller.REVIEW_PATH, this::reviewJobs);
+    jobs.endpoints().forEach(endpoint -> add(routes, endpoint));
     routes.peer("POST", "/peer/knock", HttpCall::replyEmpty);
   }
 
@@ -40,15 +30,6 @@ public record PeerRoutes(RunStore store, NodeServices jobs) {
       case Download download -> send(call, download);
       case Object value -> call.reply(200, value);
     }
-  }
-
-  private void offered(HttpCall call) throws IOException {
-    Path file =
-        jobs.uploads()
-            .forwarder()
-            .offered(call.name("upload"))
-            .orElseThrow(() -> HttpProblem.notFound("such file here"));
-    send(call, new Download(file, in -> in));
   }
 
   private static void send(HttpCall call, Download download) throws IOException {
@@ -66,18 +47,5 @@ public record PeerRoutes(RunStore store, NodeServices jobs) {
     } catch (NoSuchFileException removedMeanwhile) {
       throw HttpProblem.notFound("such file here");
     }
-  }
-
-  private void upload(HttpCall call) throws IOException, InterruptedException {
-    call.reply(200, jobs.uploads().accept(call.json(Offer.class, MOST_BYTES)));
-  }
-
-  private void reviewJobs(HttpCall call) throws IOException {
-    jobs.dispatcher().review();
-    call.replyEmpty();
-  }
-
-  private void progress(HttpCall call) throws IOException {
-    call.reply(200, jobs.reports().progressHere(call.json(CheckId.class, MOST_BYTES)));
   }
 }

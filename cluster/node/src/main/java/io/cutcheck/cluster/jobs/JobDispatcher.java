@@ -38,6 +38,9 @@ public final class JobDispatcher {
    */
   private static final int KEPT_TRACES_DIVISOR = 3;
 
+  /** A job that has changed hands is late already, so new uploads had better pause another. */
+  private static final int MOVED_JOBS_WEIGHT = 2;
+
   /**
    * A job that an upload is about to record. It is held, so that it does not start before it has
    * the upload's trace. Closing it puts it in line, where it is dropped if it was never recorded.
@@ -54,7 +57,12 @@ public final class JobDispatcher {
       boolean fits =
           kept == 0 || kept + run.memoryBytes() <= scheduler.memoryBytes() / KEPT_TRACES_DIVISOR;
       job =
-          QueuedJob.uploaded(job.id(), run, Optional.of(trace).filter(_ -> fits), clock.nanoTime());
+          QueuedJob.uploaded(
+              job.id(),
+              run,
+              Optional.of(trace).filter(_ -> fits),
+              scheduler.cost(run.memoryBytes()),
+              clock.nanoTime());
     }
 
     @Override
@@ -192,9 +200,10 @@ public final class JobDispatcher {
     Suite suite = suites.of(check.get());
     boolean alone = RetryPolicy.runsAlone(claim) && workClass != WorkClass.LONG;
     long memory = alone ? Permit.ALL_MEMORY : TraceLoader.memoryToCheck(run.record(), suite);
+    long cost = scheduler.cost(run.record().memoryBytes());
     Permit permit =
         scheduler.request(
-            workClass, job.history(), memory, TraceLoader.cost(run.record().memoryBytes()));
+            workClass, job.history(), memory, claim.moved() ? MOVED_JOBS_WEIGHT * cost : cost);
     queue.passedOn(workClass);
     while (!permit.awaitAdmission(POLL)) {
       if (queue.changes(workClass) != changesSeen) {

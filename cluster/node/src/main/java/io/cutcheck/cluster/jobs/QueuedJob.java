@@ -37,6 +37,7 @@ final class QueuedJob {
   private RunRecord uploaded;
 
   private SoftReference<Trace> trace;
+  private long cost;
 
   QueuedJob(CheckId id, JobOrigin origin, long nowNanos) {
     this(id, origin, nowNanos, origin == JobOrigin.UPLOAD ? nowNanos - HEAD_START_NANOS : nowNanos);
@@ -58,7 +59,8 @@ final class QueuedJob {
    * The first check of a run that this node has just recorded. Its trace gives way if the heap is
    * short.
    */
-  static QueuedJob uploaded(CheckId id, RunRecord run, Optional<Trace> trace, long nowNanos) {
+  static QueuedJob uploaded(
+      CheckId id, RunRecord run, Optional<Trace> trace, long cost, long nowNanos) {
     var job =
         new QueuedJob(
             id,
@@ -66,6 +68,7 @@ final class QueuedJob {
             nowNanos,
             trace.isPresent() ? nowNanos : nowNanos + SETBACK_NANOS);
     job.uploaded = run;
+    job.cost = cost;
     job.trace = trace.map(SoftReference::new).orElse(null);
     return job;
   }
@@ -84,7 +87,7 @@ final class QueuedJob {
 
   /** What it adds to the backlog while it waits. That of a job from elsewhere is not known yet. */
   long cost() {
-    return uploaded == null ? 0 : TraceLoader.cost(uploaded.memoryBytes());
+    return uploaded == null ? 0 : cost;
   }
 
   long queuedAtNanos() {

@@ -72,11 +72,6 @@ public final class TraceLoader {
         + (long) (indexed * INDEXES_A_TRACE * traceBytes);
   }
 
-  /** The size of the work on a trace, as the scheduler's backlog counts it. */
-  public static long cost(long traceBytes) {
-    return 1 + (traceBytes >> 20);
-  }
-
   /** For a caller that has a permit for the memory. Only what it asks to {@code keep} is cached. */
   public Trace load(RunEntry run, boolean keep) throws IOException {
     Trace trace = cache.getIfPresent(run.record().trace());

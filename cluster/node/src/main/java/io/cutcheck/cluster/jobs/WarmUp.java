@@ -13,6 +13,7 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.TimeLimits;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.query.Question;
@@ -42,7 +43,7 @@ public final class WarmUp {
   private static final int JOBS_A_QUEUE = 2;
 
   /** A smaller run is checked quickly even by a cold node. */
-  private static final int LEAST_EVENTS = 200_000;
+  private static final int LEAST_COST = 20;
 
   /** After one, the next check still took nearly twice as long as a warm one. */
   private static final int PASSES = 2;
@@ -98,7 +99,9 @@ public final class WarmUp {
       for (Queued job : jobs) {
         RunEntry run = catalog.runs().read(job.id().run());
         Optional<CheckEntry> check = catalog.checks().read(job.id()).filter(WarmUp::isHarmless);
-        if (run.exists() && run.record().events() >= LEAST_EVENTS && check.isPresent()) {
+        if (run.exists()
+            && scheduler.cost(run.record().memoryBytes()) >= LEAST_COST
+            && check.isPresent()) {
           return Optional.of(new Rehearsal(run, suites.of(check.get())));
         }
       }
@@ -146,10 +149,10 @@ public final class WarmUp {
     Trace trace = loader.load(job.run(), false);
     var checker = new Checker(trace);
     for (Question question : job.suite().questions()) {
+      permit.beginQuestion(WorkClass.SPARE, TimeLimits.NONE);
       permit.reach();
-      Duration deadline = permit.questionTime().plus(LONGEST_QUESTION);
       try {
-        checker.check(question, options.withSafePoint(() -> stopAt(deadline, permit)));
+        checker.check(question, options.withSafePoint(() -> stopIfSlow(permit)));
       } catch (CancellationException stopped) {
         checker = new Checker(trace); // What it has cached may be half made.
       }
@@ -157,9 +160,9 @@ public final class WarmUp {
     return null;
   }
 
-  private static void stopAt(Duration deadline, Permit permit) {
-    permit.reach();
-    if (permit.questionTime().compareTo(deadline) > 0) {
+  private static void stopIfSlow(Permit permit) {
+    WorkerThread.SAFE_POINT.reach();
+    if (permit.questionTime().compareTo(LONGEST_QUESTION) > 0) {
       throw new CancellationException("the next question's turn");
     }
   }

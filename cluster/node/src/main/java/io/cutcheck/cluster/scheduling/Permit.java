@@ -27,12 +27,14 @@ public final class Permit implements SafePoint, AutoCloseable {
     CLOSED
   }
 
+  final Scheduler scheduler;
+  final Clock clock;
   final ServiceHistory history;
-  final long cost;
   final long requestedAtNanos;
   final boolean acknowledges;
   volatile WorkClass workClass;
   volatile long memory;
+  volatile long cost;
   volatile TimeLimits limits = TimeLimits.NONE;
   volatile long questionNanos;
   volatile boolean admitted;
@@ -42,8 +44,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   boolean wantsCore;
   boolean waitsForIo;
 
-  private final Scheduler scheduler;
-  private final Clock clock;
+  private final long fullCost;
   private final Semaphore changed = new Semaphore(0);
 
   Permit(
@@ -59,6 +60,7 @@ public final class Permit implements SafePoint, AutoCloseable {
     this.workClass = workClass;
     this.history = history;
     this.memory = memory;
+    this.fullCost = cost;
     this.cost = cost;
     this.acknowledges = acknowledges;
     this.requestedAtNanos = clock.nanoTime();

@@ -36,6 +36,7 @@ public final class Scheduler {
 
   private final int cores;
   private final long memoryBytes;
+  private final Processor processor;
   private final Clock clock;
   private final List<Permit> permits = new ArrayList<>();
   private final InteractiveBoost boost;
@@ -44,7 +45,8 @@ public final class Scheduler {
   private volatile long decidedAtNanos;
   private double recentUse;
 
-  public Scheduler(int cores, long memoryBytes, Clock clock) {
+  public Scheduler(int cores, long memoryBytes, Processor processor, Clock clock) {
+    this.processor = processor;
     this.cores = cores;
     this.memoryBytes = memoryBytes;
     this.clock = clock;
@@ -56,6 +58,15 @@ public final class Scheduler {
 
   public int cores() {
     return cores;
+  }
+
+  Processor processor() {
+    return processor;
+  }
+
+  /** The size of the work on a trace, as the backlog counts it. */
+  public long cost(long traceBytes) {
+    return processor.cost(traceBytes);
   }
 
   public long memoryBytes() {

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.services;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.jobs.JobCanceller;
@@ -16,6 +17,7 @@ import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
 import io.cutcheck.cluster.jobs.WarmUp;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.reports.BatchHistory;
 import io.cutcheck.cluster.reports.DigestBuilder;
@@ -24,6 +26,7 @@ import io.cutcheck.cluster.reports.OnDemandViews;
 import io.cutcheck.cluster.reports.OnDemandWork;
 import io.cutcheck.cluster.reports.ProofService;
 import io.cutcheck.cluster.reports.ReportReader;
+import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.search.SearchService;
@@ -31,12 +34,14 @@ import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.UploadAdmission;
 import io.cutcheck.cluster.upload.UploadCompressor;
+import io.cutcheck.cluster.upload.UploadForwarder.Offer;
 import io.cutcheck.cluster.upload.UploadPipeline;
 import io.cutcheck.cluster.upload.UploadRecorder;
 import io.cutcheck.cluster.upload.UploadRouter;
 import io.cutcheck.cluster.upload.UploadValidator;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
+import java.util.List;
 
 /** The parts of a node that take uploads, check runs and answer reads. */
 public record NodeServices(
@@ -57,17 +62,19 @@ public record NodeServices(
     DigestBuilder digests,
     DigestCache recentDigests,
     BatchHistory history) {
+  private static final int MOST_BYTES = 2 << 20;
 
   public static NodeServices create(
       CheckingSettings settings,
       SearchSettings search,
+      Processor processor,
       Catalog catalog,
       Peers peers,
       RunStore store,
       MeterRegistry metrics,
       BackgroundTasks tasks) {
     Clock clock = tasks.clock();
-    var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), clock);
+    var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), processor, clock);
     var stages = new StageTimes(metrics, clock);
     // Cached traces are softly held: they give way to checks, so they need no share of their own.
     var loader = new TraceLoader(store, settings.memoryBytes() / 7);
@@ -134,5 +141,23 @@ public record NodeServices(
     takeover.start(tasks);
     stealer.start();
     return dispatcher.start();
+  }
+
+  /** The calls of other nodes that these parts answer. */
+  public List<PeerEndpoint> endpoints() {
+    return List.of(
+        PeerEndpoint.get("/peer/backlog", _ -> uploads.admission().backlog()),
+        PeerEndpoint.post(
+            "/peer/uploads", call -> uploads.accept(call.json(Offer.class, MOST_BYTES))),
+        PeerEndpoint.get(
+            "/peer/uploads/{upload}", call -> uploads.forwarder().offered(call.name("upload"))),
+        PeerEndpoint.post(
+            "/peer/progress", call -> reports.progressHere(call.json(CheckId.class, MOST_BYTES))),
+        PeerEndpoint.post(
+            JobCanceller.REVIEW_PATH,
+            _ -> {
+              dispatcher.review();
+              return null;
+            }));
   }
 }

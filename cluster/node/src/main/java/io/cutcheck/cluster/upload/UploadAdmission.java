@@ -3,7 +3,6 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
-import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.WorkClass;
@@ -86,6 +85,10 @@ public final class UploadAdmission {
     return !stopping && peers.isWorker() && scratch.freeBytes() > 0;
   }
 
+  long cost(long estimate) {
+    return scheduler.cost(estimate);
+  }
+
   ForwardingLoad forwardingLoad() {
     return forwardingLoad;
   }
@@ -96,7 +99,7 @@ public final class UploadAdmission {
       return false;
     }
     requireRoom();
-    reserved.addAndGet(TraceLoader.cost(estimate));
+    reserved.addAndGet(scheduler.cost(estimate));
     return true;
   }
 
@@ -120,7 +123,7 @@ public final class UploadAdmission {
 
   /** Ends a reservation when it is first run, and does nothing after that. */
   Runnable releaser(long estimate) {
-    var outstanding = new AtomicLong(TraceLoader.cost(estimate));
+    var outstanding = new AtomicLong(scheduler.cost(estimate));
     return () -> reserved.addAndGet(-outstanding.getAndSet(0));
   }
 

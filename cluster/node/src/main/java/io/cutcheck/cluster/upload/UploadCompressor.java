@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.upload;
 
-import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.WorkerThread;
@@ -25,7 +24,7 @@ public record UploadCompressor(ScratchFolder scratch, Scheduler scheduler) {
       return scratch.duplicate(tar);
     }
     try (Permit permit =
-        scheduler.requestToAcknowledge(0, TraceLoader.cost(tar.blob().bytes() / 4))) {
+        scheduler.requestToAcknowledge(0, scheduler.cost(tar.blob().bytes() / 4))) {
       permit.requireAdmission(LONGEST_WAIT);
       return compress(tar, permit);
     }

@@ -3,8 +3,8 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.PeerEndpoint.Download;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
@@ -73,8 +73,12 @@ public final class UploadForwarder {
   }
 
   /** The tar of an upload that is on offer. */
-  public Optional<Path> offered(String uploadId) {
-    return Optional.ofNullable(offered.get(uploadId));
+  public Download offered(String uploadId) throws Unavailable {
+    Path tar = offered.get(uploadId);
+    if (tar == null) {
+      throw new Unavailable("that upload is no longer on offer");
+    }
+    return new Download(tar, in -> in);
   }
 
   /**
@@ -83,18 +87,18 @@ public final class UploadForwarder {
    * @param backlog this node's, which in a burst changes while the peers are being asked
    */
   Optional<UploadReceipt> pass(
-      UploadRequest upload, ReceivedUpload received, long estimate, LongSupplier backlog)
+      UploadRequest upload, ReceivedUpload received, long estimate, long cost, LongSupplier backlog)
       throws InterruptedException {
     offered.put(uploadId(upload), received.file());
     try {
       for (int round = 0; round < ROUNDS && backlog.getAsLong() >= FORWARD_FROM; round++) {
         List<Bid> bids = bids();
         long own = backlog.getAsLong();
-        Optional<Member> peer = selector.pick(bids, own, TraceLoader.cost(estimate));
+        Optional<Member> peer = selector.pick(bids, own, cost);
         if (peer.isEmpty()) {
           break;
         }
-        forwardingLoad.recordForwarded(TraceLoader.cost(estimate));
+        forwardingLoad.recordForwarded(cost);
         var offer =
             new Offer(
                 upload,

@@ -136,6 +136,7 @@ public final class UploadRouter {
               keeps ? upload.withBytesOn(peers.self().id()) : upload,
               received,
               estimate,
+              admission.cost(estimate),
               admission::backlog);
       if (keeps && receipt.isPresent()) {
         forwardingLoad.recordCopyKept();

@@ -55,7 +55,7 @@ public final class UploadValidator {
    */
   ValidatedRun validate(RunSource logs, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
-    long cost = TraceLoader.cost(estimate);
+    long cost = scheduler.cost(estimate);
     // The reader counts what it may come to hold, which was up to twice what was ever live at once.
     long allowed = SLACK_BYTES + 2 * estimate;
     if (allowed < limits.memoryBytes()) {
@@ -117,7 +117,7 @@ public final class UploadValidator {
   /** Digests cost a tenth of a whole check, so they are made only here, when two tars differ. */
   boolean sameLogs(RunSource logs, RunEntry stored)
       throws RejectedRun, IOException, InterruptedException {
-    long cost = TraceLoader.cost(stored.record().memoryBytes() / 2);
+    long cost = scheduler.cost(stored.record().memoryBytes() / 2);
     try (Permit permit = scheduler.requestToAcknowledge(SLACK_BYTES, cost)) {
       return read(
           permit,

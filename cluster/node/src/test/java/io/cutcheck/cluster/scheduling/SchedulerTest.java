@@ -23,7 +23,10 @@ class SchedulerTest {
   /** One node, and the work that it was given. */
   private record TestNode(SimulatedCluster cluster, Scheduler scheduler, List<SimulatedWork> all) {
     TestNode(SimulatedCluster cluster, int cores) {
-      this(cluster, new Scheduler(cores, MEMORY, cluster.clock()), new ArrayList<>());
+      this(
+          cluster,
+          new Scheduler(cores, MEMORY, Processor.SYSTEM, cluster.clock()),
+          new ArrayList<>());
     }
 
     SimulatedWork start(WorkClass workClass, long memory, Duration needed) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.store.HashedFile;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DamagedUploadTest {
   private static final String EVENT = "{\"set\":{\"x\":1}}\n";
 
-  private final Scheduler scheduler = new Scheduler(1, 1 << 30, Clock.SYSTEM);
+  private final Scheduler scheduler = new Scheduler(1, 1 << 30, Processor.SYSTEM, Clock.SYSTEM);
   private ScratchFolder scratch;
 
   @BeforeEach
