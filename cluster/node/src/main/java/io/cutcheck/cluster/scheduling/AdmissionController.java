@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * checking. Any other class may hold a third, and all of them together two thirds, but one piece of
  * work is never too large by itself. Work that waits for memory holds back all behind it, so it is
  * not starved, unless only the end of long work could make room for it. Long work is preempted when
- * others need its memory and it has had its turn.
+ * others need its memory and it has had its turn, and any check is when an acknowledgement needs
+ * it.
  */
 final class AdmissionController {
   private static final int PLACES_A_CORE = 4;
@@ -56,6 +57,7 @@ final class AdmissionController {
       } else if (wanted > Math.max(0, freeMemory() + overdraft(permit))) {
         boolean blockedByLongWork = wanted > besideLongWork;
         preemptFor(permit, blockedByLongWork && isUrgent(permit));
+        preemptChecksFor(permit);
         heldBack |= isUrgent(permit) || !blockedByLongWork && permit.workClass != WorkClass.SPARE;
       } else if (!heldBack || wanted == 0) {
         permit.memory = wanted;
@@ -77,8 +79,8 @@ final class AdmissionController {
     return permits.stream()
         .filter(p -> !p.admitted && p.stop == null)
         .sorted(
-            Comparator.<Permit, Boolean>comparing(p -> !boost.appliesTo(p.workClass))
-                .thenComparing(p -> !p.acknowledges)
+            Comparator.<Permit, Boolean>comparing(p -> !p.acknowledges)
+                .thenComparing(p -> !boost.appliesTo(p.workClass))
                 .thenComparingLong(AdmissionController::rank))
         .toList();
   }
@@ -132,8 +134,7 @@ final class AdmissionController {
 
   /** Preempts one at a time, since the first may free enough. */
   private void preemptFor(Permit waiter, boolean beforeItsTurnEnds) {
-    if (waiter.workClass == WorkClass.SPARE
-        || admitted(p -> p.stop != null).findAny().isPresent()) {
+    if (waiter.workClass == WorkClass.SPARE || isAnyStopping()) {
       return;
     }
     admitted(p -> p.workClass == WorkClass.SPARE && p.memory > 0)
@@ -146,6 +147,26 @@ final class AdmissionController {
                                 && (beforeItsTurnEnds || p.hasHadItsTurn()))
                     .max(Comparator.comparing(p -> p.history, ServiceHistory.FAVOURED)))
         .ifPresent(victim -> victim.requestStop(Permit.Stop.PREEMPTED));
+  }
+
+  /**
+   * An acknowledgement may wait for other acknowledgements, which are brief, but for nothing else.
+   * Checks give way for it, one at a time: the least urgent class first, and then the latest to
+   * begin. They keep the verdicts that they have.
+   */
+  private void preemptChecksFor(Permit waiter) {
+    long besideChecks = budget + overdraft(waiter) - memoryOf(p -> !p.acknowledges);
+    if (waiter.acknowledges && waiter.memory > besideChecks && !isAnyStopping()) {
+      admitted(p -> !p.acknowledges && p.memory > 0)
+          .max(
+              Comparator.<Permit, WorkClass>comparing(p -> p.workClass)
+                  .thenComparingLong(p -> p.requestedAtNanos))
+          .ifPresent(victim -> victim.requestStop(Permit.Stop.PREEMPTED));
+    }
+  }
+
+  private boolean isAnyStopping() {
+    return admitted(p -> p.stop != null).findAny().isPresent();
   }
 
   private Stream<Permit> admitted(Predicate<Permit> which) {

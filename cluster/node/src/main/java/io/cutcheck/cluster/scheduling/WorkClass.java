@@ -1,6 +1,9 @@
 package io.cutcheck.cluster.scheduling;
 
-/** The kinds of work. When several want the cores, each gets time in proportion to its weight. */
+/**
+ * The kinds of work. When several want the cores, each gets time in proportion to its weight. The
+ * most urgent is listed first.
+ */
 public enum WorkClass {
   /** Validating an upload, and its first check. */
   UPLOAD(45),

@@ -20,7 +20,7 @@ import java.time.Duration;
 /** Parses uploaded logs, which may be hostile, within the memory that the scheduler has granted. */
 public final class UploadValidator {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
-  private static final long SLACK_BYTES = 32 << 20;
+  static final long SLACK_BYTES = 32 << 20;
 
   /** A valid run in memory. Closing it gives the memory back. */
   record ValidatedRun(Trace trace, Permit permit) implements AutoCloseable {

@@ -156,6 +156,32 @@ class SchedulerTest {
   }
 
   @Test
+  void anAcknowledgementTakesTheMemoryOfChecksWhichEndAllTheSame() {
+    SimulatedCluster.playMany(
+        50,
+        cluster -> {
+          RandomGenerator random = cluster.random();
+          var node = new TestNode(cluster, 1 + random.nextInt(3));
+          var classes =
+              List.of(WorkClass.UPLOAD, WorkClass.UPLOAD, WorkClass.RECHECK, WorkClass.AD_HOC);
+          for (int i = 0; i < 6; i++) {
+            node.start(
+                classes.get(random.nextInt(classes.size())),
+                random.nextInt(30, 100),
+                Duration.ofSeconds(10));
+          }
+          for (int i = 0; i < 5; i++) {
+            node.sleep(random.nextInt(3000));
+            try (Permit validation =
+                node.scheduler().requestToAcknowledge(random.nextInt(1, 101), 1)) {
+              assertThat(validation.awaitAdmission(Duration.ofMillis(400))).isTrue();
+            }
+          }
+          node.all().forEach(SimulatedWork::await);
+        });
+  }
+
+  @Test
   void oneValidationMayOverdrawTheMemoryALittleAndALargeOneMayNot() {
     SimulatedCluster.play(
         0,
