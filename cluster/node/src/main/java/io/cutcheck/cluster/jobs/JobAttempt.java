@@ -245,6 +245,10 @@ final class JobAttempt {
     return permit.workClass() == WorkClass.LONG;
   }
 
+  boolean isOutranked() {
+    return permit.isOutranked();
+  }
+
   CheckId id() {
     return job.id();
   }

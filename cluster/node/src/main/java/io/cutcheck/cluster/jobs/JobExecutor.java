@@ -38,6 +38,15 @@ public final class JobExecutor {
   private static final Duration SAVE_EVERY = Duration.ofSeconds(4);
   private static final Duration REVIEW_EVERY = Duration.ofSeconds(2);
 
+  /** What a node is doing about one of its jobs. */
+  public enum Activity {
+    /** No attempt is under way. */
+    IN_LINE,
+    /** It is at a long question, and other long ones have all the cores first. */
+    PAUSED,
+    COMPUTING
+  }
+
   private final Catalog catalog;
   private final Peers peers;
   private final VerdictPublisher publisher;
@@ -75,6 +84,18 @@ public final class JobExecutor {
   /** What this node is doing about the check, if it is running it. */
   public Optional<JobProgress> progress(CheckId id) {
     return Optional.ofNullable(running.get(id)).map(JobAttempt::progress);
+  }
+
+  /** For a node that has a core to spare, and would take one of these jobs. */
+  public List<Activity> activities(List<CheckId> ids) {
+    return ids.stream()
+        .map(running::get)
+        .map(
+            attempt ->
+                attempt == null
+                    ? Activity.IN_LINE
+                    : attempt.isOutranked() ? Activity.PAUSED : Activity.COMPUTING)
+        .toList();
   }
 
   /** The checks that are at a long question here. */

@@ -4,14 +4,17 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.QueueTable.Queued;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.JobExecutor.Activity;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,13 +31,27 @@ import org.slf4j.LoggerFactory;
  * Takes waiting jobs from other nodes' queues when this node has a core to spare. It prefers runs
  * of which the store says that this node reads them cheaply; any other it fetches. A claim guards
  * nothing, so a job that its owner starts in the same moment is at worst done twice.
+ *
+ * <p>Jobs that were never started go first. But faults can also leave a node with many that were,
+ * and for which it has no cores. Those go on from their checkpoints on the thief.
  */
 public final class JobStealer {
+  /** Asks a node for the {@link Activity} of each of some jobs. */
+  public static final String ACTIVITY_PATH = "/peer/jobs/activity";
+
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
   private static final Logger LOG = LoggerFactory.getLogger(JobStealer.class);
   private static final Duration SHORTEST_PAUSE = Duration.ofMillis(200);
 
   /** So the idle nodes of a cluster of any size make at most 100 reads a second between them. */
   private static final Duration PAUSE_A_NODE = Duration.ofMillis(10);
+
+  /**
+   * A first check that is next in line has its trace in its owner's memory, and a thief would have
+   * to read the run again. In a busy night the thief gets an upload of its own before it could
+   * have.
+   */
+  private static final Duration IDLE_BEFORE_READING_AGAIN = Duration.ofSeconds(4);
 
   private static final int SAMPLED_QUEUES = 16;
 
@@ -44,8 +61,16 @@ public final class JobStealer {
   private static final int CANDIDATES_A_CORE = 3 * JOBS_A_CORE;
 
   private record Candidate(RunEntry run, CheckEntry check) {
+    JobClaim claim() {
+      return check.record().claim();
+    }
+
+    boolean wasJustUploaded() {
+      return origin() == JobOrigin.UPLOAD && claim().attempts() == 0 && !claim().moved();
+    }
+
     JobOrigin origin() {
-      return check.record().claim().origin();
+      return claim().origin();
     }
   }
 
@@ -56,6 +81,7 @@ public final class JobStealer {
   private final Function<RunEntry, List<String>> nodesFor;
   private final int cores;
   private boolean lookEverywhere = true;
+  private long busyAtNanos;
 
   /**
    * @param idle whether this node has a core to spare, and is fit to use it
@@ -74,6 +100,7 @@ public final class JobStealer {
     this.idle = idle;
     this.nodesFor = nodesFor;
     this.cores = cores;
+    this.busyAtNanos = tasks.clock().nanoTime();
   }
 
   public void start() {
@@ -82,6 +109,7 @@ public final class JobStealer {
 
   private void stealIfIdle() throws Unavailable, InterruptedException {
     if (!peers.isWorker() || !idle.getAsBoolean()) {
+      busyAtNanos = tasks.clock().nanoTime();
       return;
     }
     // A node that has just joined, or has just found work, is likely to find more.
@@ -105,58 +133,99 @@ public final class JobStealer {
         : Optional.of(nodes.get(candidates[tasks.random().nextInt(candidates.length)]));
   }
 
-  /** Whether it had jobs that it had not started. Another thief may have got them. */
+  /** Whether it had jobs to spare. Another thief may have got them. */
   private boolean stealFrom(String victim) throws Unavailable {
     var queue = new ArrayList<>(catalog.queues().of(victim));
     Collections.shuffle(queue, tasks.random());
     queue.sort(Comparator.comparing(Queued::origin));
-    List<Candidate> waiting =
-        waitingAmong(
+    List<Candidate> candidates =
+        movableAmong(
             queue.stream().limit(CANDIDATES_A_CORE * cores).map(Queued::id).toList(), victim);
-    if (waiting.isEmpty()) {
-      return false;
+    if (queue.size() <= 2 && !tasks.clock().hasElapsed(IDLE_BEFORE_READING_AGAIN, busyAtNanos)) {
+      candidates = candidates.stream().filter(job -> !job.wasJustUploaded()).toList();
     }
-    // Somebody waits for an urgent job, so none may queue up again behind another.
-    int most = waiting.getFirst().origin() == JobOrigin.BACKGROUND ? JOBS_A_CORE * cores : cores;
-    List<RunTransaction> moves =
-        waiting.stream().limit(Math.min(queue.size() / 2, most)).map(this::claim).toList();
+    List<RunTransaction> moves = claimUnstarted(candidates, queue.size() / 2);
+    if (moves.isEmpty()) {
+      moves = claimStalled(candidates, victim);
+    }
     if (!moves.isEmpty() && RunTransaction.commitTogether(moves)) {
       LOG.info("took {} waiting jobs from {}", moves.size(), victim);
       peers.find(victim).ifPresent(node -> peers.tell(node, JobCanceller.REVIEW_PATH));
     }
-    return true;
+    return !moves.isEmpty();
+  }
+
+  private List<RunTransaction> claimUnstarted(List<Candidate> candidates, int fairShare) {
+    List<Candidate> waiting = candidates.stream().filter(job -> job.claim().waits()).toList();
+    // Somebody waits for an urgent job, so none may queue up again behind another.
+    boolean urgent = waiting.stream().anyMatch(job -> job.origin() != JobOrigin.BACKGROUND);
+    return waiting.stream()
+        .limit(Math.min(fairShare, urgent ? cores : JOBS_A_CORE * cores))
+        .map(job -> claim(job, job.claim()))
+        .toList();
+  }
+
+  /** Only the owner knows which started jobs have no core. One is taken, since it may lose work. */
+  private List<RunTransaction> claimStalled(List<Candidate> candidates, String victim) {
+    Optional<Member> owner = peers.find(victim).filter(node -> peers.trusts(node.id()));
+    if (candidates.isEmpty() || owner.isEmpty()) {
+      return List.of();
+    }
+    List<CheckId> ids = candidates.stream().map(job -> job.check().id()).toList();
+    List<Activity> activities = activities(owner.get(), ids);
+    int inLine = activities.indexOf(Activity.IN_LINE);
+    int paused = activities.indexOf(Activity.PAUSED);
+    if (inLine >= 0) {
+      return List.of(claim(candidates.get(inLine), candidates.get(inLine).claim()));
+    }
+    return paused < 0
+        ? List.of()
+        : List.of(
+            claim(candidates.get(paused), RetryPolicy.excused(candidates.get(paused).claim())));
+  }
+
+  /** None if the owner does not say, as one of an older version does not. */
+  private List<Activity> activities(Member owner, List<CheckId> ids) {
+    try {
+      return List.of(peers.post(owner, ACTIVITY_PATH, ids, Activity[].class, ASK_TIMEOUT));
+    } catch (IOException e) {
+      LOG.debug("{} does not say what its jobs are doing: {}", owner.id(), e.getMessage());
+      return List.of();
+    }
   }
 
   /** The most urgent first, and then those that are cheap to read here. */
-  private List<Candidate> waitingAmong(List<CheckId> ids, String owner) throws Unavailable {
+  private List<Candidate> movableAmong(List<CheckId> ids, String owner) throws Unavailable {
     List<RunEntry> runs = catalog.runs().readAll(ids.stream().map(CheckId::run).toList());
     List<Optional<CheckEntry>> checks = catalog.checks().readAll(ids);
-    var waiting = new ArrayList<Candidate>();
+    var movable = new ArrayList<Candidate>();
     for (int i = 0; i < ids.size(); i++) {
       if (runs.get(i).exists()
           && checks.get(i).orElse(null) instanceof CheckEntry check
-          && isWaiting(check.record(), owner)) {
-        waiting.add(new Candidate(runs.get(i), check));
+          && isMovable(check.record(), owner)) {
+        movable.add(new Candidate(runs.get(i), check));
       }
     }
-    waiting.sort(
+    movable.sort(
         Comparator.comparing(Candidate::origin)
             .thenComparing(job -> !nodesFor.apply(job.run()).contains(peers.self().id())));
-    return waiting;
+    return movable;
   }
 
-  private RunTransaction claim(Candidate job) {
-    CheckRecord record = job.check().record();
+  private RunTransaction claim(Candidate job, JobClaim claim) {
     return catalog
         .change(job.run())
-        .update(job.check(), record.with(record.claim().movedTo(peers.self().id())));
+        .update(job.check(), job.check().record().with(claim.movedTo(peers.self().id())));
   }
 
-  /** A job that keeps failing waits on purpose. */
-  private static boolean isWaiting(CheckRecord check, String owner) {
+  /**
+   * A job that is set aside waits on purpose, and one that has failed was sent to its owner so that
+   * it is tried on another node.
+   */
+  private static boolean isMovable(CheckRecord check, String owner) {
     return !check.finished()
         && check.claim().owner().equals(owner)
-        && check.claim().waits()
-        && !RetryPolicy.runsAlone(check.claim());
+        && check.claim().failure() == null
+        && !RetryPolicy.isSetAside(check.claim());
   }
 }

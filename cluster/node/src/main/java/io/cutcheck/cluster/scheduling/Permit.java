@@ -150,6 +150,11 @@ public final class Permit implements SafePoint, AutoCloseable {
     return questionNanos >= limits.turn().toNanos();
   }
 
+  /** Whether this is long work, and as many others as there are cores are favoured over it. */
+  public boolean isOutranked() {
+    return scheduler.isOutranked(this);
+  }
+
   public WorkClass workClass() {
     return workClass;
   }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.scheduling;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -138,6 +139,14 @@ public final class Scheduler {
   /** The core time that a class of work has had since the node started. */
   public synchronized Duration timeUsedBy(WorkClass workClass) {
     return Duration.ofNanos(allocator.usedNanos(workClass));
+  }
+
+  synchronized boolean isOutranked(Permit permit) {
+    return permits.stream()
+        .filter(p -> p.workClass == WorkClass.LONG && p.admitted)
+        .sorted(Comparator.comparing(p -> p.history, ServiceHistory.FAVOURED))
+        .skip(cores)
+        .anyMatch(permit::equals);
   }
 
   boolean isDecisionDue() {

@@ -154,6 +154,9 @@ public record NodeServices(
         PeerEndpoint.post(
             "/peer/progress", call -> reports.progressHere(call.json(CheckId.class, MOST_BYTES))),
         PeerEndpoint.post(
+            JobStealer.ACTIVITY_PATH,
+            call -> executor.activities(List.of(call.json(CheckId[].class, MOST_BYTES)))),
+        PeerEndpoint.post(
             JobCanceller.REVIEW_PATH,
             _ -> {
               dispatcher.review();

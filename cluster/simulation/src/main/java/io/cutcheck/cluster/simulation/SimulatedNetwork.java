@@ -5,7 +5,9 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Transport;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 public final class SimulatedNetwork {
   private static final Duration RETRANSMISSION = Duration.ofSeconds(1);
   private static final int LONGEST_DELAY_MICROS = 20_000;
+  private static final int PACKET_BYTES = 4096;
 
   /** A request as an endpoint sees it. */
   private record Delivered(Map<String, String> values, byte[] body)
@@ -43,11 +46,17 @@ public final class SimulatedNetwork {
     }
   }
 
-  private record Reply(byte[] body, IOException failure) {}
+  /** What it takes of two nodes to move a part of a file between them. It may wait. */
+  public interface TransferCost {
+    void pay(SimulatedNode from, SimulatedNode to, int bytes) throws InterruptedException;
+  }
+
+  private record Reply(InputStream body, IOException failure) {}
 
   private final SimulatedCluster cluster;
   private final Set<List<String>> cuts = new HashSet<>();
   private double lostMessages;
+  private TransferCost transferCost = (_, _, _) -> {};
 
   SimulatedNetwork(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -63,6 +72,11 @@ public final class SimulatedNetwork {
     lostMessages = share;
   }
 
+  /** Until this is called, moving files costs nothing. */
+  public void chargeTransfers(TransferCost cost) {
+    transferCost = cost;
+  }
+
   public void heal() {
     cuts.clear();
     lostMessages = 0;
@@ -75,8 +89,9 @@ public final class SimulatedNetwork {
           Member peer, String path, byte[] body, Duration silence, BodyReader<T> reader)
           throws IOException {
         try {
-          return reader.read(
-              new ByteArrayInputStream(send(caller, peer.id(), path, body, silence)));
+          try (InputStream in = send(caller, peer.id(), path, body, silence)) {
+            return reader.read(in);
+          }
         } catch (InterruptedException e) {
           Thread.currentThread().interrupt();
           throw new IOException("the call was interrupted", e);
@@ -85,7 +100,8 @@ public final class SimulatedNetwork {
     };
   }
 
-  private byte[] send(SimulatedNode caller, String to, String path, byte[] body, Duration silence)
+  private InputStream send(
+      SimulatedNode caller, String to, String path, byte[] body, Duration silence)
       throws IOException, InterruptedException {
     travel();
     var replies = new LinkedBlockingQueue<Reply>();
@@ -105,7 +121,7 @@ public final class SimulatedNetwork {
       if (isLost()) {
         throw new IOException("connection reset");
       }
-      callee.tasks().once(path, () -> replies.add(answer(callee, path, body)));
+      callee.tasks().once(path, () -> replies.add(answer(caller, callee, path, body)));
     }
     Reply reply = cluster.clock().await(silence, replies::poll);
     if (reply == null) {
@@ -121,13 +137,19 @@ public final class SimulatedNetwork {
     return reply.body();
   }
 
-  private static Reply answer(SimulatedNode callee, String path, byte[] body) {
+  private Reply answer(SimulatedNode caller, SimulatedNode callee, String path, byte[] body) {
     try {
       for (PeerEndpoint endpoint : callee.endpoints()) {
         Optional<Map<String, String>> values = match(endpoint.pattern(), path);
         if (values.isPresent() && endpoint.method().equals(body == null ? "GET" : "POST")) {
           return new Reply(
-              encode(endpoint.handler().handle(new Delivered(values.get(), body))), null);
+              switch (endpoint.handler().handle(new Delivered(values.get(), body))) {
+                case null -> InputStream.nullInputStream();
+                case PeerEndpoint.Download download -> stream(download, callee, caller);
+                case Object value ->
+                    new ByteArrayInputStream(HttpJson.MAPPER.writeValueAsBytes(value));
+              },
+              null);
         }
       }
       throw new IOException("there is no such call");
@@ -136,15 +158,25 @@ public final class SimulatedNetwork {
     }
   }
 
-  private static byte[] encode(Object answer) throws IOException {
-    return switch (answer) {
-      case null -> new byte[0];
-      case PeerEndpoint.Download download -> {
-        try (var in = download.filter().apply(Files.newInputStream(download.file()))) {
-          yield in.readAllBytes();
+  /** The file moves as it is read, so its sender may die part of the way. */
+  private InputStream stream(PeerEndpoint.Download download, SimulatedNode from, SimulatedNode to)
+      throws IOException {
+    var file = new ByteArrayInputStream(Files.readAllBytes(download.file()));
+    return new FilterInputStream(download.filter().apply(file)) {
+      @Override
+      public int read(byte[] buffer, int at, int length) throws IOException {
+        int count = super.read(buffer, at, Math.min(length, PACKET_BYTES));
+        try {
+          transferCost.pay(from, to, Math.max(0, count));
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new IOException("the download was interrupted", e);
         }
+        if (from.isKilled()) {
+          throw new IOException("connection reset");
+        }
+        return count;
       }
-      default -> HttpJson.MAPPER.writeValueAsBytes(answer);
     };
   }
 

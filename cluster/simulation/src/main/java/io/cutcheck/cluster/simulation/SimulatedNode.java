@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadFactory;
 public final class SimulatedNode {
   private final String id;
   private final VirtualTimeScheduler scheduler;
+  private final ThreadFactory threads;
   private final BackgroundTasks tasks;
   private final SimulatedSession session;
   private final Peers peers;
@@ -31,7 +32,7 @@ public final class SimulatedNode {
   SimulatedNode(String id, String zone, SimulatedCluster cluster) {
     this.id = id;
     scheduler = cluster.scheduler();
-    ThreadFactory threads =
+    threads =
         VirtualTimeScheduler.threadsRunBy(step -> scheduler.execute(() -> run(step)))
             .uncaughtExceptionHandler(cluster::reportBug)
             .factory();
@@ -51,6 +52,11 @@ public final class SimulatedNode {
 
   public BackgroundTasks tasks() {
     return tasks;
+  }
+
+  /** Makes threads of this process, which stop while it is paused. */
+  public ThreadFactory threads() {
+    return threads;
   }
 
   public Peers peers() {
@@ -101,6 +107,12 @@ public final class SimulatedNode {
     tasks.close();
     resume();
     scheduler.sleep(Duration.ofNanos(1));
+  }
+
+  /** Ends the process and, at once, its session, as a node does that is stopped in good order. */
+  public void leave() throws InterruptedException {
+    kill();
+    session.expire();
   }
 
   public boolean isKilled() {

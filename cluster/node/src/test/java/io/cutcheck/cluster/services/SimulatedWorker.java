@@ -1,0 +1,126 @@
+package io.cutcheck.cluster.services;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.search.SearchSettings;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.StoreSettings;
+import io.cutcheck.cluster.upload.StateOnArrival;
+import io.cutcheck.cluster.upload.UploadRequest;
+import io.cutcheck.query.Report;
+import io.cutcheck.trace.Limits;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+
+/** One process of a one-core node in the simulated cluster: all of it but the HTTP server. */
+final class SimulatedWorker {
+  private static final long MEMORY_BYTES = 1L << 30;
+  private static final StoreSettings STORE =
+      new StoreSettings(3, Duration.ofDays(14), Duration.ofSeconds(10), 0);
+
+  private final SimulatedNode node;
+  private final SimulatedProcessor processor;
+  private final ReplicatedStore store;
+  private final NodeServices services;
+  private boolean ready;
+
+  SimulatedWorker(
+      SimulatedNode node, SimulatedProcessor processor, Path disk, long repairBytesASecond)
+      throws IOException {
+    this.node = node;
+    this.processor = processor;
+    store = new ReplicatedStore(disk, STORE, node.catalog(), node.peers(), node.tasks());
+    services =
+        NodeServices.create(
+            new CheckingSettings(
+                1, MEMORY_BYTES, 0, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT),
+            new SearchSettings(Duration.ofSeconds(5), Optional.empty()),
+            processor,
+            node.catalog(),
+            node.peers(),
+            store,
+            new SimpleMeterRegistry(),
+            node.tasks());
+    store.limitRepair(
+        repairBytesASecond, services.scheduler()::isBusy, services.scheduler()::usesAllCores);
+    node.serve(store.endpoints());
+    node.serve(services.endpoints());
+  }
+
+  /** In the order in which a real node does it. */
+  void catchUp() throws IOException, InterruptedException {
+    node.call(
+        () -> {
+          node.catalog().open();
+          node.catalog().queues().open(node.id());
+          store.bind();
+          store.start();
+          services.start(node.tasks());
+          store.catchUp();
+          services.warmUp().start(node.tasks());
+          return null;
+        });
+    ready = true;
+  }
+
+  /** As on SIGTERM. */
+  void stop() throws IOException, InterruptedException {
+    ready = false;
+    node.call(
+        () -> {
+          new Handover(services, node.tasks().clock()).run();
+          return null;
+        });
+    node.leave();
+  }
+
+  /** For one of the node's own threads, as a client's PUT is. The suite may be null. */
+  Void upload(String run, String suite, byte[] tar, Duration receiving)
+      throws IOException, InterruptedException {
+    node.catalog().catchUp();
+    var found = StateOnArrival.read(node.catalog(), run, suite);
+    node.tasks().clock().sleep(processor.copy(receiving));
+    long nonce = node.tasks().random().nextLong();
+    try (ReceivedUpload received =
+        store.scratch().upload(new ByteArrayInputStream(tar), tar.length)) {
+      services
+          .uploads()
+          .accept(new UploadRequest(run, suite, null, Map.of(), nonce, found, null), received);
+    }
+    return null;
+  }
+
+  /** The same for a client's GET that waits for the final report. */
+  Report awaitReport(CheckId check) throws IOException, InterruptedException {
+    node.catalog().catchUp();
+    return services
+        .reports()
+        .await(check, Duration.ofMinutes(1))
+        .filter(Report::isFinal)
+        .orElseThrow(() -> new Unavailable(check + " is not final yet"));
+  }
+
+  boolean isReady() {
+    return ready && node.isRunning();
+  }
+
+  SimulatedNode node() {
+    return node;
+  }
+
+  SimulatedProcessor processor() {
+    return processor;
+  }
+
+  NodeServices services() {
+    return services;
+  }
+}
