@@ -116,7 +116,7 @@ public final class Coordination implements Membership, AutoCloseable {
     return watcher.isPresent() && server.map(EmbeddedServer::isSettled).orElse(true);
   }
 
-  /** Whether this node's ZooKeeper server leads ZooKeeper just now. For display only. */
+  @Override
   public boolean leadsEnsemble() {
     return server.map(EmbeddedServer::isLeader).orElse(false);
   }

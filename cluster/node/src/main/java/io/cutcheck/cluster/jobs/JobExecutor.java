@@ -35,7 +35,7 @@ public final class JobExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(JobExecutor.class);
   private static final Duration KEEP_RESULT = Duration.ofSeconds(30);
   private static final Duration PAUSE = Duration.ofMillis(500);
-  private static final Duration SAVE_EVERY = Duration.ofSeconds(4);
+  private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
   private static final Duration REVIEW_EVERY = Duration.ofSeconds(2);
 
   /** What a node is doing about one of its jobs. */

@@ -127,6 +127,14 @@ public final class Permit implements SafePoint, AutoCloseable {
     scheduler.update(() -> memory = Math.min(bytes, scheduler.memoryBytes()));
   }
 
+  /**
+   * Lowers what the work counts for in the node's backlog, but never below half. However little is
+   * left, an upload that is sent here pauses it for just as long.
+   */
+  public void setShareLeft(double share) {
+    cost = (long) Math.ceil((1 + share) / 2 * fullCost);
+  }
+
   /** Makes the work stop at its next safe point. */
   public void cancel() {
     scheduler.update(() -> requestStop(Stop.CANCELLED));

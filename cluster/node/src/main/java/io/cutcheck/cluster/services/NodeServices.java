@@ -105,7 +105,8 @@ public record NodeServices(
             stages);
     var warmUp = new WarmUp(catalog, peers, scheduler, loader, suites, settings.options());
     var admission =
-        new UploadAdmission(peers, store.scratch(), scheduler, dispatcher, warmUp::isDone, clock);
+        new UploadAdmission(
+            peers, store.scratch(), scheduler, dispatcher, validator, warmUp::isDone, clock);
     var uploads = new UploadRouter(catalog, peers, store, admission, pipeline, metrics, tasks);
     var onDemand = new OnDemandWork(scheduler, loader, options, clock);
     var proofs = new ProofService(suites, publisher, onDemand);
@@ -124,7 +125,7 @@ public record NodeServices(
             catalog,
             peers,
             tasks,
-            () -> dispatcher.jobs() < settings.cores() && admission.backlog() == 0,
+            () -> dispatcher.jobs() < settings.cores() && admission.isFree(),
             store::nodesFor,
             settings.cores()),
         warmUp,

@@ -32,6 +32,8 @@ public final class UploadAdmission {
    */
   private static final int HELD_A_CORE = 4;
 
+  private static final int LEADERS_RELUCTANCE_DIVISOR = 4;
+
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(45);
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -39,6 +41,7 @@ public final class UploadAdmission {
   private final ScratchFolder scratch;
   private final Scheduler scheduler;
   private final JobDispatcher dispatcher;
+  private final MachineSpeed speed;
   private final BooleanSupplier warm;
   private final Clock clock;
   private final ForwardingLoad forwardingLoad;
@@ -54,12 +57,14 @@ public final class UploadAdmission {
       ScratchFolder scratch,
       Scheduler scheduler,
       JobDispatcher dispatcher,
+      UploadValidator validator,
       BooleanSupplier warm,
       Clock clock) {
     this.peers = peers;
     this.scratch = scratch;
     this.scheduler = scheduler;
     this.dispatcher = dispatcher;
+    this.speed = validator.speed();
     this.warm = warm;
     this.clock = clock;
     this.forwardingLoad = new ForwardingLoad(scheduler.cores(), clock::nanoTime);
@@ -68,7 +73,25 @@ public final class UploadAdmission {
 
   public long backlog() {
     long cold = warm.getAsBoolean() ? 0 : COLD_BACKLOG;
-    return takesRuns() ? cold + forwardingLoad.effectiveBacklog(queued()) : UploadForwarder.FULL;
+    long leading = peers.leadsEnsemble() ? 1 : 0;
+    return takesRuns()
+        ? cold + leading + forwardingLoad.effectiveBacklog(speed.scale(queued()))
+        : UploadForwarder.FULL;
+  }
+
+  /** Whether it is fit for work, and no upload would wait here. */
+  public boolean isFree() {
+    return takesRuns() && warm.getAsBoolean() && forwardingLoad.effectiveBacklog(queued()) == 0;
+  }
+
+  /**
+   * What this node adds to its backlog when it asks whether to pass an upload on. A run that is
+   * lost with ZooKeeper's leader has to wait for the election before it can start again. So the
+   * leader is the last choice among idle nodes, and passes a large upload on to any other that is
+   * idle.
+   */
+  long reluctance(long estimate) {
+    return peers.leadsEnsemble() ? cost(estimate) / LEADERS_RELUCTANCE_DIVISOR : 0;
   }
 
   /** From now on uploads are only passed on. */

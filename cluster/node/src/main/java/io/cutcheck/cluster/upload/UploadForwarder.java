@@ -39,7 +39,9 @@ public final class UploadForwarder {
 
   static final long FORWARD_FROM = 16;
 
-  private static final int CHOICES = 6;
+  /** With six, a busy cluster too often had an idle node that was not among them. */
+  private static final int CHOICES = 12;
+
   private static final int ROUNDS = 2;
   private static final Duration ASK_LIMIT = Duration.ofMillis(300);
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);

@@ -111,7 +111,9 @@ public final class UploadRouter {
       return pipeline.repeat(upload, received.hashed());
     }
     long estimate = estimate(upload, received);
-    if (!admission.reserve(estimate, backlog -> backlog < UploadForwarder.FORWARD_FROM)) {
+    long reluctance = admission.reluctance(estimate);
+    if (!admission.reserve(
+        estimate, backlog -> backlog + reluctance < UploadForwarder.FORWARD_FROM)) {
       Optional<UploadReceipt> receipt = forward(upload, received, estimate);
       if (receipt.isPresent()) {
         metrics.counter("cutcheck.uploads.passed.on").increment();
@@ -137,7 +139,7 @@ public final class UploadRouter {
               received,
               estimate,
               admission.cost(estimate),
-              admission::backlog);
+              () -> admission.backlog() + admission.reluctance(estimate));
       if (keeps && receipt.isPresent()) {
         forwardingLoad.recordCopyKept();
       }

@@ -36,6 +36,7 @@ public final class UploadValidator {
   private final TraceLoader loader;
   private final Limits limits;
   private final StageTimes stages;
+  private final MachineSpeed speed = new MachineSpeed();
 
   public UploadValidator(
       Scheduler scheduler, TraceLoader loader, Limits limits, StageTimes stages) {
@@ -43,6 +44,10 @@ public final class UploadValidator {
     this.scheduler = scheduler;
     this.loader = loader;
     this.limits = limits.withMemoryBytes(Math.min(limits.memoryBytes(), scheduler.memoryBytes()));
+  }
+
+  MachineSpeed speed() {
+    return speed;
   }
 
   /** A quick guess at the memory that the trace will take. */
@@ -89,6 +94,7 @@ public final class UploadValidator {
       long admittedAt = stages.end(Stage.WAITING_TO_VALIDATE, requestedAt);
       trace = read(permit, logs, source -> parse(source, allowed));
       stages.end(Stage.VALIDATING, admittedAt);
+      speed.recordValidation(scheduler.cost(trace.memoryBytes()), permit.questionTime());
       permit.resize(SLACK_BYTES + trace.memoryBytes());
       return new ValidatedRun(trace, permit);
     } finally {

@@ -113,6 +113,36 @@ class JobStealerTest {
         });
   }
 
+  @Test
+  void aFirstCheckThatIsNextInLineIsLeftToItsOwnerForAFewSeconds() {
+    SimulatedCluster.playMany(
+        20,
+        cluster -> {
+          Catalog catalog = cluster.start("busy", "").catalog();
+          catalog.open();
+          addJob(catalog, "running", new JobClaim("busy", JobOrigin.UPLOAD, 1, null), "idle");
+          addJob(catalog, "next", new JobClaim("busy", JobOrigin.UPLOAD, 0, null), "idle");
+          SimulatedNode idle = cluster.start("idle", "");
+          new JobStealer(
+                  idle.catalog(),
+                  idle.peers(),
+                  idle.tasks(),
+                  () -> true,
+                  run -> run.record().replicas(),
+                  1)
+              .start();
+
+          cluster.clock().sleep(Duration.ofSeconds(3));
+          catalog.catchUp();
+          assertThat(catalog.queues().of("idle")).isEmpty();
+          cluster.clock().sleep(Duration.ofSeconds(2));
+          catalog.catchUp();
+          assertThat(catalog.queues().of("idle"))
+              .extracting(job -> job.id().run())
+              .containsExactly("next");
+        });
+  }
+
   private static void addJob(Catalog catalog, String name, JobClaim claim, String replica)
       throws Unavailable {
     var run =

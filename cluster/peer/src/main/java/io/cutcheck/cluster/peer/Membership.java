@@ -7,6 +7,11 @@ public interface Membership {
   /** This node as it last joined. Its incarnation is 0 until it first has. */
   Member self();
 
+  /**
+   * Whether this node's ZooKeeper server leads the ensemble just now. Nothing safe depends on it.
+   */
+  boolean leadsEnsemble();
+
   /** The members, sorted by id. It is the same object until they change. */
   List<Member> list();
 

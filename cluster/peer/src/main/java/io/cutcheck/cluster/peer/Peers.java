@@ -70,6 +70,10 @@ public final class Peers {
     return membership.self();
   }
 
+  public boolean leadsEnsemble() {
+    return membership.leadsEnsemble();
+  }
+
   public boolean isSelf(String node) {
     return self().id().equals(node);
   }

@@ -105,6 +105,11 @@ final class SimulatedSession implements ZnodeTree, Membership {
   }
 
   @Override
+  public boolean leadsEnsemble() {
+    return ensemble.isLedBy(self.id());
+  }
+
+  @Override
   public List<Member> list() {
     return members;
   }
@@ -164,7 +169,7 @@ final class SimulatedSession implements ZnodeTree, Membership {
 
   private void travel() throws Unavailable {
     try {
-      scheduler.sleep(ensemble.isDown() ? TIMEOUT : latency());
+      scheduler.sleep(ensemble.isDown() ? TIMEOUT : latency().plus(ensemble.untilElected()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("a call to the catalog was interrupted", e);

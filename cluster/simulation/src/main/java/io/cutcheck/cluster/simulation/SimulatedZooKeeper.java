@@ -3,6 +3,7 @@ package io.cutcheck.cluster.simulation;
 import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.peer.Member;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -16,6 +17,8 @@ public final class SimulatedZooKeeper {
   private final SortedMap<String, Member> members = new TreeMap<>();
   private long sessionsMade;
   private boolean down;
+  private String leader;
+  private long electedAtNanos;
   private double lostReplies;
 
   SimulatedZooKeeper(Clock clock) {
@@ -25,6 +28,12 @@ public final class SimulatedZooKeeper {
   /** While it is down, every call fails. */
   public void setDown(boolean down) {
     this.down = down;
+  }
+
+  /** Makes this node the leader. For the time that it takes, calls wait, and then they succeed. */
+  public void elect(String node, Duration time) {
+    leader = node;
+    electedAtNanos = clock.nanoTime() + time.toNanos();
   }
 
   /**
@@ -52,6 +61,14 @@ public final class SimulatedZooKeeper {
 
   boolean isDown() {
     return down;
+  }
+
+  boolean isLedBy(String node) {
+    return node.equals(leader);
+  }
+
+  Duration untilElected() {
+    return Duration.ofNanos(Math.max(0, electedAtNanos - clock.nanoTime()));
   }
 
   double lostReplies() {

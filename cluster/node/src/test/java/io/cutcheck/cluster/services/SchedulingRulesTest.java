@@ -1,0 +1,114 @@
+package io.cutcheck.cluster.services;
+
+import static io.cutcheck.cluster.services.SimulatedNight.PAYMENTS;
+import static io.cutcheck.cluster.services.SimulatedNight.PAYMENTS_QUESTIONS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.catalog.QueueTable.Queued;
+import io.cutcheck.cluster.jobs.JobExecutor;
+import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Which of four simulated nodes does what, as they stop, start and lead. */
+@Isolated
+class SchedulingRulesTest {
+  private static final int NODES = 4;
+  private static final Duration AT_HALF_LOAD = Duration.ofSeconds(7);
+  private static final Duration AT_OVERLOAD = Duration.ofSeconds(2);
+
+  /** With reading the run again, on the slowest core. */
+  private static final Duration LONGEST_CHECK = Duration.ofSeconds(14);
+
+  private interface Scenario {
+    void play(SimulatedCluster cluster, SimulatedNight night) throws Exception;
+  }
+
+  @Test
+  void aStoppingNodeFinishesTheChecksThatItHasBegunAndGivesTheOthersAway() {
+    play(
+        (cluster, night) -> {
+          for (int i = 0; i < 5 * NODES; i++) {
+            night.upload();
+          }
+          cluster.clock().sleep(Duration.ofSeconds(30));
+          SimulatedWorker stopping = night.worker("n0");
+          List<Queued> jobs = night.catalog().queues().of("n0");
+          JobExecutor executor = stopping.services().executor();
+          long begun = jobs.stream().filter(job -> executor.progress(job.id()).isPresent()).count();
+          assertThat(begun).isBetween(1L, jobs.size() - 1L);
+
+          long start = cluster.clock().nanoTime();
+          stopping.stop();
+          assertThat(cluster.clock().since(start)).isLessThan(LONGEST_CHECK.multipliedBy(begun));
+          night.catalog().catchUp();
+          assertThat(night.catalog().queues().of("n0")).isEmpty();
+          assertThat(night.longestWait(0, start)).isLessThan(Duration.ofMinutes(2));
+        });
+  }
+
+  @Test
+  void aNodeThatStartsInANightTakesNoRunUntilItIsWarm() {
+    play(
+        (cluster, night) -> {
+          night.uploadEvery(AT_HALF_LOAD);
+          night.worker("n0").stop();
+          do {
+            cluster.clock().sleep(Duration.ofSeconds(1));
+          } while (night.catalog().queues().of("n1").isEmpty());
+          NodeServices fresh = night.start("n0").services();
+
+          long start = cluster.clock().nanoTime();
+          while (!fresh.warmUp().isDone()) {
+            assertThat(fresh.scheduler().timeUsedBy(WorkClass.UPLOAD)).isZero();
+            cluster.clock().sleep(Duration.ofSeconds(1));
+          }
+          assertThat(cluster.clock().since(start))
+              .isBetween(Duration.ofSeconds(20), Duration.ofSeconds(62));
+          for (int i = 0; i < NODES; i++) {
+            night.upload();
+          }
+          cluster.clock().sleep(Duration.ofSeconds(5));
+          assertThat(fresh.scheduler().timeUsedBy(WorkClass.UPLOAD)).isPositive();
+        });
+  }
+
+  @Test
+  void aNodeThatStartsInAnIdleClusterIsWarmAtOnce() {
+    play(
+        (_, night) -> {
+          night.worker("n0").stop();
+          assertThat(night.start("n0").services().warmUp().isDone()).isTrue();
+        });
+  }
+
+  @Test
+  void theLeaderChecksOnlyWhatTheOthersHaveNoTimeFor() {
+    play(
+        (cluster, night) -> {
+          cluster.zooKeeper().elect("n0", Duration.ZERO);
+          var leader = night.worker("n0").services().scheduler();
+          var load = night.uploadEvery(AT_HALF_LOAD);
+          cluster.clock().sleep(Duration.ofMinutes(2));
+          assertThat(leader.timeUsedBy(WorkClass.UPLOAD)).isZero();
+
+          load.cancel(true);
+          night.uploadEvery(AT_OVERLOAD);
+          cluster.clock().sleep(Duration.ofSeconds(100));
+          assertThat(leader.timeUsedBy(WorkClass.UPLOAD)).isGreaterThan(Duration.ofSeconds(85));
+        });
+  }
+
+  private static void play(Scenario scenario) {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          try (var night = new SimulatedNight(cluster, NODES, PAYMENTS, PAYMENTS_QUESTIONS)) {
+            scenario.play(cluster, night);
+          }
+        });
+  }
+}
