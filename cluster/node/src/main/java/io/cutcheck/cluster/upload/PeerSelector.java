@@ -12,13 +12,19 @@ import java.util.Optional;
  * each peer's is raised by what this node has sent it since it answered.
  */
 final class PeerSelector {
+  private static final long ONE_RUN = 256;
+
   record Bid(Member peer, long backlog, long sentBefore) {}
 
   private final Map<String, Long> sent = new HashMap<>();
 
-  /** The extra copy costs a twentieth of a run, and is only needed to keep a peer from idling. */
+  /**
+   * The extra copy costs a twentieth of a run. So between long queues it is made only to keep a
+   * peer from idling. Where a peer has a single run, it is also made to pause that run and not a
+   * slower one here, which would be among the longest waits.
+   */
   static boolean isWorthIt(long backlog, long peersBacklog) {
-    return peersBacklog < backlog / 2;
+    return peersBacklog < backlog / 2 || peersBacklog < ONE_RUN && peersBacklog < backlog / 5 * 4;
   }
 
   /** The cost of all the uploads for which the peer was ever picked. */

@@ -22,6 +22,13 @@ class PeerSelectorTest {
   }
 
   @Test
+  void aPeerWithASingleRunNeedBeOnlyALittleLessBusy() {
+    assertThat(pick(List.of(bid("a", RUN)), 3 * RUN / 2)).isEqualTo("a");
+    assertThat(pick(List.of(bid("b", RUN)), RUN)).isEqualTo("here");
+    assertThat(pick(List.of(bid("c", 2 * RUN)), 3 * RUN)).isEqualTo("here");
+  }
+
+  @Test
   void aNewBidAlreadyCountsWhatWasSentBefore() {
     assertThat(pick(List.of(bid("a", 0)), RUN)).isEqualTo("a");
     assertThat(pick(List.of(bid("a", 0)), RUN)).isEqualTo("a");
