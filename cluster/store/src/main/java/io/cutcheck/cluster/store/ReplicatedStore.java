@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -228,7 +229,7 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public <T> T read(RunEntry run, Blob file, CopyReader<T> reader) throws IOException {
-    return copies.read(run.name(), file, run.record().replicas(), reader);
+    return copies.read(run.name(), file, sources(run), reader);
   }
 
   @Override
@@ -238,7 +239,17 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public byte[] bytes(RunEntry run, Blob file) throws IOException {
-    return copies.bytes(run.name(), file, run.record().replicas());
+    return copies.bytes(run.name(), file, sources(run));
+  }
+
+  /**
+   * The first replica comes last. It had the run's first check, so when another node needs the
+   * files the reason is often that it is busy, or has just died and is not known to have.
+   */
+  private static List<String> sources(RunEntry run) {
+    var replicas = new ArrayList<>(run.record().replicas());
+    Collections.rotate(replicas, -1);
+    return replicas;
   }
 
   @Override
