@@ -38,9 +38,6 @@ public final class JobDispatcher {
    */
   private static final int KEPT_TRACES_DIVISOR = 3;
 
-  /** A job that has changed hands is late already, so new uploads had better pause another. */
-  private static final int MOVED_JOBS_WEIGHT = 2;
-
   /**
    * A job that an upload is about to record. It is held, so that it does not start before it has
    * the upload's trace. Closing it puts it in line, where it is dropped if it was never recorded.
@@ -201,9 +198,10 @@ public final class JobDispatcher {
     boolean alone = RetryPolicy.runsAlone(claim) && workClass != WorkClass.LONG;
     long memory = alone ? Permit.ALL_MEMORY : TraceLoader.memoryToCheck(run.record(), suite);
     long cost = scheduler.cost(run.record().memoryBytes());
-    Permit permit =
-        scheduler.request(
-            workClass, job.history(), memory, claim.moved() ? MOVED_JOBS_WEIGHT * cost : cost);
+    Permit permit = scheduler.request(workClass, job.history(), memory, cost);
+    if (claim.moved()) {
+      permit.markLate();
+    }
     queue.passedOn(workClass);
     while (!permit.awaitAdmission(POLL)) {
       if (queue.changes(workClass) != changesSeen) {

@@ -34,7 +34,6 @@ public final class Permit implements SafePoint, AutoCloseable {
   final boolean acknowledges;
   volatile WorkClass workClass;
   volatile long memory;
-  volatile long cost;
   volatile TimeLimits limits = TimeLimits.NONE;
   volatile long questionNanos;
   volatile boolean admitted;
@@ -45,6 +44,8 @@ public final class Permit implements SafePoint, AutoCloseable {
   boolean waitsForIo;
 
   private final long fullCost;
+  private volatile double shareLeft = 1;
+  private volatile boolean late;
   private final Semaphore changed = new Semaphore(0);
 
   Permit(
@@ -61,7 +62,6 @@ public final class Permit implements SafePoint, AutoCloseable {
     this.history = history;
     this.memory = memory;
     this.fullCost = cost;
-    this.cost = cost;
     this.acknowledges = acknowledges;
     this.requestedAtNanos = clock.nanoTime();
   }
@@ -132,7 +132,16 @@ public final class Permit implements SafePoint, AutoCloseable {
    * left, an upload that is sent here pauses it for just as long.
    */
   public void setShareLeft(double share) {
-    cost = (long) Math.ceil((1 + share) / 2 * fullCost);
+    shareLeft = share;
+  }
+
+  /** The work has been held up already. It counts double, so that uploads go and pause another. */
+  public void markLate() {
+    late = true;
+  }
+
+  long cost() {
+    return (long) Math.ceil((1 + shareLeft) / 2 * fullCost) * (late ? 2 : 1);
   }
 
   /** Makes the work stop at its next safe point. */

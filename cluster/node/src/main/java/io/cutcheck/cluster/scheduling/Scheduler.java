@@ -101,14 +101,20 @@ public final class Scheduler {
       WorkClass workClass, ServiceHistory history, long memory, long cost, boolean acknowledges) {
     long wanted = memory == Permit.ALL_MEMORY ? memory : Math.min(memory, memoryBytes);
     var permit = new Permit(this, clock, workClass, history, wanted, cost, acknowledges);
-    update(() -> permits.add(permit));
+    update(
+        () -> {
+          if (acknowledges && usesAllCores()) {
+            permits.stream().filter(p -> p.running && !p.acknowledges).forEach(Permit::markLate);
+          }
+          permits.add(permit);
+        });
     return permit;
   }
 
   public synchronized Load load() {
     List<Permit> uploads = permits.stream().filter(p -> p.workClass == WorkClass.UPLOAD).toList();
     boolean free = uploads.size() < cores && uploads.stream().allMatch(p -> p.admitted);
-    long backlog = free ? 0 : Math.ceilDiv(uploads.stream().mapToLong(p -> p.cost).sum(), cores);
+    long backlog = free ? 0 : Math.ceilDiv(uploads.stream().mapToLong(Permit::cost).sum(), cores);
     int waiting = (int) permits.stream().filter(p -> !p.admitted).count();
     return new Load(
         backlog,
