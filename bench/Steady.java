@@ -82,8 +82,18 @@ class Steady {
     return null;
   }
 
+  /** Says at once if it fails, since the operator may stop the load before its end. */
   Void decide(double due) throws Exception {
     Thread.sleep(Math.max(0, (long) (1000 * (due - now()))));
+    try {
+      return checkAndCompare(due);
+    } catch (Exception | AssertionError e) {
+      System.out.printf("failed %.1f %s%n", due, e);
+      throw e;
+    }
+  }
+
+  Void checkAndCompare(double due) throws Exception {
     int number = numbers.getAndIncrement();
     String run = upload(number, batch);
     double acknowledged = now();
