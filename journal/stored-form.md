@@ -71,5 +71,5 @@ not measure that on real machines. A restart empties it, and the next question t
 ## Removed again
 
 The cache went in 0079a855, whose parent has all of it and both benchmarks. It had stayed off by default, no audit or run on real machines had ever
-had it on, and it cost 490 lines of `trace`, where every class wrote and read itself, and 230 in the node. The figures above still hold: without it a new
-question on a stored payments run costs about five times as much. If that habit comes to fill a cluster, this is the first thing to bring back.
+had it on, and it cost 490 lines of `trace`, where every class wrote and read itself, and 240 in the node. The figures above still hold: without it a new
+question on a stored payments run costs about six times as much. If that habit comes to fill a cluster, this is the first thing to bring back.

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -55,9 +56,9 @@ final class TarArchive {
     this.frames = SeekableZstd.of(channel);
     this.fileSize = frames.isPresent() ? frames.get().size() : channel.size();
     try {
-      for (byte[] block; !isZero(block = read(BLOCK)); ) {
+      while (!isZero(read(BLOCK))) {
         position -= BLOCK;
-        add(readHeaders(block));
+        add(readHeaders());
         Archive.requireFew(entries);
         if (contentBytes > MOST_EXPANSION * fileSize) {
           throw new RejectedRun(Problem.Code.TOO_LARGE, "the tar has too many hard links", null);
@@ -92,33 +93,33 @@ final class TarArchive {
   }
 
   /** Reads a header with the extensions before it, and moves to the entry's content. */
-  private TarArchiveEntry readHeaders(byte[] firstBlock) throws IOException {
+  private TarArchiveEntry readHeaders() throws IOException {
     long start = position;
     InputStream headers =
         bytes().unchecked().slice(start, Math.min(fileSize - start, MOST_HEADER_BYTES));
     try (var tar =
         new TarArchiveInputStream(headers, "UTF-8") {
-          // The library reads on into the content of a sparse file.
           @Override
           protected byte[] readRecord() throws IOException {
             byte[] block = super.readRecord();
+            boolean isHeader = getCurrentEntry() == null || !getCurrentEntry().isOldGNUSparse();
+            if (block == null || isHeader && !TarUtils.verifyCheckSum(block)) {
+              throw BadLogException.malformed("a header is cut off, or its checksum is wrong");
+            }
+            // Noted here, since the library reads on into the content of a sparse file.
             position = start + getBytesRead();
             return block;
           }
         }) {
-      TarArchiveEntry header = TarUtils.verifyCheckSum(firstBlock) ? tar.getNextEntry() : null;
-      if (header != null && header.isCheckSumOK()) {
-        return header;
-      }
+      return Objects.requireNonNull(tar.getNextEntry());
     } catch (UncheckedIOException diskFailure) {
       throw diskFailure.getCause();
-    } catch (BadLogException damagedFrame) {
-      throw damagedFrame;
+    } catch (BadLogException damage) {
+      throw damage;
     } catch (IOException | RuntimeException _) {
       // The library's own words would quote the damaged bytes.
       throw BadLogException.malformed("a header can't be read");
     }
-    throw BadLogException.malformed("a header's checksum is wrong");
   }
 
   private void add(TarArchiveEntry header) {

@@ -158,6 +158,15 @@ class ArchiveTest {
   }
 
   @Test
+  void everyExtendedHeaderIsHeldToItsChecksum() throws Exception {
+    byte[] once = tar(TarArchiveOutputStream.LONGFILE_POSIX, "b".repeat(120) + ".jsonl");
+    byte[] twice = TestRuns.join(Arrays.copyOf(once, 1024), once);
+    assertThat(Traces.read(file(twice)).processNames()).hasSize(1);
+    twice[1024 + 3] ^= 1;
+    assertThat(rejection(file(twice))).containsExactly("malformed null:0");
+  }
+
+  @Test
   void aFolderAndItsTarAreOneRun() throws Exception {
     Path folder = Files.createDirectory(scratch.resolve("r17"));
     for (var log : RandomLogs.of(new Random(5), 200).entrySet()) {
