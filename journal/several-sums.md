@@ -63,4 +63,4 @@ Flows also [cost only their window](sums.md#second-round-one-network-and-no-arra
 The bounds on each sum over the whole run are gone (15852d70), for their 55 lines. That doubles the time of the count over pairs, from 2.6 to 4.9 s warm, and it
 takes half of the steps that the rule may. The other eight were not affected beyond noise.
 
-All ten in one process, certified, with the quick compiler, took 43 s of CPU before and 26 s after. That is one try each, on a busy machine.
+All ten in one process, certified, with the quick compiler, took 43 s of CPU before and 26 s after. That is one try each, on a busy machine. In the guard they take 30 s, against 27 for `0a21eca`: the two questions about the count over pairs are two to three times as slow as they were there.

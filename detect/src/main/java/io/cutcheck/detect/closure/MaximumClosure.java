@@ -48,7 +48,7 @@ public final class MaximumClosure {
   private static final int TICKS_PER_HIGH_TICK = 4;
 
   private static final int SIZE_TO_OVERLAP = 6;
-  private static final int STEPS_PER_CHANGE = 4;
+
   private static final long[] ONCE = {1};
 
   private final EventOrder order;
@@ -102,13 +102,14 @@ public final class MaximumClosure {
 
   /** Weighs evenly spaced cuts of the sweep, which needs no pass over it. */
   private Optional<Result> firstInSweep(long bound) {
-    meter.charge((long) STEPS_PER_CHANGE * sum.changes() + tuning.sweepSamples());
+
     Events events = order.events();
     int[] ranks = order.ranks();
     int[] cut = order.least();
     int[] greatest = order.greatest();
     int shift = Integer.SIZE - Integer.numberOfLeadingZeros(ranks.length / tuning.sweepSamples());
     long[] gains = new long[(order.openCount() >> shift) + 1];
+    meter.charge(sum.changes() + gains.length / 2L);
     for (int process = 0; process < cut.length; process++) {
       StepFunction part = sum.part(process);
       int beforeFirst = events.first(process) - 1;
@@ -207,7 +208,7 @@ public final class MaximumClosure {
 
   private TickCeiling ceiling() {
     if (ceiling == null) {
-      meter.charge(order.openCount() + (long) STEPS_PER_CHANGE * sum.changes());
+      meter.charge(order.openCount() + 2L * sum.changes());
       ceiling = new TickCeiling(order, sum);
     }
     return ceiling;

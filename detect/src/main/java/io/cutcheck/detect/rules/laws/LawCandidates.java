@@ -22,25 +22,20 @@ import java.util.stream.Stream;
 /**
  * Picks the sums of a formula on which induction is worth trying: the difference of a comparison's
  * sides, or a sum inside a comparison that has nothing else, as in {@code abs(sum) > 0}. It goes by
- * their values at three cuts, so that most thresholds cost next to nothing. Any choice is sound.
+ * their values at three cuts, so that most thresholds cost next to nothing. A sum is tried if it
+ * has one value at all three, if the least change would turn its comparison, as in a law that is
+ * broken, or if it has many products. Any choice is sound.
  */
 final class LawCandidates {
-  /** Why a sum is tried. */
-  enum Hope {
-    /** It has one value at all three cuts. */
-    CONSTANT,
-    /** The least change makes its comparison come out otherwise: it may be a law that is broken. */
-    WITNESS,
-    /** It has a product for each of many keys, and only a linear form would make it tractable. */
-    LINEAR
-  }
 
   /**
    * @param place the comparison whose sides differ by the sum, or else the sum as it was found
    * @param sum has no messages in flight among its addends
    * @param first its value at the empty cut
+   * @param wantsLinearForm it has a product for each of many keys, so that a linear form would help
+   *     even if it is no constant
    */
-  record Candidate(Object place, Term sum, long first, Hope hope) {}
+  record Candidate(Object place, Term sum, long first, boolean wantsLinearForm) {}
 
   private static final int LEAST_PRODUCTS = 32;
   private static final int WORK_PER_PART = 4;
@@ -129,21 +124,18 @@ final class LawCandidates {
       return;
     }
     long first = atStart.valueOf(left) - atStart.valueOf(right);
-    Hope hope = null;
-    if (hasManyProducts(addends, place)) {
-      hope = Hope.LINEAR;
-    } else if (onEdge) {
-      hope = Hope.WITNESS;
-    } else if (later.stream().allMatch(cut -> cut.valueOf(left) - cut.valueOf(right) == first)) {
-      hope = Hope.CONSTANT;
-    }
+    boolean many = hasManyProducts(addends, place);
+    boolean promising =
+        many
+            || onEdge
+            || later.stream().allMatch(cut -> cut.valueOf(left) - cut.valueOf(right) == first);
     chargeEvaluations();
-    if (hope != null) {
+    if (promising) {
       Term sum = context.linearizer().withoutMessages(context.terms().minus(left, right));
-      if (hope != Hope.CONSTANT
+      if (onEdge
           || sum instanceof Term.Constant
           || !areLocal(varyingAddends(sum, TermFactory.ZERO))) {
-        found.add(new Candidate(place, sum, first, hope));
+        found.add(new Candidate(place, sum, first, many));
       }
     }
   }

@@ -10,7 +10,6 @@ import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.rules.laws.LawCandidates.Candidate;
-import io.cutcheck.detect.rules.laws.LawCandidates.Hope;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
@@ -53,7 +52,7 @@ public final class LawRule implements Rule<WrittenGoal> {
       terms.ifPresent(it -> addSuspects(it, goal.order(), suspects));
       if (terms.isPresent()
           && terms.get().products().isEmpty()
-          && (terms.get().linear().isEmpty() || candidate.hope() == Hope.LINEAR)) {
+          && (terms.get().linear().isEmpty() || candidate.wantsLinearForm())) {
         replacements.put(candidate.place(), replacement(candidate, terms.get(), context));
       } else {
         misses++;
