@@ -22,7 +22,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | deciding | [planning](planning.md) | go by a query's meaning, not its spelling |
 | | [rules](rules.md) | one table of rules that leave derivations, and one meter |
 | | [several-sums](several-sums.md) | cutting planes over flows, and where to split |
-| | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last |
+| | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last; and why the join has replaced both |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |
 | | [peaks](peaks.md) | `highest` as a few ordinary questions: gallop, bisect, and try the best value early |
 | | [counters](counters.md) | a flow network with a node for each change of the sum |

@@ -3,7 +3,7 @@
 Figures are single runs on one core of a busy machine, at 512 processes and 2 million events, for the engine alone.
 "Steps" are the meter's, and are the same on every machine; one takes 4 to 8 ns.
 
-This page has two parts: the first join, which bound one tuple at a time, and [the one that replaced it](#a-set-at-a-time). The first
+This page has three parts: the first join, which bound one tuple at a time, [the one that replaced it](#a-set-at-a-time), and [making that cheaper](#less-work-for-each-row). The first
 part's decisions about order, ranges and hot keys still hold.
 
 ## The problem
@@ -209,3 +209,66 @@ fixed rules too, and read nothing but the order of the names and the groups for 
 
 It is not smaller: the join grew from 5,700 lines to 6,900. A batch needs explicit loops and buffers where a tuple needed a call. Over those random
 questions it takes 1.4 times the old join's steps, most of them on aggregates over a whole run.
+
+## Less work for each row
+
+### The problem
+
+The payments questions that go to the join still took 1.9 s warm, and DuckDB's hand-written SQL beat us. The profile was flat again, so I counted the rows
+that reach each probe and each condition. That showed what the profile had hidden: `log_matching` made 2.4 million pairs although every bucket had a single hash.
+A summary took any expression that read the table's key for one about the table, even where the case had bound that key. So no summary had ever helped a join by key.
+
+### What was kept
+
+Milliseconds of deciding, warm. Two builds ran in one process and took turns question by question; each figure is the best of three or four rounds.
+The machine was overloaded, and the same build against itself differed by up to 7% in total.
+
+| change | question | `2da0e4fb` | after |
+| --- | --- | --- | --- |
+| summaries know the case's key; in a self-join each bucket's summary is first tested against itself | `log_matching` | 270 | 66 |
+| the same | `in_doubt_time` | 104 | 34 |
+| a bitmap for each value of a field that has few, made once a run | `amount_positive` | 40 | 6 |
+| "is one of these values" is tested while a map's changes are scanned | `atomicity` | 52 | 25 |
+| keys are hashed by their numbers, and neighbours get neighbouring places | Tollgate's `q11` | 50 | 15 |
+| the timeline is built only once a join has asked for it often; clocks and indexes are shared between skews | `lease_exclusive` | 349 | 110 |
+| within a cluster an aggregate's members skip the timeline; a value that never falls is read at its two ends | `committed_on_quorum` | 303 | 220 |
+| under a small skew the timeline's chain is the skew's own ticks | fulfilment's `busy_past_deadline` | 3,946 | 763 |
+
+The last was a surprise. A walk that reached a tick went on to every process, since a tick needs them all. But it never has to pass through an event of the chain.
+
+| all join questions | before | after | |
+| --- | --- | --- | --- |
+| payments | 2,246 | 1,251 | 0.56 |
+| payments, quick compiler only | 2,746 | 1,633 | 0.59 |
+| DuckDB's 25, joins or not | 1,256 | 508 | 0.40 |
+| Tollgate | 1,978 | 1,589 | 0.80 |
+
+The aim was a half, so **payments and Tollgate missed it**. A third of what is left of payments is building orders: one timeline, the clocks, and the edges of a skew.
+Tollgate's joins read single events all over the run, and wait for memory.
+
+### What did not help
+
+| tried | result |
+| --- | --- |
+| building the timeline from blocks of 256 events, read without branches | 12% of 130 ms, for 80 lines |
+| building it with a `MovingCut` that passes one event of the chain at a time | 3 to 33% slower |
+| the binary searches of a whole batch in step, without branches, for entries and ticks | 0.98 to 1.09 times the time. Most searches were near their guess already |
+| scanning a field for each question instead of the bitmaps | 100 ms a suite, against 12 |
+
+I had expected each of the first three to halve its part. They were not committed.
+
+### What could go, and what could not
+
+Each of 15 mechanisms was switched off in turn, on every question that goes to the join in the guard's systems and their respellings.
+
+| without | happens |
+| --- | --- |
+| going by a key's holders where others can't match | five questions of the queue and the quorum store run out of steps |
+| `before` in zones; factoring an `or`; narrowing the range of cuts; the search for an unavoidable match | one to five questions each run out of steps |
+| narrowing by a message's windows first | `msg_term_le_sender` takes 1.7 times as long |
+| breaking symmetry | one question takes twice as long. **Deleted** |
+| the cache of aggregates; stable predicates; the states of a zone's busiest process | nothing. Kept, for hot keys and for groups that never talk, which those runs lack |
+
+"Run out" means three times the steps, and 150 million more. Later I also deleted the index of ticks (an interpolation is within 5% of it), the count of requests for clocks,
+and two special nodes. Sending every equality between processes to the join, without a look at its values, made "all of my zone is busy" 17 times slower, and was taken back.
+I kept the search for an earlier match, though it costs up to 60 ms a question: the first time that an invariant breaks is the one that a user wants to see.

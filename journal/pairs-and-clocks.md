@@ -39,6 +39,8 @@ tested. For any other relation it keeps the latest interval for each set of valu
 
 ## Later: the sweep went, and the join took its questions
 
+The last commit with the sweep is the parent of `61b48c6c`.
+
 The sweep was a second join, of 1,400 lines with its rules, and the checker had never had one: it confirmed every sweep by joining. So whatever the sweep
 proved in full, a join could prove too. Switched off, it was missed by eight of the guard's questions. Three rewritings brought those to the join:
 
@@ -57,5 +59,6 @@ Milliseconds of deciding, one try each on a busy machine:
 | `longest_queue_by_far`, now by a pivot | 13 | 132 |
 | `queue_product_of_two`: `p.queue * q.queue == 397` | 1,364 | 4,766 |
 
-The last is the price. Intervals can't see that 397 is prime, and the sweep tried each two values once. The weakening "some addend is above its least value"
+Intervals can't see that 397 is prime, where the sweep tried each two values once. So an equality of several states is now first tried on the values that they ever have, which takes 36 ms. One that the values
+allow and only the order forbids is still slow. A review found two more spellings, a spread beside an `any` (22 s) and a pair beside a condition on all messages (10 s); so a conjunct about pairs is also joined alone. The weakening "some addend is above its least value"
 went too: it made a case for each pair, which only the sweep could afford, and without it took all the steps of `holder_behind_majority`.
