@@ -21,7 +21,7 @@ public final class EngineLimits {
   public static final long LAST_RESORT_STEPS_PER_EVENT = 500;
 
   /** So that a limit in passes leaves room for a formula's own costs on a short run. */
-  public static final int LEAST_STEPS_PER_PASS = 100_000;
+  public static final int LEAST_STEPS_PER_PASS = 400_000;
 
   /** What the rules get beyond the cost of visiting all cuts, where those are few. */
   public static final long STEPS_BEYOND_FEW_CUTS = 5_000_000;
