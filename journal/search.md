@@ -10,7 +10,7 @@ on one core of a machine that was busy with other work.
 
 The formula is compiled first. All variables and in-flight messages of one sum become one input, and an
 event whose effects cancel (a send that also lowers a balance) is not relevant. The order is then
-projected on the relevant events by streaming vector clocks, eight columns at a time. On the yardstick
+projected on the relevant events, by moving a cut through each lane's past. (At first it streamed vector clocks, eight columns at a time.) On the yardstick
 at 512 processes, `a.balance * b.balance - c.balance * d.balance == 7` is covered in 0.16 s: the whole
 run has become 88,000 cuts of four lanes. Where the projection would have more than 8 million edges all
 events are kept, and the search merely never splits on a lane that can't change the formula.

@@ -1,2 +1,2 @@
-/** The intervals in which local conditions hold: does one, and must some overlap? */
+/** Must a conjunction of local conditions hold? By overlapping intervals. */
 package io.cutcheck.detect.interval;

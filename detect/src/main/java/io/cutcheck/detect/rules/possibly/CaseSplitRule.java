@@ -4,7 +4,6 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.interval.Intervals;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -40,16 +39,16 @@ public enum CaseSplitRule implements Rule<PossiblyGoal> {
 
   private static Optional<Conclusion> splitDisjunction(PossiblyGoal goal, PlanningContext context) {
     if (!(goal.formula() instanceof Formula.Any(List<Formula> parts))
-        || Intervals.isUnion(goal.formula())) {
+        || AnyIntervalRule.takes(goal.formula())) {
       return Optional.empty();
     }
     context.meter().charge((long) WORK_PER_CASE * parts.size());
     List<Formula> cases = new ArrayList<>();
-    cases.add(context.formulas().any(parts.stream().filter(Intervals::canHold).toList()));
+    cases.add(context.formulas().any(parts.stream().filter(AnyIntervalRule::takes).toList()));
     cases.remove(Formula.FALSE);
     Set<Formula> sums = new HashSet<>(); // an aggregate may give the same sum for many members
     parts.stream()
-        .filter(it -> !Intervals.canHold(it) && (!isPlainSum(it) || sums.add(it)))
+        .filter(it -> !AnyIntervalRule.takes(it) && (!isPlainSum(it) || sums.add(it)))
         .forEach(cases::add);
     return Optional.of(solve(goal, cases, UnaryOperator.identity(), context));
   }

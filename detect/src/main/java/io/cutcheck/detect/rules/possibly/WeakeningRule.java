@@ -8,7 +8,6 @@ import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.Term.Addend;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.detect.interval.Intervals;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -77,8 +76,9 @@ public final class WeakeningRule implements Rule<PossiblyGoal> {
   /** A linear term that is never negative, and at least 1 where the condition holds; or null. */
   private static Term atLeastOneIf(Formula condition) {
     for (Formula part : FormulaFactory.conjuncts(condition)) {
-      if (Intervals.canHold(part)) {
-        return part instanceof Formula.Local local ? local.holds() : InFlightSum.someIn(part);
+      Term count = part instanceof Formula.Local local ? local.holds() : InFlightSum.someIn(part);
+      if (count != null) {
+        return count;
       }
     }
     return null;
