@@ -22,12 +22,9 @@ import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TextTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -84,7 +81,7 @@ public final class FormulaBuilder {
       case Expr.Ended _ -> ended();
       case Expr.Not it -> build(it.operand(), scope).negated();
       case Expr.And _ -> JoinFormula.junction(Operator.AND, children(expr, scope));
-      case Expr.Or _ -> factored(children(expr, scope));
+      case Expr.Or _ -> JoinFormula.junction(Operator.OR, children(expr, scope));
       case Expr.Conditional _ -> new Operation(Operator.CHOICE, children(expr, scope));
       case Expr.Comparison it -> comparison(it, scope);
       case Expr.InList it -> negatedIf(it.negated(), among(it, scope));
@@ -105,21 +102,6 @@ public final class FormulaBuilder {
 
   private static JoinFormula negatedIf(boolean negated, JoinFormula condition) {
     return negated ? condition.negated() : condition;
-  }
-
-  /** An {@code or}, with the conjuncts that all its operands share taken out of it. */
-  private static JoinFormula factored(List<JoinFormula> operands) {
-    Set<JoinFormula> shared = new LinkedHashSet<>(operands.getFirst().parts(Operator.AND));
-    operands.forEach(it -> shared.retainAll(new HashSet<>(it.parts(Operator.AND))));
-    List<JoinFormula> rests = new ArrayList<>();
-    for (JoinFormula operand : operands) {
-      List<JoinFormula> own = new ArrayList<>(operand.parts(Operator.AND));
-      own.removeIf(shared::contains);
-      rests.add(JoinFormula.junction(Operator.AND, own));
-    }
-    List<JoinFormula> conjuncts = new ArrayList<>(shared);
-    conjuncts.add(JoinFormula.junction(Operator.OR, rests));
-    return JoinFormula.junction(Operator.AND, conjuncts);
   }
 
   private JoinFormula comparison(Expr.Comparison it, Map<String, Name> scope) {
