@@ -12,7 +12,6 @@ import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
-import io.cutcheck.verify.limits.SearchTooLong;
 import io.cutcheck.verify.rules.GroundChecker;
 import java.util.List;
 import java.util.Optional;
@@ -71,7 +70,7 @@ record TrueCutSearch(
   private Optional<int[]> either(Attempt first, Attempt second) {
     try {
       return first.apply(meter.share(meter.remaining() / 8 * 7));
-    } catch (OutOfSteps | SearchTooLong _) {
+    } catch (OutOfSteps _) {
       return second.apply(meter.share(usualSteps / 8));
     } catch (CheckerLimitReached | ArithmeticException _) {
       return second.apply(meter.share(Math.max(usualSteps / 8, usualSteps - meter.used())));

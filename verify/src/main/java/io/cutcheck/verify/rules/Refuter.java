@@ -1,6 +1,7 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.WindowCache;
@@ -25,12 +26,13 @@ final class Refuter {
 
   private final LinearForms forms;
   private final WindowCache windowCache;
-  private final SearchPace.Allowance allowance;
+  private final long longestSearch;
   private final Meter meter;
   private final CaseDivider splitter;
 
-  Refuter(LinearForms forms, WindowCache windowCache, SearchPace.Allowance allowance, Meter meter) {
-    this.allowance = allowance;
+  /** A search is given up after {@code longestSearch} steps, whatever the meter allows. */
+  Refuter(LinearForms forms, WindowCache windowCache, long longestSearch, Meter meter) {
+    this.longestSearch = longestSearch;
     this.forms = forms;
     this.windowCache = windowCache;
     this.meter = meter;
@@ -39,7 +41,7 @@ final class Refuter {
 
   /** A cut of one of the cases at which its term is true, or nothing if there is none. */
   Optional<int[]> counterexample(List<OpenCase> cases) {
-    var progress = new SearchPace(meter, allowance, cases.size());
+    long start = meter.used();
     Deque<OpenCase> open = new ArrayDeque<>(cases);
     while (!open.isEmpty()) {
       OpenCase left = narrow(open.pop()).orElse(null);
@@ -48,7 +50,10 @@ final class Refuter {
       }
       List<OpenCase> parts = left == null ? List.of() : divide(left);
       parts.reversed().forEach(open::push);
-      progress.divided(parts.size());
+      if (meter.used() - start > longestSearch) {
+        throw new CheckerLimitReached(
+            "the checker's search takes too long; verify --budget gives it more");
+      }
     }
     return Optional.empty();
   }
