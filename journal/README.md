@@ -37,7 +37,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [spreading-a-search](spreading-a-search.md) | units that divide themselves, and a record of them that shows when the space is covered |
 | trusting | [proofs](proofs.md) | what a proof holds, and whether to check every one |
 | | [checking-joins](checking-joins.md) | the checker joins again, a batch at a time, in the order that the proof gives |
-| | [replaying-derivations](replaying-derivations.md) | a checker quick enough to confirm every verdict by default |
+| | [replaying-derivations](replaying-derivations.md) | a checker quick enough to confirm every verdict by default; one translator, and one run |
 | | [confirming-witnesses](confirming-witnesses.md) | a witness gets a plain evaluator again, with a few shortcuts |
 | | [checking-induction](checking-induction.md) | the checker's side of conservation laws |
 | | [bugs-in-the-checker](bugs-in-the-checker.md) | planting bugs in the checker, and claims that are only just false |

@@ -14,7 +14,9 @@ nothing of order, and `q35` is true only because a replica applies a record afte
 
 The polynomial is last in the commit before "verify: remove the polynomial expansion of products, which induction replaces".
 
-## How it is built
+The first design, a sweep of the whole run, is described next. [The second](#one-addend-at-a-time) replaced it.
+
+## How the sweep was built
 
 It works on the checker's existing terms. The linear parts of a sum never enter the sweep, since `EventWeightsBuilder` already adds up their changes; so
 `q03`, `q04` and `credit_conserved` need no boxes at all. What cured `q03` was writing it out over only a key's holders. For the other addends, each event's
@@ -46,7 +48,7 @@ The time goes into cache misses on the addends' objects, so each gain came from 
 Of 37 respellings, some with skew, all are confirmed in full. Three forms first failed, and `AggregateRewriter` now turns them into the usual ones: a law
 written twice, as `a > b or a < b`; `x if c else 0` in place of a filter; and `all(...)` in place of a maximum.
 
-## What is missed
+## What the sweep missed
 
 `bank_total` is no faster than the polynomial was, and it is the checker's costliest question on payments. Half is writing out, and half the sweep. Terms in
 flat arrays would help both, but every other rule of the checker reads the same terms.
@@ -56,3 +58,41 @@ flat arrays would help both, but every other rule of the checker reads the same 
 - I expected the vector clocks, of 512 entries for 1.5 million messages, to be most of `q35`. They are a fifth.
 - A law under a guard, such as "once every depot has reached period n", is no law of the whole run, and was lost for another reason. Its guard was kept as
   one shared maximum, which elimination could not see into. Once it can, the sum cancels in the narrowed box, and the 56 bounds of the engine's proof are not needed.
+
+## One addend at a time
+
+The sweep had to keep every addend, an index from events to addends, and for `q35` vector clocks of all 512 processes. A profile of `q35` gave a quarter to those clocks,
+and the collector took a further second a round to copy terms that were each used a few times.
+
+The polynomial that was first turned down is now the design, with the induction in place of its grid. An addend is expanded as soon as it is written out, over its own
+events alone, and is then garbage. An event whose change is the same throughout its box gives a linear term. Otherwise the box is halved, and each part gives a product.
+Most products cancel in a hash table, and the order is asked about the rest. The sweep is last in the commit before `df4efe25`.
+
+One evaluator (`EventEffect`) replaced the sweep's four means of finding a change. Beside bounds it tracks whether a part depends on the event, on other processes, or on both
+at once. So a maximum whose changed operand is beaten anyway needs no halving.
+
+The checker alone, one core of a busy machine, the quick compiler only, first round. The times include tables and clocks that other questions would share, and vary by a third.
+
+| ms; MB allocated | the sweep | one addend at a time |
+| --- | --- | --- |
+| `bank_total` | 1,030; 308 | 710; 196 |
+| `q03` | 615; 117 | 480; 85 |
+| `q35` | 3,700; 1,224 | 2,100 to 2,250; 598 with the past from receives. 2,900 to 3,300; 587 without |
+
+The aim was a half, and is missed. What is left is flat: no method has 7% of the samples.
+
+**When to ask the order.** An answer "yes" is cheap and saves a halving. An answer "no" is a walk through the run, and saves nothing.
+
+| before a box is halved, ask | `q35`, best round | `bank_total`, best round |
+| --- | --- | --- |
+| only the labels of a chain | 2,000 to 2,090, with a million products | 420 to 590 |
+| always the exact order | 1,550 to 1,980 | 430 to 470, of which 22% is walks that mostly say no |
+
+Now it is asked for as long as that mostly saves the halving, and otherwise for one event in 32.
+
+**The past from receives** gave each event of an addend a small vector clock, from the messages that its process had just received. It made `q35` a quarter quicker, and
+`bank_total` no quicker. It went for its 65 lines, when the engine's size was the bar at stake; it is last in the commit before `6b25693f`.
+
+**What went wrong.** I sorted an addend's events by Lamport time plus tick, and skipped the question of order where that time said no. But where only the clocks order two events,
+the later can have the smaller Lamport time. The sort is sound in any order, so nothing false was confirmed, but a law that rests on the skew was lost. The test that I had for
+such laws gave both sides about as many events. Events are now sorted by tick first.

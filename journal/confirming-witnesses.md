@@ -50,3 +50,8 @@ stale read that happens once and late could be "not confirmed" there. Sorted buc
 - I expected the hints to be what made it fast. They matter only for that one family.
 - I expected about 800 lines. The language's forms are 400, and consistency and order 230; the rest is the price of not being quadratic.
 - A key's `in` list may have both integers and strings. The first version compared it as one or the other, and the random test found that on its 31st run.
+
+## A second look at its size
+
+The aim was to come down towards 1,000 lines. It has 1,460, from 1,630: it now uses the trace's index of maps and its ranks of timestamps, and has none of its own. That also saves sorting a map
+again for each witness. Each shortcut that is left has a test that is quadratic without it, so none went.

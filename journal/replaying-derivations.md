@@ -74,3 +74,34 @@ eight searches, and three that equate a `min` or `max` over messages in flight w
 The aim was a checker smaller than 1.0's 4,100 lines. That is missed by far: without the readers and the join rule it has about 9,000, imports
 included. A quarter of that is grounding, which now also covers maps, states and several clauses. The rest buys speed: the old checker was small because it had one
 slow rule for everything, and the planner has more kinds of step than it had methods.
+
+## Grounding the join's formula
+
+Grounding was a second translator of the syntax tree, with its own index of maps and its own rules for keys and strings. It now writes out `JoinFormula`, from the tables that the
+join has built anyway. The formula is compiled once into closures, where the old code looked each node up in a hash table for every tuple. Messages and earlier states are
+grouped in one way, which replaced running totals and the skipping of states that read alike. The package went from 1,850 lines to 1,390.
+
+I wrote 31 new questions about events, histories, keys and laws, and asked them before and after. None lost its confirmation, and two gained it: a count of messages by a variable of
+their senders, and a sum of maxima for each key. In the second a maximum had been matched with another key's staircase, which bounds it too, but not tightly.
+
+- **The guard caught two losses** before the change was kept. `count(…) in [10, 11, 12]` had become a sum of three conditions instead of their `or`, which no step could take apart. And a
+  comparison with a shared aggregate was built anew for each process, so 4 cases became 512.
+- **Remembering too much** then cost `q35` a third: its comparison of a record's offset with a watermark was filed under both, and never asked for again. A formula around an aggregate
+  is now remembered only if it reads nothing else of the names.
+- **Slower:** comparing each earlier state of a process with its present one, inside a count, is quadratic in the process's changes. It was before too, but one such question went from 8 s to 22 s on a busy machine.
+- **Could not go:** the projection of a term onto the processes of a searched schedule. Taking only their disjuncts lost `definitely max(…) - min(…) >= 2`.
+
+## One run, and an audit
+
+The checker had two implementations of a run: a view of the trace for `check`, and for `verify` one that its own reader built. The second was 950 lines, and since the first had to be
+as poor as the second, the checker sorted maps and timestamps again although the trace had done so.
+
+| option | lines | `verify` would catch a wrong trace |
+| --- | --- | --- |
+| two readers and two runs | 1,400 | yes |
+| the trace alone | 250 | no |
+| the trace, and an audit of it against the raw logs | 800 | yes |
+
+Chosen: the audit. It reads the logs with other libraries, and compares them with the trace through the very methods that the checker calls, indexes included. `check` does not run it, so
+there the engine and the checker now share the trace's index of maps by key and its ranks of timestamps, as they already shared its columns. A rejection is now confirmed by the reader
+that made it, and was only ever confirmed in part.
