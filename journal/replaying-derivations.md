@@ -81,7 +81,7 @@ Grounding was a second translator of the syntax tree, with its own index of maps
 join has built anyway. The formula is compiled once into closures, where the old code looked each node up in a hash table for every tuple. Messages and earlier states are
 grouped in one way, which replaced running totals and the skipping of states that read alike. The package went from 1,850 lines to 1,390.
 
-I wrote 31 new questions about events, histories, keys and laws, and asked them before and after. None lost its confirmation, and two gained it: a count of messages by a variable of
+I wrote 28 new questions about events, histories, keys and laws, and asked them before and after. None lost its confirmation, and two gained it: a count of messages by a variable of
 their senders, and a sum of maxima for each key. In the second a maximum had been matched with another key's staircase, which bounds it too, but not tightly.
 
 - **The guard caught two losses** before the change was kept. `count(…) in [10, 11, 12]` had become a sum of three conditions instead of their `or`, which no step could take apart. And a
@@ -100,7 +100,7 @@ as poor as the second, the checker sorted maps and timestamps again although the
 | --- | --- | --- |
 | two readers and two runs | 1,400 | yes |
 | the trace alone | 250 | no |
-| the trace, and an audit of it against the raw logs | 800 | yes |
+| the trace, and an audit of it against the raw logs | 870 | yes |
 
 Chosen: the audit. It reads the logs with other libraries, and compares them with the trace through the very methods that the checker calls, indexes included. `check` does not run it, so
 there the engine and the checker now share the trace's index of maps by key and its ranks of timestamps, as they already shared its columns. A rejection is now confirmed by the reader
