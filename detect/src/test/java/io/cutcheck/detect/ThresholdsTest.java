@@ -43,6 +43,7 @@ class ThresholdsTest {
           join never_held; join held | possibly any(m.credits > # and any(n.credits != m.credits and n.credits > # for n in inflight) for m in inflight)
           join held; join never_held | possibly any(p.up * (q.x - prev(q).x) == # + p.term for p, q in pairs(procs))
           join held; join never_held | possibly max(p.up for p in procs) > min(p.up for p in procs) + # and any(p.a for p in procs)
+          join held; join never_held | possibly any(p.up > q.up + # for p, q in pairs(procs)) and not any(p.b for p in procs) and not ended
           join held; join never_held | possibly max(p.x for p in procs if p.a) - min(p.up for p in procs if p.b) > # - 3
           join held; join never_held | possibly max(p.up for p in procs) == min(p.x for p in procs if p.a) + #
           join held; join never_held | possibly min(p.x for p in procs if p.b) + 4 >= # - max(-p.up for p in procs if p.a)

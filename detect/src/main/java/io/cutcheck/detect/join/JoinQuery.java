@@ -54,8 +54,9 @@ public final class JoinQuery {
   }
 
   /** A weaker query, if this has totals over the whole run beside other conditions. */
-  public Optional<JoinQuery> withoutTotals() {
-    return Optional.of(alternatives.stream().flatMap(it -> it.withoutTotals().stream()).toList())
+  public Optional<JoinQuery> withoutTotals(boolean evenSimpleOnes) {
+    return Optional.of(
+            alternatives.stream().flatMap(it -> it.withoutTotals(evenSimpleOnes).stream()).toList())
         .filter(weaker -> !weaker.equals(alternatives))
         .map(weaker -> new JoinQuery(trace, codes, weaker));
   }

@@ -73,8 +73,9 @@ public final class RuleTable {
               "balance",
               new BalanceRule(),
               "writes it out, in case it is a conservation law"),
-          step(TEXT, "relational", new WeakerJoinRule(), "restates a part of it as a join"),
+          step(TEXT, "relational", WeakerJoinRule.FIRST, "restates a part of it as a join"),
           step(TEXT, "relational", RelationalFormRule.FIRST, "restates it as a join"),
+          step(TEXT, "relational", WeakerJoinRule.OTHERWISE, "restates a part of it as a join"),
           step(TEXT, "write out", new WriteOutRule(), "writes the aggregates out for this run"),
           step(TEXT, "relational", RelationalFormRule.OTHERWISE, "restates it as a join"),
           method(

@@ -86,21 +86,25 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
   /**
    * Weaker queries, without the conditions on sums, extremes, messages or pairs that read none of
    * its names. A count that must be above 0 still needs some member.
+   *
+   * @param evenSimpleOnes whether {@code ended}, and conditions that all processes must meet, go
+   *     too
    */
-  public List<ConjunctiveQuery> withoutTotals() {
+  public List<ConjunctiveQuery> withoutTotals(boolean evenSimpleOnes) {
     List<Scalar> weaker =
         conditions.stream()
-            .map(it -> isTotal(it) ? ScalarComparisons.memberNeededBy(it) : it)
+            .map(it -> isTotal(it, evenSimpleOnes) ? ScalarComparisons.memberNeededBy(it) : it)
             .toList();
     return weaker.equals(conditions)
         ? List.of(this)
         : alternativesOf(Scalars.exists(names, weaker));
   }
 
-  private boolean isTotal(Scalar condition) {
+  private boolean isTotal(Scalar condition, boolean evenSimpleOnes) {
     return Collections.disjoint(names, Scalars.freeNames(condition))
-        && Scalars.parts(condition)
-            .anyMatch(part -> part instanceof Scalar.Reduce it && !isOfOneProcess(it));
+        && (evenSimpleOnes && !Scalars.ignoresCut(condition)
+            || Scalars.parts(condition)
+                .anyMatch(part -> part instanceof Scalar.Reduce it && !isOfOneProcess(it)));
   }
 
   /** Whether it only asks for some process that meets a condition of its own. */

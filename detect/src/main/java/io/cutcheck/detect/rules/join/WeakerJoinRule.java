@@ -18,7 +18,12 @@ import java.util.stream.Stream;
  * cut for a join, as a total over the whole run does. But the part may have no match, or one at
  * which the rest happens to hold. Cost: a join of the part, and one on a single cut.
  */
-public final class WeakerJoinRule implements Rule<SymbolicGoal> {
+public enum WeakerJoinRule implements Rule<SymbolicGoal> {
+  /** Before the whole is joined, without the totals on which that would spend its steps. */
+  FIRST,
+  /** Once that has failed, without all that has nothing to do with the pair. */
+  OTHERWISE;
+
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     JoinQuery query = JoinQuery.of(goal.predicate(), context.trace()).orElse(null);
@@ -26,11 +31,9 @@ public final class WeakerJoinRule implements Rule<SymbolicGoal> {
       return Optional.empty();
     }
     List<Expr> conjuncts =
-        goal.predicate() instanceof Expr.And and && !query.suitsJoin() && !query.isAboutPairs()
-            ? and.operands()
-            : List.of();
+        goal.predicate() instanceof Expr.And and && this == OTHERWISE ? and.operands() : List.of();
     return Stream.concat(
-            query.withoutTotals().stream(),
+            query.withoutTotals(this == OTHERWISE).stream(),
             conjuncts.stream().flatMap(it -> JoinQuery.of(it, context.trace()).stream()))
         .filter(JoinQuery::isAboutPairs)
         .findFirst()
