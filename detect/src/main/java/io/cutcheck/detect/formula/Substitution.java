@@ -4,7 +4,6 @@ import io.cutcheck.query.Relation;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -20,20 +19,14 @@ public final class Substitution {
   private final UnaryOperator<Object> replacementOf;
   private final Map<Object, Object> done = new IdentityHashMap<>();
 
-  /** The function gives null for a term that stays, and otherwise a value that it can have. */
-  public Substitution(FormulaFactory formulas, Function<Term, Term.Constant> valueOf) {
-    this(part -> part instanceof Term term ? valueOf.apply(term) : null, formulas);
-  }
-
-  private Substitution(UnaryOperator<Object> replacementOf, FormulaFactory formulas) {
+  /**
+   * The function gives a formula for a formula and a term for a term, or null for a part that
+   * stays.
+   */
+  public Substitution(FormulaFactory formulas, UnaryOperator<Object> replacementOf) {
     this.formulas = formulas;
     this.terms = formulas.terms();
     this.replacementOf = replacementOf;
-  }
-
-  /** Replaces formulas by formulas, and terms by terms. */
-  public static Substitution ofParts(FormulaFactory formulas, Map<Object, Object> replacements) {
-    return new Substitution(replacements::get, formulas);
   }
 
   public Formula in(Formula formula) {

@@ -45,6 +45,11 @@ public final class IntervalOverlap {
    */
   public static Result of(EventOrder order, List<StepFunction> conditions, Meter meter) {
     IntervalOverlap overlap = new IntervalOverlap(order, conditions, meter);
+    overlap.eliminateByRank();
+    if (overlap.exhausted != null) {
+      // The intervals never overlap in the order of the ranks, so that is such a schedule.
+      return new Avoided(order::schedule);
+    }
     overlap.settle();
     CandidateInterval last = overlap.exhausted;
     return last == null

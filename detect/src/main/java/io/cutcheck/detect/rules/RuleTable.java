@@ -16,11 +16,11 @@ import io.cutcheck.detect.rules.definitely.LowSumScheduleRule;
 import io.cutcheck.detect.rules.definitely.NeverTrueRule;
 import io.cutcheck.detect.rules.definitely.OverlapRule;
 import io.cutcheck.detect.rules.join.JoinBottleneckRule;
-import io.cutcheck.detect.rules.join.JoinEndsRule;
 import io.cutcheck.detect.rules.join.JoinGoal;
 import io.cutcheck.detect.rules.join.JoinRule;
 import io.cutcheck.detect.rules.join.JoinScheduleRule;
 import io.cutcheck.detect.rules.join.RelationalFormRule;
+import io.cutcheck.detect.rules.join.SingleCutsRule;
 import io.cutcheck.detect.rules.join.WeakerJoinRule;
 import io.cutcheck.detect.rules.laws.LawRule;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
@@ -43,7 +43,6 @@ import io.cutcheck.detect.rules.possibly.WeakeningRule;
 import io.cutcheck.detect.rules.text.AlternativesRule;
 import io.cutcheck.detect.rules.text.BalanceRule;
 import io.cutcheck.detect.rules.text.BeforeSearchGoal;
-import io.cutcheck.detect.rules.text.SingleCutsRule;
 import io.cutcheck.detect.rules.text.TrialScheduleRule;
 import io.cutcheck.detect.rules.text.WriteOutRule;
 import java.util.List;
@@ -81,7 +80,7 @@ public final class RuleTable {
           method(
               JOIN,
               "ends",
-              new JoinEndsRule(),
+              new SingleCutsRule(),
               "looks at the start and the end, which every schedule passes"),
           method(
               JOIN,
@@ -225,7 +224,7 @@ public final class RuleTable {
           method(
               LastResortGoal.class,
               "schedule",
-              new SingleCutsRule(),
+              SingleCutsRule::asLastResort,
               "evaluates it at both ends, and at a few cuts of one schedule"));
 
   private RuleTable() {}

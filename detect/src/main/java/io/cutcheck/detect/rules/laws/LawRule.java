@@ -68,7 +68,7 @@ public final class LawRule implements Rule<WrittenGoal> {
     if (witness.isPresent() || replacements.isEmpty()) {
       return witness.map(Conclusion::witness);
     }
-    Formula rest = Substitution.ofParts(context.formulas(), replacements).in(formula);
+    Formula rest = new Substitution(context.formulas(), replacements::get).in(formula);
     return Optional.of(decide(rest, goal).under(Derivation.Induction::new));
   }
 

@@ -26,7 +26,7 @@ final class CutEnumerator {
   private final SearchSpace space;
   private final MoveEffects effects;
   private final Edges neededBy;
-  private final int[] ranks;
+
   private final IncrementalEvaluator evaluator;
 
   /** The open moves in topological order, each below its rank. */
@@ -48,7 +48,7 @@ final class CutEnumerator {
     space = program.space();
     effects = program.effects();
     neededBy = space.neededBy();
-    ranks = space.ranks();
+
     evaluator = new IncrementalEvaluator(program);
     slotOffsets = new int[space.lanes()];
   }
@@ -119,7 +119,7 @@ final class CutEnumerator {
     for (int lane = 0; lane < slotOffsets.length; lane++) {
       slotOffsets[lane] = moves - box.low(lane);
       for (int move = box.low(lane); move < box.high(lane); move++) {
-        sorted[moves++] = (long) ranks[move] << Integer.SIZE | move;
+        sorted[moves++] = (long) space.rankOf(move) << Integer.SIZE | move;
       }
     }
     Arrays.sort(sorted, 0, moves);

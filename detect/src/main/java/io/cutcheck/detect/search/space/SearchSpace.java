@@ -21,7 +21,7 @@ public final class SearchSpace {
   private final Supplier<Edges> neededBy;
   private final int[] least;
   private final int[] greatest;
-  private int[] ranks;
+  private final int[] ranks;
 
   private SearchSpace(
       EventOrder order,
@@ -33,6 +33,7 @@ public final class SearchSpace {
       int[] greatest) {
     this.order = order;
     this.first = first;
+    this.ranks = order.ranks();
     this.events = events;
     this.needs = needs;
     this.neededBy = neededBy;
@@ -115,17 +116,9 @@ public final class SearchSpace {
     return hash.value();
   }
 
-  /** Each open move's place in a topological order. The moves of a group share theirs. */
-  public synchronized int[] ranks() {
-    if (ranks == null) {
-      int[] byEvent = new int[order.events().count()];
-      for (int rank = 0, group = 0; rank < order.openCount(); rank++) {
-        byEvent[order.eventAt(rank)] = group;
-        group += order.endsGroup(rank) ? 1 : 0;
-      }
-      ranks = events == null ? byEvent : Arrays.stream(events).map(e -> byEvent[e]).toArray();
-    }
-    return ranks;
+  /** An open move's place in a topological order. The moves of a group share theirs. */
+  public int rankOf(int move) {
+    return ranks[eventOf(move)];
   }
 
   /** The least cut of the order, as one state a process, that has the lanes at these positions. */
