@@ -103,6 +103,7 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
   private boolean isTotal(Scalar condition, boolean evenSimpleOnes) {
     return Collections.disjoint(names, Scalars.freeNames(condition))
         && (evenSimpleOnes && !Scalars.ignoresCut(condition)
+            || Scalars.not(condition) instanceof Scalar.AtFullCut
             || Scalars.parts(condition)
                 .anyMatch(part -> part instanceof Scalar.Reduce it && !isOfOneProcess(it)));
   }

@@ -33,11 +33,11 @@ public enum WeakerJoinRule implements Rule<SymbolicGoal> {
     List<Expr> conjuncts =
         goal.predicate() instanceof Expr.And and && this == OTHERWISE ? and.operands() : List.of();
     return Stream.concat(
-            query.withoutTotals(this == OTHERWISE).stream(),
-            conjuncts.stream().flatMap(it -> JoinQuery.of(it, context.trace()).stream()))
+            conjuncts.stream().flatMap(it -> JoinQuery.of(it, context.trace()).stream()),
+            query.withoutTotals(this == OTHERWISE).stream())
         .filter(JoinQuery::isAboutPairs)
-        .findFirst()
-        .flatMap(weaker -> settle(query, weaker, context));
+        .flatMap(weaker -> settle(query, weaker, context).stream())
+        .findFirst();
   }
 
   private static Optional<Conclusion> settle(
