@@ -11,11 +11,6 @@ import java.util.Objects;
  * @param source the way back from that text to what was written
  */
 public record Query(String text, Modality modality, Expr predicate, SourceMap source) {
-  /** A query that is written as it is parsed. */
-  public Query(String text, Modality modality, Expr predicate) {
-    this(text, modality, predicate, SourceMap.of(text));
-  }
-
   public String written() {
     return source.written();
   }

@@ -62,11 +62,6 @@ public final class SourceMap {
     this.origins = origins;
   }
 
-  static SourceMap of(String text) {
-    Frame query = new Frame(text, new Span(0, text.length()), null, null, null);
-    return new SourceMap(query, Definitions.NONE, List.of());
-  }
-
   String written() {
     return query.text;
   }

@@ -21,22 +21,6 @@ public record Limits(int lineBytes, int processes, int events, long logBytes, lo
     require("memoryBytes", memoryBytes, 32L << 30);
   }
 
-  public Limits withLineBytes(int limit) {
-    return new Limits(limit, processes, events, logBytes, memoryBytes);
-  }
-
-  public Limits withProcesses(int limit) {
-    return new Limits(lineBytes, limit, events, logBytes, memoryBytes);
-  }
-
-  public Limits withEvents(int limit) {
-    return new Limits(lineBytes, processes, limit, logBytes, memoryBytes);
-  }
-
-  public Limits withLogBytes(long limit) {
-    return new Limits(lineBytes, processes, events, limit, memoryBytes);
-  }
-
   public Limits withMemoryBytes(long limit) {
     return new Limits(lineBytes, processes, events, logBytes, limit);
   }

@@ -111,31 +111,19 @@ public final class Messages {
   /** How often the run delivers the message, in {@code recv} and {@code recv_again}. */
   public int deliveries(int message) {
     if (redelivered.get(message)) {
-      return 1 + firstRedelivery(message + 1) - firstRedelivery(message);
+      return 1 + duplicatesBefore(message + 1) - duplicatesBefore(message);
     }
     return receiveEvents[message] == LOST ? 0 : 1;
   }
 
-  /**
-   * The first slot of the message's deliveries in {@code recv_again}, by binary search. They end at
-   * the next message's first slot; the message count gives the total.
-   */
-  public int firstRedelivery(int message) {
-    int low = 0;
-    for (int high = redeliveries.length; low < high; ) {
-      int middle = low + high >>> 1;
-      if (redeliveries[middle] >>> 32 < message) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+  /** How many deliveries the whole run has in {@code recv_again}. */
+  public int duplicateCount() {
+    return redeliveries.length;
   }
 
-  /** The event whose {@code recv_again} is in this slot. A message's slots are in log order. */
-  public int redeliveryEvent(int slot) {
-    return (int) redeliveries[slot];
+  /** How many of those are of earlier messages. No event has the number that is searched for. */
+  private int duplicatesBefore(int message) {
+    return -Arrays.binarySearch(redeliveries, ((long) message << 32) - 1) - 1;
   }
 
   /** The messages in the event's {@code recv_again}, by a scan of all the run's duplicates. */

@@ -14,6 +14,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LimitsTest {
+  private static Limits limits(int lineBytes, int processes, int events, long logBytes) {
+    return new Limits(lineBytes, processes, events, logBytes, Limits.DEFAULT.memoryBytes());
+  }
+
   @Test
   void theDefaultsAdmitWhatTheContractSays() throws Exception {
     String longest = "{'label':'" + "x".repeat((16 << 20) - 12) + "'}";
@@ -34,12 +38,12 @@ class LimitsTest {
   @Test
   void eachLimitIsExact() throws Exception {
     RunSource run = TestRuns.of("a.jsonl", "{}\n{}\n{'ts':1}\n{}", "b.jsonl", "{}");
-    Limits exact = Limits.DEFAULT.withLineBytes(8).withProcesses(2).withEvents(5).withLogBytes(19);
+    Limits exact = limits(8, 2, 5, 19);
     assertThat(Traces.read(run, exact).events().count()).isEqualTo(5);
-    assertThat(rejection(run, exact.withLineBytes(7))).containsExactly("too_large a.jsonl:3");
-    assertThat(rejection(run, exact.withProcesses(1))).containsExactly("too_large null:0");
-    assertThat(rejection(run, exact.withEvents(4))).containsExactly("too_large b.jsonl:1");
-    assertThat(rejection(run, exact.withLogBytes(18))).containsExactly("too_large b.jsonl:1");
+    assertThat(rejection(run, limits(7, 2, 5, 19))).containsExactly("too_large a.jsonl:3");
+    assertThat(rejection(run, limits(8, 1, 5, 19))).containsExactly("too_large null:0");
+    assertThat(rejection(run, limits(8, 2, 4, 19))).containsExactly("too_large b.jsonl:1");
+    assertThat(rejection(run, limits(8, 2, 5, 18))).containsExactly("too_large b.jsonl:1");
   }
 
   @Test
@@ -48,8 +52,8 @@ class LimitsTest {
     RunSource run = TestRuns.of("a.jsonl", log, "b.jsonl", log);
     var limits = new ArrayList<Limits>();
     for (int slack = -1; slack <= 0; slack++) {
-      limits.add(Limits.DEFAULT.withEvents(20 + slack));
-      limits.add(Limits.DEFAULT.withLogBytes(2L * log.length() + slack));
+      limits.add(limits(16 << 20, 2, 20 + slack, 1 << 20));
+      limits.add(TestRuns.upToLogBytes(2L * log.length() + slack));
     }
     for (int bytes = 1000; bytes < 3000; bytes += 50) {
       limits.add(Limits.DEFAULT.withMemoryBytes(bytes));
@@ -67,7 +71,7 @@ class LimitsTest {
       byte[] frame = Zstd.compress(TestRuns.json(unit.repeat(1 << 24)));
       byte[] bomb = TestRuns.join(Collections.nCopies(1024, frame).toArray(byte[][]::new));
       RunSource run = RunSource.ofFiles("run", Map.of("a.jsonl.zst", bomb));
-      assertThat(rejection(run, Limits.DEFAULT.withLogBytes(1 << 27)))
+      assertThat(rejection(run, TestRuns.upToLogBytes(1 << 27)))
           .singleElement()
           .asString()
           .startsWith("too_large");

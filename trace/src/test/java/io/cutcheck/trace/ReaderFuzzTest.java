@@ -55,7 +55,7 @@ class ReaderFuzzTest {
 
   private static void readOrReject(RunSource source) throws IOException {
     try {
-      TraceFacts.of(Traces.read(source, Limits.DEFAULT.withLogBytes(1 << 16)));
+      TraceFacts.of(Traces.read(source, TestRuns.upToLogBytes(1 << 16)));
     } catch (RejectedRun _) {
       // A rejection is a fine answer; any other exception is a finding.
     }

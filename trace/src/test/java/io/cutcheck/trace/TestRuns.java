@@ -56,4 +56,10 @@ final class TestRuns {
     }
     return bytes.toByteArray();
   }
+
+  static Limits upToLogBytes(long bytes) {
+    Limits usual = Limits.DEFAULT;
+    return new Limits(
+        usual.lineBytes(), usual.processes(), usual.events(), bytes, usual.memoryBytes());
+  }
 }

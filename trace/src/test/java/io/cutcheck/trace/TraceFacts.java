@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Everything that a trace says, as sorted sentences, for comparing. Checks its invariants too. */
 final class TraceFacts {
@@ -84,16 +85,17 @@ final class TraceFacts {
                 + (messages.receiveEvent(message) == Messages.LOST ? ", lost" : ""));
       }
     }
+    var duplicates = new TreeMap<Integer, List<Integer>>();
+    for (int event = 0; event < trace.events().count(); event++) {
+      for (int message : messages.redeliveredBy(event)) {
+        duplicates.computeIfAbsent(message, _ -> new ArrayList<>()).add(event);
+      }
+    }
     for (int message = 0; message < messages.count(); message++) {
       int deliveries = messages.receiveEvent(message) == Messages.LOST ? 0 : 1;
-      for (int slot = messages.firstRedelivery(message);
-          slot < messages.firstRedelivery(message + 1);
-          slot++, deliveries++) {
-        facts.add(
-            name(trace, messages.redeliveryEvent(slot))
-                + " receives message "
-                + message
-                + " again");
+      for (int event : duplicates.getOrDefault(message, List.of())) {
+        facts.add(name(trace, event) + " receives message " + message + " again");
+        deliveries++;
       }
       assertThat(messages.deliveries(message)).isEqualTo(deliveries);
     }

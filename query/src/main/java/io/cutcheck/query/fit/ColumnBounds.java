@@ -85,7 +85,7 @@ final class ColumnBounds {
 
   ValueBounds ofDeliveries(int message) {
     return message == OPEN
-        ? new ValueBounds(0, 1L + trace.messages().firstRedelivery(trace.messages().count()))
+        ? new ValueBounds(0, 1L + trace.messages().duplicateCount())
         : ValueBounds.of(trace.messages().deliveries(message));
   }
 
