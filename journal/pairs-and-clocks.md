@@ -62,3 +62,5 @@ Milliseconds of deciding, one try each on a busy machine:
 Intervals can't see that 397 is prime, where the sweep tried each two values once. So an equality of several states is now first tried on the values that they ever have, which takes 36 ms. One that the values
 allow and only the order forbids is still slow. A review found two more spellings, a spread beside an `any` (22 s) and a pair beside a condition on all messages (10 s); so a conjunct about pairs is also joined alone. The weakening "some addend is above its least value"
 went too: it made a case for each pair, which only the sweep could afford, and without it took all the steps of `holder_behind_majority`.
+The same review then found a whole family: a pair beside "no process is paused", or beside `not ended`, took 11 to 18 s instead of 0.1 to 2. The join had split the unrelated
+condition's processes until it gave up. It now tries the pair without those. The sweep got this for nothing, from the rule that tries conjuncts alone; I had tested only totals.
