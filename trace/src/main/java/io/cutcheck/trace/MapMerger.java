@@ -3,6 +3,7 @@ package io.cutcheck.trace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -32,11 +33,9 @@ final class MapMerger {
     codes = all.texts.map(strings.table::intern);
     integers = new long[codes.length];
     for (int key = 0; key < codes.length; key++) {
-      if (all.texts.isInteger(key)) {
-        integers[key] = all.texts.integer(key);
-      } else {
-        notIntegers.set(key);
-      }
+      OptionalLong integer = all.texts.integer(key);
+      integers[key] = integer.orElse(0);
+      notIntegers.set(key, integer.isEmpty());
     }
   }
 
@@ -79,7 +78,7 @@ final class MapMerger {
       keyOf[number] = 0;
     }
     spareTables.add(keyOf);
-    var mapKeys = new MapKeys(keyCodes, keyIntegers, texts);
+    var mapKeys = new MapVariable.Keys(keyCodes, keyIntegers, texts);
     return new MapVariable(values, changedKeys, mapKeys, strings, owners);
   }
 }

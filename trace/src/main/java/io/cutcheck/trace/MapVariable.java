@@ -15,12 +15,15 @@ public final class MapVariable {
   /** The answer for a key or a change that does not exist. */
   public static final int ABSENT = -1;
 
+  /** By key, its string code and, if it is one, its integer. */
+  record Keys(long[] codes, long[] integers, BitSet notIntegers) {}
+
   /** The changes sorted by key: those of key {@code k} start at slot {@code firstOfKey[k]}. */
   private record KeyIndex(int[] firstOfKey, int[] changes) {}
 
   private final String name;
   private final ValueType type;
-  private final MapKeys keys;
+  private final Keys keys;
   private final Strings strings;
   private final BitSet owners;
   private final int[] first;
@@ -33,8 +36,12 @@ public final class MapVariable {
   private volatile KeyIndex keyIndex;
   private Variable sizes;
 
+  // Made when first needed. An index is immutable, so threads that race only make it twice.
+  private LongIndex byCode;
+  private LongIndex byInteger;
+
   /** The variable has the state and the value of each change. */
-  MapVariable(Variable changes, int[] changedKeys, MapKeys keys, Strings strings, BitSet owners) {
+  MapVariable(Variable changes, int[] changedKeys, Keys keys, Strings strings, BitSet owners) {
     this.name = changes.name();
     this.type = changes.type();
     this.first = changes.first;
@@ -81,12 +88,20 @@ public final class MapVariable {
 
   /** The key whose text has this code, or {@link #ABSENT}. */
   public int keyOfCode(long code) {
-    return keys.ofCode(code);
+    LongIndex index = byCode;
+    if (index == null) {
+      byCode = index = new LongIndex(keys.codes, new BitSet());
+    }
+    return index.positionOf(code);
   }
 
   /** The key that is this integer's decimal text, or {@link #ABSENT}. */
   public int keyOfInteger(long integer) {
-    return keys.ofInteger(integer);
+    LongIndex index = byInteger;
+    if (index == null) {
+      byInteger = index = new LongIndex(keys.integers, keys.notIntegers);
+    }
+    return index.positionOf(integer);
   }
 
   /** Whether the process's log ever names the map, if only as an empty one. */

@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.ToIntFunction;
 
 /**
@@ -99,30 +100,15 @@ final class StringTable {
     return ByteWords.decode(texts, starts[number], starts[number + 1] - starts[number]);
   }
 
-  /** Whether the text is the plain decimal text of a 64-bit integer. */
-  boolean isInteger(int number) {
-    int end = starts[number + 1];
-    boolean negative = texts[starts[number]] == '-';
-    int from = starts[number] + (negative ? 1 : 0);
-    if (from >= end || end - from > 19 || texts[from] == '0' && (negative || end - from > 1)) {
-      return false;
-    }
-    for (int at = from; at < end; at++) {
-      if (texts[at] < '0' || texts[at] > '9') {
-        return false;
-      }
-    }
-    return integer(number) < 0 == negative; // nineteen digits overflow at most once
-  }
-
-  /** The value of a text that {@link #isInteger}. */
-  long integer(int number) {
+  /** The text's value, if it is the plain decimal text of a 64-bit integer. */
+  OptionalLong integer(int number) {
     boolean negative = texts[starts[number]] == '-';
     long value = 0;
     for (int at = starts[number] + (negative ? 1 : 0); at < starts[number + 1]; at++) {
       value = value * 10 + texts[at] - '0';
     }
-    return negative ? -value : value;
+    value = negative ? -value : value;
+    return Long.toString(value).equals(get(number)) ? OptionalLong.of(value) : OptionalLong.empty();
   }
 
   long memoryBytes() {
