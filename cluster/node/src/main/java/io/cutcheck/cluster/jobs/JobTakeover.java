@@ -28,8 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a dead node's jobs to other nodes that can read their runs. The coordinators do it for
- * every queue whose owner has no ZooKeeper session.
+ * Moves a dead node's jobs to other nodes: first checks to those that can finish them soonest, and
+ * the rest to those that have their runs. The coordinators do it for every queue whose owner has no
+ * ZooKeeper session.
  *
  * <p>Any node does it sooner, for uploads and ad-hoc queries, when the owner refuses a connection
  * or does not answer a knock. That is safe because a job may run twice, and an owner that was only
@@ -75,7 +76,7 @@ public final class JobTakeover {
     }
   }
 
-  void moveFromUnreachable() throws Unavailable {
+  void moveFromUnreachable() throws Unavailable, InterruptedException {
     for (String node : closed) {
       move(node, urgentJobsOf(node), _ -> true);
       closed.remove(node);
@@ -83,7 +84,7 @@ public final class JobTakeover {
   }
 
   /** Moves this node's own urgent jobs that it has not started. */
-  public void giveAwayWaitingJobs() throws Unavailable {
+  public void giveAwayWaitingJobs() throws Unavailable, InterruptedException {
     String self = peers.self().id();
     move(self, urgentJobsOf(self), JobClaim::waits);
   }
@@ -111,7 +112,7 @@ public final class JobTakeover {
     return best;
   }
 
-  private void moveFromDeparted() throws Unavailable {
+  private void moveFromDeparted() throws Unavailable, InterruptedException {
     if (peers.isCoordinator()) {
       for (String node : catalog.queues().owners()) {
         if (peers.find(node).isEmpty()) {
@@ -125,12 +126,14 @@ public final class JobTakeover {
     }
   }
 
-  private void move(String node, List<Queued> jobs, Predicate<JobClaim> which) throws Unavailable {
+  private void move(String node, List<Queued> jobs, Predicate<JobClaim> which)
+      throws Unavailable, InterruptedException {
     for (List<CheckId> ids :
         jobs.stream().map(Queued::id).gather(Gatherers.windowFixed(MOVES_AT_ONCE)).toList()) {
       List<RunEntry> runs = catalog.runs().readAll(ids.stream().map(CheckId::run).toList());
       List<Optional<CheckEntry>> checks = catalog.checks().readAll(ids);
       var changes = new ArrayList<RunTransaction>();
+      SuccessorBids bids = null;
       var queueLengths = new HashMap<String, Integer>();
       for (int i = 0; i < ids.size(); i++) {
         RunEntry run = runs.get(i);
@@ -141,7 +144,12 @@ public final class JobTakeover {
             && !record.finished()
             && record.claim().owner().equals(node)
             && which.test(record.claim())) {
-          leastBusy(owners.others(run, node), queueLengths)
+          Optional<String> bidder = Optional.empty();
+          if (record.claim().origin() == JobOrigin.UPLOAD) {
+            bids = bids == null ? SuccessorBids.collect(peers, node) : bids;
+            bidder = bids.take();
+          }
+          (bidder.isPresent() ? bidder : leastBusy(owners.others(run, node), queueLengths))
               .map(successor -> record.with(record.claim().movedTo(successor)))
               .ifPresent(moved -> changes.add(catalog.change(run).update(check, moved)));
         }

@@ -3,7 +3,6 @@ package io.cutcheck.cluster.services;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +21,10 @@ public record Handover(NodeServices node, Clock clock) {
   private static final Duration TO_PUBLISH = Duration.ofSeconds(3);
   private static final Duration POLL = Duration.ofMillis(100);
 
+  private interface Condition {
+    boolean holds() throws InterruptedException;
+  }
+
   public void run() throws InterruptedException {
     long start = clock.nanoTime();
     node.uploads().admission().stop();
@@ -32,7 +35,7 @@ public record Handover(NodeServices node, Clock clock) {
   }
 
   /** False if the catalog is out of reach. Then nothing could be finished either. */
-  private boolean giveAwayWaitingJobs() {
+  private boolean giveAwayWaitingJobs() throws InterruptedException {
     try {
       if (node.dispatcher().jobs() > node.scheduler().cores()) {
         node.takeover().giveAwayWaitingJobs();
@@ -45,9 +48,9 @@ public record Handover(NodeServices node, Clock clock) {
     }
   }
 
-  private void await(Duration limit, BooleanSupplier done) throws InterruptedException {
+  private void await(Duration limit, Condition done) throws InterruptedException {
     long start = clock.nanoTime();
-    while (!done.getAsBoolean() && !clock.hasElapsed(limit, start)) {
+    while (!done.holds() && !clock.hasElapsed(limit, start)) {
       clock.sleep(POLL);
     }
   }

@@ -13,6 +13,7 @@ import io.cutcheck.cluster.jobs.JobStealer;
 import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.jobs.JobTakeover;
 import io.cutcheck.cluster.jobs.OwnerSelector;
+import io.cutcheck.cluster.jobs.SuccessorBids;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
@@ -147,6 +148,7 @@ public record NodeServices(
   /** The calls of other nodes that these parts answer. */
   public List<PeerEndpoint> endpoints() {
     return List.of(
+        PeerEndpoint.get(SuccessorBids.PATH, _ -> uploads.admission().backlogWithOneMoreRun()),
         PeerEndpoint.get("/peer/backlog", _ -> uploads.admission().backlog()),
         PeerEndpoint.post(
             "/peer/uploads", call -> uploads.accept(call.json(Offer.class, MOST_BYTES))),

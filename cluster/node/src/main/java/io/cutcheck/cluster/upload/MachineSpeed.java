@@ -14,7 +14,7 @@ final class MachineSpeed {
   private static final long LEAST_COST = 16;
 
   private static final double NEWEST_WEIGHT = 0.3;
-  private static final double LEAST_SLOWNESS = 0.25;
+  private static final double LEAST_SLOWNESS = 0.5;
   private static final double MOST_SLOWNESS = 2;
 
   private double slowness = 1;
@@ -26,8 +26,11 @@ final class MachineSpeed {
     }
   }
 
-  /** The backlog that would take a usual machine as long as this one takes here. */
+  /**
+   * Slowness counts twice. An upload that comes to a slow machine pauses a check for longer, and
+   * that check is among the longest waits already.
+   */
   synchronized long scale(long backlog) {
-    return (long) Math.ceil(backlog * slowness);
+    return (long) Math.ceil(backlog * slowness * slowness);
   }
 }

@@ -12,7 +12,7 @@ import java.util.Optional;
  * each peer's is raised by what this node has sent it since it answered.
  */
 final class PeerSelector {
-  private static final long ONE_RUN = 256;
+  static final long ONE_RUN = 256;
 
   record Bid(Member peer, long backlog, long sentBefore) {}
 

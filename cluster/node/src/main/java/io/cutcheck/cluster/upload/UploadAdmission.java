@@ -79,6 +79,14 @@ public final class UploadAdmission {
         : UploadForwarder.FULL;
   }
 
+  /** For a node that chooses where a first check will be done soonest. */
+  public long backlogWithOneMoreRun() throws Unavailable {
+    if (!takesRuns() || !warm.getAsBoolean()) {
+      throw new Unavailable("this node takes no runs now");
+    }
+    return forwardingLoad.effectiveBacklog(speed.scale(queued() + PeerSelector.ONE_RUN));
+  }
+
   /** Whether it is fit for work, and no upload would wait here. */
   public boolean isFree() {
     return takesRuns() && warm.getAsBoolean() && forwardingLoad.effectiveBacklog(queued()) == 0;

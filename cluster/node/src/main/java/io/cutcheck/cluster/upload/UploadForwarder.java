@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint.Download;
@@ -13,7 +12,6 @@ import io.cutcheck.cluster.upload.PeerSelector.Bid;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +40,6 @@ public final class UploadForwarder {
   private static final int CHOICES = 12;
 
   private static final int ROUNDS = 2;
-  private static final Duration ASK_LIMIT = Duration.ofMillis(300);
-  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
 
@@ -94,7 +89,7 @@ public final class UploadForwarder {
     offered.put(uploadId(upload), received.file());
     try {
       for (int round = 0; round < ROUNDS && backlog.getAsLong() >= FORWARD_FROM; round++) {
-        List<Bid> bids = bids();
+        List<Bid> bids = peers.poll(peers.sample(CHOICES), this::bid);
         long own = backlog.getAsLong();
         Optional<Member> peer = selector.pick(bids, own, cost);
         if (peer.isEmpty()) {
@@ -165,31 +160,11 @@ public final class UploadForwarder {
     return Long.toHexString(upload.nonce());
   }
 
-  private List<Bid> bids() throws InterruptedException {
-    List<Member> asked = peers.sample(CHOICES);
-    var answers = new LinkedBlockingQueue<Bid>();
-    asked.forEach(peer -> tasks.once("asking for a backlog", () -> answers.add(bid(peer))));
-    Clock clock = tasks.clock();
-    long deadline = clock.nanoTime() + ASK_TIMEOUT.toNanos();
-    var bids = new ArrayList<Bid>();
-    while (bids.size() < asked.size()) {
-      Bid bid = clock.await(Duration.ofNanos(deadline - clock.nanoTime()), answers::poll);
-      if (bid == null) {
-        break;
-      }
-      if (bids.isEmpty()) {
-        // Silence from all of them says that this node is the slow one, so time counts from here.
-        deadline = clock.nanoTime() + ASK_LIMIT.toNanos();
-      }
-      bids.add(bid);
-    }
-    return bids;
-  }
-
   private Bid bid(Member peer) {
     long sentBefore = selector.sentTo(peer);
     try {
-      return new Bid(peer, peers.get(peer, "/peer/backlog", Long.class, ASK_TIMEOUT), sentBefore);
+      return new Bid(
+          peer, peers.get(peer, "/peer/backlog", Long.class, Peers.POLL_TIMEOUT), sentBefore);
     } catch (IOException e) {
       return new Bid(peer, FULL, sentBefore);
     }

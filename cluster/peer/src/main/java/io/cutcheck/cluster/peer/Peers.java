@@ -21,7 +21,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The other nodes, and calls to them. ZooKeeper alone says who is a member. A failed call only
@@ -29,6 +31,9 @@ import java.util.function.Consumer;
  * ended.
  */
 public final class Peers {
+  public static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration POLL_STRAGGLERS = Duration.ofMillis(300);
   private static final Duration DISTRUST = Duration.ofSeconds(5);
   private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(8);
   private static final long KNOCK_EVERY_NANOS = 1_000_000_000;
@@ -206,6 +211,29 @@ public final class Peers {
       throws IOException {
     byte[] json = HttpJson.MAPPER.writeValueAsBytes(body);
     return call(peer, path, json, timeout, in -> HttpJson.MAPPER.readValue(in, type));
+  }
+
+  /**
+   * Asks all these nodes at once, and returns the answers that come soon after the first. Each call
+   * should give up after {@link #POLL_TIMEOUT}.
+   */
+  public <T> List<T> poll(List<Member> nodes, Function<Member, T> ask) throws InterruptedException {
+    var arriving = new LinkedBlockingQueue<T>();
+    nodes.forEach(node -> tasks.once("polling a peer", () -> arriving.add(ask.apply(node))));
+    long deadline = clock.nanoTime() + POLL_TIMEOUT.toNanos();
+    var answers = new ArrayList<T>();
+    while (answers.size() < nodes.size()) {
+      T answer = clock.await(Duration.ofNanos(deadline - clock.nanoTime()), arriving::poll);
+      if (answer == null) {
+        break;
+      }
+      if (answers.isEmpty()) {
+        // Silence from all of them says that this node is the slow one, so time counts from here.
+        deadline = clock.nanoTime() + POLL_STRAGGLERS.toNanos();
+      }
+      answers.add(answer);
+    }
+    return answers;
   }
 
   /** A hint that may be lost. Returns at once. */
