@@ -79,7 +79,8 @@ The checker alone, one core of a busy machine, the quick compiler only, first ro
 | `q03` | 615; 117 | 480; 85 |
 | `q35` | 3,700; 1,224 | 2,100 to 2,250; 598 with the past from receives. 2,900 to 3,300; 587 without |
 
-The aim was a half, and is missed. What is left is flat: no method has 7% of the samples.
+Side by side at the end, under more load: `bank_total` 1,460 against 940 to 1,040, `q03` 920 to 1,110 against 600 to 670, and `q35` 4,700 to 6,640 against 2,020 to 2,400.
+So the aim of a half is met at best for `q35`. What is left is flat: no method has 7% of the samples.
 
 **When to ask the order.** An answer "yes" is cheap and saves a halving. An answer "no" is a walk through the run, and saves nothing.
 
