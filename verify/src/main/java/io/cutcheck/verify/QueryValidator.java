@@ -41,11 +41,7 @@ final class QueryValidator {
     } catch (QueryError error) {
       return Optional.of(invalid(error));
     }
-    Optional<Question> asked =
-        suite.stream()
-            .flatMap(it -> it.questions().stream())
-            .filter(it -> it.name().equals(verdict.name()))
-            .findFirst();
+    Optional<Question> asked = askedIn(suite, verdict);
     if (suite.isPresent()
         && asked
             .map(Question::query)
@@ -61,6 +57,13 @@ final class QueryValidator {
     }
     Question question = asked.orElse(Question.of(verdict.name(), query)).withSkew(verdict.skew());
     return fitter.fit(question).error().map(error -> excuse(error).orElse(invalid(error)));
+  }
+
+  static Optional<Question> askedIn(Optional<Suite> suite, Verdict verdict) {
+    return suite.stream()
+        .flatMap(it -> it.questions().stream())
+        .filter(it -> it.name().equals(verdict.name()))
+        .findFirst();
   }
 
   /** A report does not show what its suite declares unset. */

@@ -122,11 +122,6 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
   }
 
   private Map<String, UnsetType> unsetOf(Verdict verdict) {
-    return suite.stream()
-        .flatMap(it -> it.questions().stream())
-        .filter(question -> question.name().equals(verdict.name()))
-        .findFirst()
-        .map(Question::unset)
-        .orElse(Map.of());
+    return QueryValidator.askedIn(suite, verdict).map(Question::unset).orElse(Map.of());
   }
 }

@@ -46,14 +46,6 @@ public final class RunColumns {
     };
   }
 
-  public StepTable variable(String name, Meter meter) {
-    return table(new Column(Column.Source.VARIABLE, name, null), meter);
-  }
-
-  public StepTable size(String map, Meter meter) {
-    return table(new Column(Column.Source.SIZE, map, null), meter);
-  }
-
   public StepTable property(Expr.Property property, Meter meter) {
     return table(Column.of(property, null), meter);
   }
@@ -92,6 +84,4 @@ public final class RunColumns {
     }
     return divided;
   }
-
-  /** A variable that the run lacks is null. */
 }

@@ -39,10 +39,6 @@ public final class EventWeights {
     return id;
   }
 
-  public boolean areAllZero() {
-    return events.length == 0;
-  }
-
   /** The greatest weight times the factor, or 0 if that is more. */
   public long greatest(long factor) {
     return LongStream.of(weights).map(it -> Math.multiplyExact(it, factor)).reduce(0, Math::max);

@@ -190,7 +190,7 @@ public final class TermBuilder extends ArithmeticBuilder {
   }
 
   /** Whether the part is above its least value. */
-  public GroundTerm isAboveLeast(Part part) {
+  private GroundTerm isAboveLeast(Part part) {
     return part.factor() > 0
         ? atLeast(part.term(), part.term().min() + 1)
         : not(atLeast(part.term(), part.term().max()));
