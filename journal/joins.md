@@ -271,4 +271,6 @@ Each of 15 mechanisms was switched off in turn, on every question that goes to t
 
 "Run out" means three times the steps, and 150 million more. Later I also deleted the index of ticks (an interpolation is within 5% of it), the count of requests for clocks,
 and two special nodes. Sending every equality between processes to the join, without a look at its values, made "all of my zone is busy" 17 times slower, and was taken back.
+With the count of requests I had also removed the second try of a case that finds no split, thinking that only late clocks could decide one
+meanwhile. New seeds showed joins that gave up, and it is back.
 I kept the search for an earlier match, though it costs up to 60 ms a question: the first time that an invariant breaks is the one that a user wants to see.

@@ -75,6 +75,16 @@ class JoinSolverTest {
         _ -> Stream.generate(() -> queries).flatMap(List::stream).iterator()::next);
   }
 
+  @Test
+  void aCaseThatIsDecidedOnlyWhenItIsEvaluatedAgainIsNotGivenUp() {
+    Trace trace = RandomRuns.of(770160L, 5, 10).trace();
+    Query query = Queries.parse("possibly all(r.a for r in procs if proc(\"n0\").x == r.up)");
+    JoinResult result =
+        new JoinSolver(EventOrder.of(trace), new RunIndexes(trace))
+            .solve(JoinQuery.of(query.predicate(), trace).orElseThrow(), Meter.unlimited());
+    assertThat(result).isInstanceOf(JoinResult.Match.class);
+  }
+
   private static void compare(
       int count, Function<Long, RandomRun> runs, Function<Long, Supplier<String>> queries) {
     AtomicInteger matches = new AtomicInteger();

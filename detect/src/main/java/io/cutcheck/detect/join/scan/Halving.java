@@ -141,11 +141,12 @@ final class Halving implements Stage {
       closed[stuck] = row;
       stuck += round.splits.of(row) == null ? 1 : 0;
     }
-    if (stuck > 0 && level == 0) {
-      throw new JoinAbandoned();
-    }
-    if (stuck > 0) {
+    if (stuck > 0 && level > 0) {
       sink.accept(batch, closed, stuck);
+    } else if (stuck > 0) {
+      // An aggregate gets summaries once it has been evaluated often, so these may be decided now.
+      round.parts.copy(batch, closed, stuck);
+      settle(round.parts, depth + 1);
     }
     split(batch, round, depth);
   }
