@@ -81,8 +81,9 @@ record Culprit(Trace trace, DecidingFacts facts, EventDescriptions descriptions,
   String key() {
     Messages messages = trace.messages();
     Optional<String> received =
-        IntStream.range(messages.firstReceipt(event), messages.firstReceipt(event + 1))
-            .mapToObj(slot -> descriptions.kindOf(messages.received(slot)))
+        messages
+            .receivedBy(event)
+            .mapToObj(descriptions::kindOf)
             .flatMap(Optional::stream)
             .findFirst();
     Stream<String> sent =

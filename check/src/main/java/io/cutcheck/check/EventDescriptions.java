@@ -1,7 +1,6 @@
 package io.cutcheck.check;
 
 import io.cutcheck.trace.Field;
-import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
@@ -9,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * Says what a process, a message or an event is, in words that are the same in every run of a
@@ -64,9 +62,10 @@ final class EventDescriptions {
 
   /** As in {@code "on vote" sending abort and result}. */
   String ofEvent(int event) {
-    Messages messages = trace.messages();
     List<String> kinds =
-        IntStream.range(messages.firstSent(event), messages.firstSent(event + 1))
+        trace
+            .messages()
+            .sentBy(event)
             .mapToObj(this::kindOf)
             .flatMap(Optional::stream)
             .distinct()

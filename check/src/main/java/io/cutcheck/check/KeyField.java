@@ -2,7 +2,6 @@ package io.cutcheck.check;
 
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
-import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import java.util.Comparator;
@@ -36,16 +35,11 @@ record KeyField(Trace trace, Field field) {
   }
 
   private IntStream messagesOf(int event) {
-    Messages messages = trace.messages();
-    return IntStream.concat(
-        IntStream.range(messages.firstSent(event), messages.firstSent(event + 1)),
-        IntStream.range(messages.firstReceipt(event), messages.firstReceipt(event + 1))
-            .map(messages::received));
+    return IntStream.concat(trace.messages().sentBy(event), trace.messages().receivedBy(event));
   }
 
   boolean isSentBy(int event, String key) {
-    return IntStream.range(trace.messages().firstSent(event), trace.messages().firstSent(event + 1))
-        .anyMatch(message -> carries(message, key));
+    return trace.messages().sentBy(event).anyMatch(message -> carries(message, key));
   }
 
   /** An unset field reads as zero, so zero is never taken for a key. */

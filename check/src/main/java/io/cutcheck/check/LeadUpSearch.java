@@ -208,9 +208,7 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
 
   private List<Integer> sendsReceivedBy(int event) {
     Messages messages = trace.messages();
-    return IntStream.range(messages.firstReceipt(event), messages.firstReceipt(event + 1))
-        .mapToObj(slot -> messages.sendEvent(messages.received(slot)))
-        .toList();
+    return messages.receivedBy(event).mapToObj(messages::sendEvent).toList();
   }
 
   /** The sends that the event receives, and those of the like events just before it. */

@@ -39,10 +39,7 @@ record TippingEvent(Trace trace, int event, CutEvaluator before) {
   IntStream messages() {
     Messages all = trace.messages();
     return Stream.of(
-            Arrays.stream(all.redeliveredBy(event)),
-            IntStream.range(all.firstReceipt(event), all.firstReceipt(event + 1))
-                .map(all::received),
-            IntStream.range(all.firstSent(event), all.firstSent(event + 1)))
+            Arrays.stream(all.redeliveredBy(event)), all.receivedBy(event), all.sentBy(event))
         .flatMapToInt(some -> some);
   }
 

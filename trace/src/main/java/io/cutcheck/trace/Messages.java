@@ -2,6 +2,7 @@ package io.cutcheck.trace;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The messages of a run, numbered from 0 in the order of their send events. Event {@code e} sends
@@ -106,6 +107,14 @@ public final class Messages {
   /** The message in a receipt slot. */
   public int received(int slot) {
     return receipts[slot];
+  }
+
+  public IntStream sentBy(int event) {
+    return IntStream.range(firstSent[event], firstSent[event + 1]);
+  }
+
+  public IntStream receivedBy(int event) {
+    return Arrays.stream(receipts, firstReceipt[event], firstReceipt[event + 1]);
   }
 
   /** How often the run delivers the message, in {@code recv} and {@code recv_again}. */

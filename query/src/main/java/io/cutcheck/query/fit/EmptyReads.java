@@ -17,17 +17,7 @@ import java.util.stream.IntStream;
  * which is what a wrong glob or a wrong kind of message leads to. It goes by the domain of the name
  * that is read, and by the filters that depend on that name alone.
  */
-final class EmptyReads {
-  private final RunSchema schema;
-  private final Trace trace;
-  private final IntervalEvaluator evaluator;
-
-  EmptyReads(RunSchema schema, IntervalEvaluator evaluator) {
-    this.schema = schema;
-    this.trace = schema.trace();
-    this.evaluator = evaluator;
-  }
-
+record EmptyReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
   /** The processes that have a variable or map of the run. */
   BitSet owners(String name) {
     Variable variable = trace.variables().get(name);

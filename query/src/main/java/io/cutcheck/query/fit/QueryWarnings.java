@@ -64,8 +64,8 @@ final class QueryWarnings {
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
     this.evaluator = new IntervalEvaluator(schema, columns);
     this.strings = new OccurringStrings(schema, trace);
-    this.unsetReads = new UnsetReads(schema, evaluator);
-    this.emptyReads = new EmptyReads(schema, evaluator);
+    this.unsetReads = new UnsetReads(schema, trace, evaluator);
+    this.emptyReads = new EmptyReads(schema, trace, evaluator);
   }
 
   static List<String> about(Query query, RunSchema schema, ColumnBounds columns) {

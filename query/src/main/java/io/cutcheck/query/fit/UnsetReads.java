@@ -14,17 +14,7 @@ import java.util.stream.IntStream;
  * Finds the processes on which a query reads a variable that has no value. It respects the filters
  * and conditions around the read, which is how users leave such processes out.
  */
-final class UnsetReads {
-  private final RunSchema schema;
-  private final Trace trace;
-  private final IntervalEvaluator evaluator;
-
-  UnsetReads(RunSchema schema, IntervalEvaluator evaluator) {
-    this.schema = schema;
-    this.trace = schema.trace();
-    this.evaluator = evaluator;
-  }
-
+record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
   /** The processes that are read and never set the variable. */
   BitSet neverSet(Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
     Variable variable = trace.variables().get(read.variable());
