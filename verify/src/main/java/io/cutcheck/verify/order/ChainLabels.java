@@ -22,25 +22,14 @@ public record ChainLabels(EventLabels past, EventLabels future) {
         new EventLabels(empty, full, 0), new EventLabels(empty, full, EventLabels.NEVER));
   }
 
-  /** The labels of the whole run and its ticks; or nothing, if the events are no chain. */
-  static Optional<ChainLabels> of(CutInterval whole, int[] chain, Meter meter) {
-    HappenedBefore order = whole.order();
-    ChainLabels labels = blank(whole.run(), whole.width(order.tickProcess())).with(chain);
-    if (IntStream.of(chain).anyMatch(event -> event < whole.run().events())) {
-      order.clocks.sweep().spread(labels, meter);
-    }
-    for (int i = 1; i < chain.length; i++) {
-      boolean followsTick =
-          chain[i - 1] != chain[i]
-              && order.firstTickAfter(chain[i - 1]) <= order.lastTickBefore(chain[i]);
-      if (!followsTick && labels.lastBefore(chain[i], whole.run()) != i) {
-        return Optional.empty();
-      }
-    }
-    if (order.hasTicks()) {
-      labels.spreadThroughTicks(chain, order);
-    }
-    return Optional.of(labels);
+  /** The labels of the whole run, by its messages; or nothing, if the events are no chain. */
+  static Optional<ChainLabels> of(RunClocks clocks, int[] chain, Meter meter) {
+    ChainLabels labels = clocks.sweep().spread(blank(clocks.run(), 0).with(chain), meter);
+    return Optional.of(labels)
+        .filter(
+            _ ->
+                IntStream.range(1, chain.length)
+                    .allMatch(i -> labels.lastBefore(chain[i], clocks.run()) == i));
   }
 
   /** Gives the chain's own events their positions. */
@@ -51,42 +40,14 @@ public record ChainLabels(EventLabels past, EventLabels future) {
     return this;
   }
 
-  /** The greatest past label among the events that directly precede one of the run. */
+  /** The greatest past label among the events that directly precede this one. */
   private int lastBefore(int event, Run run) {
-    if (event >= run.events()) {
-      return 0;
-    }
+
     int last = past.at(run.processOf(event), run.number(event) - 1);
     for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
       last = Math.max(last, past.labels[run.sendsReceived()[slot]]);
     }
     return last;
-  }
-
-  /**
-   * A path that passes a tick leads from the first one after its start to the last before its end.
-   */
-  private void spreadThroughTicks(int[] chain, HappenedBefore order) {
-    int events = order.run().events();
-    int ticks = past.labels.length - events;
-    int[] last = new int[ticks + 2];
-    int[] first = new int[ticks + 2];
-    Arrays.fill(first, EventLabels.NEVER);
-    for (int position = 1; position <= chain.length; position++) {
-      last[order.firstTickAfter(chain[position - 1])] = position;
-      int before = order.lastTickBefore(chain[position - 1]);
-      first[before] = Math.min(first[before], position);
-    }
-    for (int tick = 1; tick <= ticks; tick++) {
-      last[tick] = Math.max(last[tick], last[tick - 1]);
-      first[ticks + 1 - tick] = Math.min(first[ticks + 1 - tick], first[ticks + 2 - tick]);
-    }
-    for (int event = 0; event < past.labels.length; event++) {
-      set(
-          event,
-          Math.max(past.labels[event], last[order.lastTickBefore(event)]),
-          Math.min(future.labels[event], first[order.firstTickAfter(event)]));
-    }
   }
 
   /** For labels of the whole run. */

@@ -74,9 +74,10 @@ public final class ChainWindows implements Windows {
         IntStream.of(events)
             .takeWhile(event -> order.isEvent(event) && order.isIn(event, cuts.upper()))
             .toArray();
-    if (chain.length > 0 && cuts.isWhole()) {
+    // Where only messages order the events, two passes along a topological order are quicker.
+    if (chain.length > 0 && cuts.isWhole() && !order.hasTicks()) {
       meter.charge(6L * order.run().events());
-      return ChainLabels.of(cuts, chain, meter)
+      return ChainLabels.of(order.clocks, chain, meter)
           .map(labels -> new ChainWindows(cuts, chain, cuts.allProcesses(), labels, 0));
     }
     ChainWindows windows = unlabelled(cuts, chain, cuts.allProcesses(), meter);
