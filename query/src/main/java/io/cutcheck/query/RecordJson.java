@@ -139,8 +139,7 @@ public final class RecordJson {
     } else if (type instanceof ParameterizedType) {
       return tree == null || tree instanceof long[] none && none.length == 0
           ? List.of()
-          : ((List<?>) as(List.class, tree, key))
-              .stream().map(item -> read(elementOf(type), item, key)).toList();
+          : readItems(elementOf(type), as(List.class, tree, key), key);
     }
     Class<?> wanted = (Class<?>) type;
     if (wanted == OptionalInt.class) {
@@ -173,8 +172,22 @@ public final class RecordJson {
     return construct(type, values);
   }
 
+  /** Here and for keys, a stream's frames would overflow the stack on the deepest documents. */
+  private static List<Object> readItems(Type type, List<?> items, String key) {
+    Object[] values = new Object[items.size()];
+    for (int at = 0; at < values.length; at++) {
+      values[at] = read(type, items.get(at), key);
+    }
+    return List.of(values);
+  }
+
   private static Object readKeys(Class<?> type, Map<?, ?> keys, String prefix) {
-    return construct(type, componentsOf(type).stream().map(it -> read(it, keys, prefix)).toArray());
+    List<Component> components = componentsOf(type);
+    Object[] values = new Object[components.size()];
+    for (int at = 0; at < values.length; at++) {
+      values[at] = read(components.get(at), keys, prefix);
+    }
+    return construct(type, values);
   }
 
   private static Object read(Component component, Map<?, ?> keys, String prefix) {
