@@ -77,6 +77,62 @@ Five bugs were planted in the new join by hand, in its zones, trimming and foldi
 on values that have nothing to do with time get little from zones. `count(…) >= 2` is not turned into two names. The pair of ranges is halved, where
 cutting it into more parts might save a third of the cases. Grounding still has an index of maps of its own.
 
+## A second pass, for speed and size
+
+The aims were half the time and 1,300 fewer lines. **Both were missed.** The join and the order became about 1.5 times as fast on payments, and
+these changes, with some in `sums` and `rules`, took out 530 lines net.
+
+These are CPU milliseconds of the checker's thread, without witnesses. Old (2da0e4fb) and new (f5bbb11e) ran at the same time on one core of a busy machine,
+so trust the ratios. All but the first row include the new grounding and induction.
+
+| | old | new | MB allocated |
+| --- | --- | --- | --- |
+| payments, its joins, warm | 1,681 | 1,129 | 720 to 494 |
+| payments, all, warm | 2,312 | 1,766 | 1,409 to 1,072 |
+| payments, all, first run with the quick compiler | 5,204 | 4,004 | 1,472 to 1,108 |
+| yardstick, all, second run with the quick compiler | 1,183 | 916 | 727 to 689 |
+| Tollgate, all, second run | 4,438 | 3,924 | 2,804 to 2,170 |
+
+The profile was flat before and after. No method has over 8%, and the work waits for memory. Only fewer passes over the rows helped.
+
+| what helped | ms |
+| --- | --- |
+| a join or a message's range changes its batch in place; names of processes are compared by number. `msg_term_le_sender` | 133 to 74 |
+| a read finds all its steps in one short loop, and loads their values in the next. `clock_sanity` | 58 to 34 |
+| a scan gives the stretches in which its conjunct is true, which is then not read again. `log_matching` | 171 to 133 |
+| a test's table is built straight from the run. `atomicity` | the same, with half the garbage |
+
+| what did not, and was undone or never kept | |
+| --- | --- |
+| batches of 128 or 2,048 rows | within 4% |
+| an index from a chain's labels to states (e98bdefe; removed in da266c09) | no better than a plain binary search |
+| binary searches of a batch in step, so that their misses overlap | no gain |
+| grouping messages by counting (2bd8d1e9; removed in 45066443) | less garbage, and the same time |
+| thinned windows first, for a bound on a sum | enough for four of six, but no cheaper |
+| two sweeps for a chain under skew (782908c4) | `q10` 412 to 164 ms; removed again for its 40 lines, since Tollgate has time to spare |
+
+**What went.** The checker's own grouping of processes. The second order for schedules: a schedule is now a tick after each event. The second kind of box, and
+one of three kinds of windows. Labels for a process that cost many walks. The chain among a term's own events, and cutting a search into windows. The estimate
+of a search's pace. The price: `verify` on a report *without proofs* no longer confirms `committed_on_quorum`, a search that cannot finish uses up its steps,
+and Tollgate's `q44` takes 300 ms more.
+
+**What could not go**, each tried by switching it off and running the guard:
+
+| without | |
+| --- | --- |
+| the check of a schedule on ground terms, leaving it to the join | five questions of the corpus run out of steps |
+| trying an equation on all combinations of values | `queue_product_of_two` takes 52 s, and a product over all pairs runs out |
+
+Rows for stretches in an inner aggregate changed nothing on the guard, and stay: without them each case meets every process.
+Having the plan name access paths would not have saved lines, since the checker must then test what it now chooses.
+
+**A bug that confirmed a false claim.** For half an hour, from 2bd8d1e9 to 619ebbf8, a count over a known process's keys met a key once for each time
+that it came back. That scan binds only the key, so a row for each stretch is one too many. The default 150 runs of `JoinCheckerTest` passed, and so did the guard
+and 12 rounds of the oracle. Run 195 failed. After a change to the join, run it with `-Druns=1200`.
+
+**Not done.** A name that shares no conjunct with the others, as `not ended` gives, multiplies the cases by its domain. Trying the block without it first would
+mend that. Narrowing by chains is half of the two slowest joins of the other systems, `busy_past_deadline` and `acked_but_not_stored`, at 1 to 2 s each.
+
 ## The first join
 
 It took a tuple at a time, and chose its own order of names (last in 0a21eca). These lessons carried over. Steps are in millions, and "star" is a
