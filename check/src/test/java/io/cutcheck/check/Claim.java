@@ -21,7 +21,7 @@ import java.util.function.Function;
 /**
  * A verdict to put before the checker, and whether it is true.
  *
- * @param logs if present, the claim goes through {@code verify}, and so the checker's own reader
+ * @param logs if present, the claim goes through {@code verify}, and so the audit of the logs
  */
 public record Claim(
     RandomRun run,
