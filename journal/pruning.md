@@ -78,3 +78,9 @@ instead of 30. Now both close each request at once and sort by rank, in `LazySch
 
 **The schedule that really happened.** `definitely` two workers on one job was `incomplete` after 25 to 40 s, although a bound on skew shows that it never
 happened. Any order that keeps to the timestamps avoids it. The join now tries that schedule after the run's own order.
+
+**Shares on short runs.** The new flows charge more for setting up, which left `gate` too few tries on a run of 10,000 events. I first raised the floor of
+every rule's share fourfold. `midsize.py` then had a question on which `pivot` alone took the whole of a small budget. Now only `gate` has a higher floor.
+
+The round took 1,700 lines out of writing out, the rules and the search; the aim was 3,000. The search's rates are as they were: a billion cuts of a
+sum in 4.4 to 5.0 s against 4.8, and a wall across 17 million cuts in 8.8 to 9.5 s against 8.8 to 9.9 (two tries each, with a busy machine).

@@ -21,7 +21,7 @@ public final class EngineLimits {
   public static final long LAST_RESORT_STEPS_PER_EVENT = 500;
 
   /** So that a limit in passes leaves room for a formula's own costs on a short run. */
-  public static final int LEAST_STEPS_PER_PASS = 400_000;
+  public static final int LEAST_STEPS_PER_PASS = 100_000;
 
   /** What the rules get beyond the cost of visiting all cuts, where those are few. */
   public static final long STEPS_BEYOND_FEW_CUTS = 5_000_000;
@@ -41,6 +41,10 @@ public final class EngineLimits {
   public static final int FIRST_TIME_PASSES = 1_000;
   public static final int BOTTLENECK_PASSES = 300;
   public static final int BOTTLENECK_TEST_PASSES = 200;
+
+  /** On a short run, a test costs mostly what it takes to set up a flow. */
+  public static final long LEAST_BOTTLENECK_TEST_STEPS = 60_000_000;
+
   public static final int OVERLAP_PASSES = 600;
   public static final int LOW_SUM_SCHEDULE_PASSES = 300;
   public static final int FEW_PROCESSES_PASSES = 300;

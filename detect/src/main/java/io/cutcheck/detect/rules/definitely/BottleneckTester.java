@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -57,8 +56,9 @@ final class BottleneckTester {
 
   /** The first of the guesses that is shown to be true throughout. */
   Optional<Proved> firstTrue(List<Passage> guesses) {
-    BooleanSupplier affordable = context.withinPasses(EngineLimits.BOTTLENECK_TEST_PASSES);
-    for (int i = 0; i < guesses.size() && affordable.getAsBoolean(); i++) {
+    long steps = context.stepsOfPasses(EngineLimits.BOTTLENECK_TEST_PASSES);
+    long limit = context.meter().used() + Math.max(steps, EngineLimits.LEAST_BOTTLENECK_TEST_STEPS);
+    for (int i = 0; i < guesses.size() && context.meter().used() <= limit; i++) {
       Passage passage = guesses.get(i);
       int[] greatest = corner(false, passage.before());
       if (!isTrue.test(greatest)) {
