@@ -54,13 +54,13 @@ spellings, 38 new questions on the yardstick that were written to need the small
 | --- | --- | --- |
 | strides and lists of values in the search | `sum(2 * p.queue ...) == 7001` is `incomplete`; it had been confirmed only in part | deleted |
 | guessed sufficient conditions | `gate` or `first` proved the same | deleted, and put back: see below |
-| one process keeping up with another, as edges of a slice | a bound on 512 channels beside two sums takes 6 s instead of 1 | deleted |
+| one process keeping up with another, as edges of a slice | a bound on 512 channels beside two sums goes to the search, and takes 6 s or more instead of 1 | deleted |
 | extremes in flight as `any`; `abs` over pairs | the join takes them; one `definitely` takes 2.3 s instead of 1.1 | deleted |
 | a second walk for exact sums | annealing finds the same | deleted |
 | annealing, or only its jumps by a flow | 3 of the new questions are `incomplete`, or 2 | stays |
 | the beam | 1 of the 46 thresholds is `incomplete` | stays |
 | running extremes of a history; of watermarks | a count of falls in balance, and one spelling of Tollgate's end-to-end law, are `incomplete` | stay, as one rewrite |
-| `chain` | nothing is lost, but the yardstick takes 90 ms more warm and 400 ms more cold | stays |
+| `chain` | nothing is lost, but the yardstick takes 90 ms more warm and 400 ms more cold | kept at first, then deleted for size |
 | `gate` at dead ends | `gate` at rare events covers both uses, but only because their events are rare | stays |
 | `first`, `few`, `valley`, `pivot`, `staircase`, `weaken`, `factor`, `span`, `slice`, `distribute`, elimination from the end | each loses a verdict of the guard | stay |
 
