@@ -59,7 +59,7 @@ def plot(totals):
     y = lambda millis: 260 - millis / max(totals) * 215
     points = list(zip(SIZES, totals))
     parts = ['<rect width="100%" height="100%" fill="white"/>',
-             '<text x="60" y="22" font-weight="bold">A payments run with 49 confirmed questions, on one warm core</text>',
+             '<text x="60" y="22" font-weight="bold">A payments run with 49 confirmed questions, on one core, quick compiler only</text>',
              '<path d="M60 35V260H620" fill="none" stroke="#888"/>',
              f'<path d="M60 260{"".join(f"L{x(e):.0f} {y(t):.0f}" for e, t in points)}" fill="none" stroke="#26a" stroke-width="2"/>',
              '<text x="340" y="294" text-anchor="middle">millions of events</text>']
