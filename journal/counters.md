@@ -54,7 +54,6 @@ deciding the yardstick's two questions about two leases went from about 70 ms ea
 
 It also refutes `acked_le_committed` and `q17`, which change more often. But it fails on `credits_le_committed` and `q10`, and a failure costs a whole flow. So the limit stays at 128.
 
-**Why `backpressure` took six times as long for twice the events.** It is a threshold, and no quadratic cost. `direct` uses only what a sender has heard
+**Why `backpressure` took six times as long for twice the events.** It is a threshold, and no quadratic cost. `InboxCeiling` uses only what a sender has heard
 directly from the destination. On a run of 4 million events, three of the 511 inboxes get a bound above 500 that way, and on one of 2 million none does. Each of the three is then decided by
 elimination, which is a pass over the run in the engine and several in the checker: 1.4 s in all, for 0.33. A flow for those three was no faster. This is not mended.
-`InboxCeiling` [went later](sums.md#what-went-and-what-each-cost); the general form of `direct` gives the same bound.

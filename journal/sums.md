@@ -142,13 +142,13 @@ Each was switched off, and the guard run, before it was deleted.
 | a random walk for an exact sum | nothing on the guard. `sum(3 * m.credits + 1 for m in inflight) == 150001` now needs the search: 1.6 s, for 0.3 |
 | `span`'s split of a sum with few values | nothing on the guard. `span` itself stays: `holder_with_the_longest_queue` is `incomplete` without it |
 | `chain`, a rule for mutual exclusion (eb2886ea) | 40 ms of a yardstick run when warm, but 140 with the quick compiler. [The latest receipts](counters.md#second-round) won that back |
-| `InboxCeiling`, which bounded an inbox straight from its messages | deciding `backpressure` takes 340 ms, for 150. It went only to bring the engine under its size at `0a21eca` |
 
 These were tried and stay:
 
 | mechanism | without it |
 | --- | --- |
 | `direct` for any sum around one process | one spelling of `backpressure` takes 8 s, for 1.2 |
+| `InboxCeiling` | deciding `backpressure` takes 340 ms, for 150 |
 | `BalanceRule` | Tollgate's `q03` takes 14 s, for 1 |
 
 One way to collect a sum's changes (`EventChanges`, 47e0a0f7) replaced a dense and a sparse one. I had hoped that adding up one process at a

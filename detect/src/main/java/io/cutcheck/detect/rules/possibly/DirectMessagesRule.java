@@ -1,14 +1,21 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.sum.InboxCeiling;
+import io.cutcheck.query.Relation;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Trace;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,11 +24,36 @@ import java.util.Optional;
  * process's own messages. If all other parts only rise, then for each of its states they are at
  * most what they are just before they hear from a later state. If they only fall, they are at most
  * what they are once they have sent all that it has heard. Ignoring longer paths only adds cuts, so
- * this is sound. Cost: that process's events and the sum's changes, however long the run.
+ * this is sound. Cost: that process's events and the sum's changes, however long the run. An inbox
+ * is bounded from its messages, without first being spread over its senders.
  */
 public final class DirectMessagesRule implements Rule<PossiblyGoal> {
   @Override
   public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
+    return FormulaFactory.conjuncts(goal.formula()).stream()
+        .map(conjunct -> refuteInbox(conjunct, context))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .or(() -> refuteSum(goal, context));
+  }
+
+  private static Optional<Conclusion> refuteInbox(Formula formula, PlanningContext context) {
+    Trace trace = context.trace();
+    if (!(formula
+            instanceof Formula.Compare(Relation relation, InFlightSum flight, Term.Constant bound))
+        || relation != Relation.AT_LEAST
+        || !InboxCeiling.isInbox(flight, trace.messages())) {
+      return Optional.empty();
+    }
+    int process = trace.messages().destination(flight.message(0));
+    context.meter().charge(flight.size() + trace.events().countOf(process));
+    InboxCeiling ceiling = context.shared(InboxCeiling.class, () -> new InboxCeiling(trace));
+    return ceiling.of(flight) < bound.value()
+        ? Optional.of(Conclusion.refuted(new Derivation.DirectMessages(process)))
+        : Optional.empty();
+  }
+
+  private static Optional<Conclusion> refuteSum(PossiblyGoal goal, PlanningContext context) {
     LinearConstraint sum = goal.linear().filter(it -> !it.exact()).orElse(null);
     if (sum == null) {
       return Optional.empty();
