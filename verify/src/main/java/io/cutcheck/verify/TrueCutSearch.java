@@ -12,6 +12,7 @@ import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.limits.SearchTooLong;
 import io.cutcheck.verify.rules.GroundChecker;
 import java.util.List;
 import java.util.Optional;
@@ -70,7 +71,7 @@ record TrueCutSearch(
   private Optional<int[]> either(Attempt first, Attempt second) {
     try {
       return first.apply(meter.share(meter.remaining() / 8 * 7));
-    } catch (OutOfSteps _) {
+    } catch (OutOfSteps | SearchTooLong _) {
       return second.apply(meter.share(usualSteps / 8));
     } catch (CheckerLimitReached | ArithmeticException _) {
       return second.apply(meter.share(Math.max(usualSteps / 8, usualSteps - meter.used())));

@@ -207,7 +207,7 @@ public final class Verifier {
                 new GroundChecker(
                     joins.clocks().order(skew),
                     joins.columns(),
-                    CheckerLimits.SEARCH_FACTOR * Math.max(steps, STEPS)));
+                    CheckerLimits.SEARCH_FACTOR * steps));
     return new VerdictCheck(
             run, joins, ground, UnsetKeys.resolved(question, run), proof, freeSteps + steps, meter)
         .of(outcome);

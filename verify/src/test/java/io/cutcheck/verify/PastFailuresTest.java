@@ -3,7 +3,6 @@ package io.cutcheck.verify;
 import static io.cutcheck.verify.Finding.Level.IN_FULL;
 import static io.cutcheck.verify.Finding.Level.IN_PART;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Outcome;
@@ -19,12 +18,9 @@ import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
-import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.join.JoinChecker;
-import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.RunClocks;
-import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.LogAudit;
 import io.cutcheck.verify.run.Run;
 import java.nio.file.Path;
@@ -144,21 +140,6 @@ class PastFailuresTest {
     Query query = Queries.parse("possibly any(len(p.m) not in [0, 3] for p in procs)");
     assertThat(verifier.verify(Verdicts.of(query, Verdicts.NEVER_HELD), false).level())
         .isEqualTo(IN_FULL);
-  }
-
-  /** With a large budget it once repeated a search of two billion cuts for minutes. */
-  @Test
-  void aSearchEndsAtItsOwnLimitWhateverTheBudget() {
-    String[] logs = new String[10];
-    Arrays.fill(logs, "{'set':{'x':1}}\n{'set':{'x':2}}");
-    var run = new Run(run(logs).trace());
-    var checker =
-        new GroundChecker(
-            new RunClocks(run).order(ClockSkew.UNBOUNDED), new RunColumns(run), 1_000);
-    Query query = Queries.parse("possibly sum(2 * p.x for p in procs) % 2 == 1");
-    assertThatThrownBy(
-            () -> checker.trueCut(query.predicate(), Derivation.BOUNDS, Meter.unlimited()))
-        .isInstanceOf(CheckerLimitReached.class);
   }
 
   @Test

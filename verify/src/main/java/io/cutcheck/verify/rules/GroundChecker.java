@@ -25,7 +25,7 @@ public final class GroundChecker {
   private final WindowCache windowCache;
   private final long longestSearch;
 
-  /** A search of cuts is given up after {@code longestSearch} steps. */
+  /** A search that looks like taking more than {@code longestSearch} further steps is given up. */
   public GroundChecker(HappenedBefore order, RunColumns columns, long longestSearch) {
     this.longestSearch = longestSearch;
     this.order = order;
@@ -35,7 +35,7 @@ public final class GroundChecker {
 
   /** A consistent cut at which the predicate is true, or nothing if there is none. */
   public Optional<int[]> trueCut(Expr predicate, Derivation derivation, Meter meter) {
-    return refutations(new LinearForms(order.run(), meter), meter)
+    return refutations(new LinearForms(order.run(), meter), derivation, meter)
         .counterexample(ground(predicate, derivation, meter), windowCache.whole(), derivation)
         .map(this::withoutTicks);
   }
@@ -44,7 +44,7 @@ public final class GroundChecker {
   public boolean isUnavoidable(Expr predicate, Derivation derivation, Meter meter) {
     GroundTerm term = ground(predicate, derivation, meter);
     LinearForms forms = new LinearForms(order.run(), meter);
-    var refutations = refutations(forms, meter);
+    var refutations = refutations(forms, derivation, meter);
     var replay = new UnavoidabilityReplay(windowCache.whole(), forms, refutations, meter);
     return replay.shows(term, derivation)
         || !AvoidanceSearch.canAvoid(term, windowCache.whole(), meter);
@@ -75,9 +75,13 @@ public final class GroundChecker {
     return Grounding.of(predicate, first instanceof Derivation.Induction, order, columns, meter);
   }
 
-  private RefutationReplay refutations(LinearForms forms, Meter meter) {
-    var refuter = new Refuter(forms, windowCache, longestSearch, meter);
+  private RefutationReplay refutations(LinearForms forms, Derivation first, Meter meter) {
+    var refuter = new Refuter(forms, windowCache, allowance(first), meter);
     return new RefutationReplay(forms, windowCache, refuter, meter);
+  }
+
+  private SearchPace.Allowance allowance(Derivation first) {
+    return new SearchPace.Allowance(longestSearch, first instanceof Derivation.Searched);
   }
 
   private int[] withoutTicks(int[] cut) {

@@ -1,7 +1,6 @@
 package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.WindowCache;
@@ -26,13 +25,12 @@ final class Refuter {
 
   private final LinearForms forms;
   private final WindowCache windowCache;
-  private final long longestSearch;
+  private final SearchPace.Allowance allowance;
   private final Meter meter;
   private final CaseDivider splitter;
 
-  /** A search is given up after {@code longestSearch} steps, whatever the meter allows. */
-  Refuter(LinearForms forms, WindowCache windowCache, long longestSearch, Meter meter) {
-    this.longestSearch = longestSearch;
+  Refuter(LinearForms forms, WindowCache windowCache, SearchPace.Allowance allowance, Meter meter) {
+    this.allowance = allowance;
     this.forms = forms;
     this.windowCache = windowCache;
     this.meter = meter;
@@ -41,7 +39,7 @@ final class Refuter {
 
   /** A cut of one of the cases at which its term is true, or nothing if there is none. */
   Optional<int[]> counterexample(List<OpenCase> cases) {
-    long start = meter.used();
+    var progress = new SearchPace(meter, allowance, cases.size());
     Deque<OpenCase> open = new ArrayDeque<>(cases);
     while (!open.isEmpty()) {
       OpenCase left = narrow(open.pop()).orElse(null);
@@ -50,10 +48,7 @@ final class Refuter {
       }
       List<OpenCase> parts = left == null ? List.of() : divide(left);
       parts.reversed().forEach(open::push);
-      if (meter.used() - start > longestSearch) {
-        throw new CheckerLimitReached(
-            "the checker's search takes too long; verify --budget gives it more");
-      }
+      progress.divided(parts.size());
     }
     return Optional.empty();
   }
