@@ -68,8 +68,9 @@ Times are warm, on a machine with three times as many threads as cores, so only 
   And a question written blind cut each key's states at 5,000 labels before it looked at the key's entry.
 - That the passes along the order were slow for their cache misses. It was the branch on "does this event receive?".
 - That pairs could all go to the join with nothing lost. `p.queue * q.queue == 397` needs the sets of values, which the guard showed.
-- That a larger budget should simply go to the checker. It then repeated a search of two billion cuts for minutes on one thread. For a while it measured its
-  pace, and now it has a fixed limit. That estimate stayed within a factor of two all through such a search.
+- That a larger budget should simply go to the checker. It then repeated a search of two billion cuts for minutes on one thread. So it measures its
+  pace, an estimate that stayed within a factor of two all through such a search. A fixed limit in its place (`f5bbb11e`) saved 70 lines, and the next audit's
+  long jobs finished too late. The estimate is back.
 
 Five bugs were planted in the new join by hand, in its zones, trimming and folding. Each failed `JoinCheckerTest` or `LargeBucketsTest`.
 
@@ -112,8 +113,8 @@ The profile was flat before and after. No method has over 8%, and the work waits
 | two sweeps for a chain under skew (782908c4) | `q10` 412 to 164 ms; removed again for its 40 lines, since Tollgate has time to spare |
 
 **What went.** The checker's own grouping of processes. The second order for schedules: a schedule is now a tick after each event. The second kind of box, and
-one of three kinds of windows. Labels for a process that cost many walks. The chain among a term's own events, and cutting a search into windows. The estimate
-of a search's pace. The price: `verify` on a report *without proofs* no longer confirms `committed_on_quorum`, a search that cannot finish uses up its steps,
+one of three kinds of windows. Labels for a process that cost many walks. The chain among a term's own events, and cutting a search into windows.
+The price: `verify` on a report *without proofs* no longer confirms `committed_on_quorum`,
 and Tollgate's `q44` takes 300 ms more.
 
 **What could not go.** Eight mechanisms were switched off together for one run of the guard. What it lost points to these two:

@@ -2,22 +2,16 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
-import io.cutcheck.detect.formula.Term;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.trace.Variable;
 import java.util.IdentityHashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Turns predicates that fit one run into formulas. Safe to share between threads. */
 public final class Binder {
   private static final long WORDS_PER_EXPRESSION = 64;
 
   private final Trace trace;
-
-  /** Each variable's steps by process, built when a predicate first reads them. */
-  private final Map<Variable, Term[]> variables = new ConcurrentHashMap<>();
 
   public Binder(Trace trace) {
     this.trace = trace;
@@ -26,7 +20,7 @@ public final class Binder {
   public Formula bind(Expr predicate, FormulaFactory formulas) {
     Expr nested = ClauseNesting.of(predicate);
     formulas.memory().keep(WORDS_PER_EXPRESSION * sizeAsTree(nested, new IdentityHashMap<>()));
-    return new ExpressionTranslator(new RunValues(trace, formulas, variables), trace, formulas)
+    return new ExpressionTranslator(new RunValues(trace, formulas), trace, formulas)
         .formula(nested)
         .get();
   }

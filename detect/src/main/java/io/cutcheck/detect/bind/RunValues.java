@@ -15,15 +15,13 @@ import java.util.Map;
 final class RunValues {
   private final Trace trace;
   private final FormulaFactory formulas;
-  private final Map<Variable, Term[]> variables;
   private final Map<Object, StateColumn> columns = new HashMap<>();
   private final Map<Object, MessageAttribute> attributes = new HashMap<>();
   private final Map<String, Long> otherStrings = new HashMap<>();
   private final Term.Constant[] names;
   private final Long2IntMap processOfName = new Long2IntOpenHashMap();
 
-  RunValues(Trace trace, FormulaFactory formulas, Map<Variable, Term[]> variables) {
-    this.variables = variables;
+  RunValues(Trace trace, FormulaFactory formulas) {
     this.trace = trace;
     this.formulas = formulas;
     this.names = new Term.Constant[trace.processNames().size()];
@@ -65,9 +63,8 @@ final class RunValues {
   }
 
   StateColumn variable(Variable variable) {
-    Term[] shared = variables.computeIfAbsent(variable, _ -> new Term[names.length]);
     return columns.computeIfAbsent(
-        variable, _ -> new StateColumn(variable, shared, trace.events(), formulas));
+        variable, _ -> new StateColumn(variable, trace.events(), formulas));
   }
 
   StateColumn property(Expr.Property property) {

@@ -23,31 +23,22 @@ final class StateColumn {
   /** Says where the value changes; null if it may change at every state. */
   private final Variable assignments;
 
-  /** By process, a variable's value at the cut. Other queries on the run share it. */
-  private final Term[] shared;
-
   private final Events events;
   private final FormulaFactory formulas;
   private final StepFunction.Builder builder = new StepFunction.Builder();
   private final Int2ObjectMap<Term[]> byLag = new Int2ObjectOpenHashMap<>(2);
 
-  /**
-   * Threads may race to fill the shared terms: they are immutable, and each query keeps the one
-   * that it saw first.
-   */
-  StateColumn(Variable variable, Term[] shared, Events events, FormulaFactory formulas) {
-    this(variable::valueAt, variable, shared, events, formulas);
+  StateColumn(Variable variable, Events events, FormulaFactory formulas) {
+    this(variable::valueAt, variable, events, formulas);
   }
 
   StateColumn(Values values, Events events, FormulaFactory formulas) {
-    this(values, null, null, events, formulas);
+    this(values, null, events, formulas);
   }
 
-  private StateColumn(
-      Values values, Variable assignments, Term[] shared, Events events, FormulaFactory formulas) {
+  private StateColumn(Values values, Variable assignments, Events events, FormulaFactory formulas) {
     this.values = values;
     this.assignments = assignments;
-    this.shared = shared;
     this.events = events;
     this.formulas = formulas;
   }
@@ -62,21 +53,10 @@ final class StateColumn {
       byLag.put(state.number(), known);
     }
     if (known[state.process()] == null) {
-      known[state.process()] = build(state);
+      known[state.process()] =
+          TermFactory.of(assignments == null ? ofStates(state) : ofAssignments(state));
     }
     return known[state.process()];
-  }
-
-  private Term build(BoundState state) {
-    if (assignments == null || state.number() > 0) {
-      return TermFactory.of(assignments == null ? ofStates(state) : ofAssignments(state));
-    }
-    Term steps = shared[state.process()];
-    if (steps == null) {
-      steps = TermFactory.of(ofAssignments(state));
-      shared[state.process()] = steps;
-    }
-    return steps;
   }
 
   /** The next state after this fixed one that assigns the variable, or the greatest int. */

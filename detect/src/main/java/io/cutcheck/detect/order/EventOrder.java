@@ -25,7 +25,6 @@ public final class EventOrder {
   private final int[] greatest;
   private final int[] sweep;
   private final BitSet joinsNext;
-  private final BitSet tiedToSuccessor;
   private final BitSet forbiddenAfter;
   private Edges neededBy;
   private int[] ranks;
@@ -40,7 +39,6 @@ public final class EventOrder {
     this.greatest = trace.events().fullCut();
     this.sweep = sweep;
     this.joinsNext = new BitSet();
-    this.tiedToSuccessor = new BitSet();
     this.ranks = sweep == trace.order() ? trace.ranks() : null;
   }
 
@@ -55,7 +53,6 @@ public final class EventOrder {
     this.greatest = greatest;
     this.sweep = groups.sweep;
     this.joinsNext = groups.joinsNext;
-    this.tiedToSuccessor = groups.tiedToSuccessor;
   }
 
   /** All consistent cuts of the run. */
@@ -201,14 +198,6 @@ public final class EventOrder {
 
   public boolean isOpen(int event) {
     return !events().isIn(event, least) && events().isIn(event, greatest);
-  }
-
-  /** Whether some cut has the process in exactly this state. */
-  public boolean allows(int process, int state) {
-    return state == least[process]
-        || state > least[process]
-            && state <= greatest[process]
-            && !tiedToSuccessor.get(events().event(process, state));
   }
 
   public int openCount() {

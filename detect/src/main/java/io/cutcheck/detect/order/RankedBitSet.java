@@ -56,10 +56,6 @@ public final class RankedBitSet {
       this.before = before;
     }
 
-    public int count() {
-      return before[words.length];
-    }
-
     /** The place of the last member that is not greater than the number. */
     public int floor(int number) {
       return before[number >> 6] + Long.bitCount(words[number >> 6] << ~number) - 1;

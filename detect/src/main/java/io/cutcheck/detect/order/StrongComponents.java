@@ -15,7 +15,6 @@ final class StrongComponents {
 
   final int[] sweep;
   final BitSet joinsNext = new BitSet();
-  final BitSet tiedToSuccessor = new BitSet();
 
   private final Events events;
   private final Edges needs;
@@ -89,11 +88,6 @@ final class StrongComponents {
     if (placed - start > 1) {
       Arrays.sort(sweep, start, placed);
       joinsNext.set(start, placed - 1);
-      for (int rank = start; rank < placed - 1; rank++) {
-        if (events.processOf(sweep[rank]) == events.processOf(sweep[rank + 1])) {
-          tiedToSuccessor.set(sweep[rank]);
-        }
-      }
     }
   }
 }

@@ -116,8 +116,6 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   }
 
   static Formula bind(SymbolicGoal goal, PlanningContext context) {
-    return context
-        .shared(Binder.class, () -> new Binder(context.trace()))
-        .bind(goal.predicate(), context.formulas());
+    return new Binder(context.trace()).bind(goal.predicate(), context.formulas());
   }
 }
