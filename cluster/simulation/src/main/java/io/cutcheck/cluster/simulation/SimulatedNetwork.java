@@ -121,7 +121,7 @@ public final class SimulatedNetwork {
       if (isLost()) {
         throw new IOException("connection reset");
       }
-      callee.tasks().once(path, () -> replies.add(answer(caller, callee, path, body)));
+      callee.tasks().once(path, () -> replies.add(answer(caller, callee, path, body, silence)));
     }
     Reply reply = cluster.clock().await(silence, replies::poll);
     if (reply == null) {
@@ -137,7 +137,8 @@ public final class SimulatedNetwork {
     return reply.body();
   }
 
-  private Reply answer(SimulatedNode caller, SimulatedNode callee, String path, byte[] body) {
+  private Reply answer(
+      SimulatedNode caller, SimulatedNode callee, String path, byte[] body, Duration silence) {
     try {
       for (PeerEndpoint endpoint : callee.endpoints()) {
         Optional<Map<String, String>> values = match(endpoint.pattern(), path);
@@ -145,7 +146,7 @@ public final class SimulatedNetwork {
           return new Reply(
               switch (endpoint.handler().handle(new Delivered(values.get(), body))) {
                 case null -> InputStream.nullInputStream();
-                case PeerEndpoint.Download download -> stream(download, callee, caller);
+                case PeerEndpoint.Download download -> stream(download, callee, caller, silence);
                 case Object value ->
                     new ByteArrayInputStream(HttpJson.MAPPER.writeValueAsBytes(value));
               },
@@ -158,22 +159,32 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** The file moves as it is read, so its sender may die part of the way. */
-  private InputStream stream(PeerEndpoint.Download download, SimulatedNode from, SimulatedNode to)
+  /** The file moves as it is read, so its sender may die or fall silent part of the way. */
+  private InputStream stream(
+      PeerEndpoint.Download download, SimulatedNode from, SimulatedNode to, Duration silence)
       throws IOException {
     var file = new ByteArrayInputStream(Files.readAllBytes(download.file()));
     return new FilterInputStream(download.filter().apply(file)) {
       @Override
       public int read(byte[] buffer, int at, int length) throws IOException {
+        long start = cluster.clock().nanoTime();
         int count = super.read(buffer, at, Math.min(length, PACKET_BYTES));
         try {
           transferCost.pay(from, to, Math.max(0, count));
+          while (!from.isRunning()
+              && !from.isKilled()
+              && !cluster.clock().hasElapsed(silence, start)) {
+            cluster.clock().sleep(RETRANSMISSION);
+          }
         } catch (InterruptedException e) {
           Thread.currentThread().interrupt();
           throw new IOException("the download was interrupted", e);
         }
         if (from.isKilled()) {
           throw new IOException("connection reset");
+        }
+        if (cluster.clock().hasElapsed(silence, start)) {
+          throw new SocketTimeoutException("no bytes in " + silence);
         }
         return count;
       }
