@@ -14,8 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** How fast lost copies come back, in virtual time. A busy node moves one run in two seconds. */
 @Isolated
@@ -28,10 +31,17 @@ class RepairShareTest {
   /** A session's end and the grace for a restart, and a little for the copying. */
   private static final Duration UNTHROTTLED = Duration.ofSeconds(22);
 
+  enum Load {
+    IDLE,
+    /** The nodes are checking, but each finds an idle core when it looks. */
+    BUSY,
+    NEVER_IDLE
+  }
+
   @Test
   void anIdleClusterRepairsAtOnce() {
     play(
-        false,
+        Load.IDLE,
         (cluster, _) -> {
           cluster.node("n1").kill();
           cluster.clock().sleep(UNTHROTTLED);
@@ -39,10 +49,11 @@ class RepairShareTest {
         });
   }
 
-  @Test
-  void aBusyClusterRepairsWithinItsShareAndStillFreesSpace() {
+  @ParameterizedTest
+  @EnumSource(names = {"BUSY", "NEVER_IDLE"})
+  void aBusyClusterRepairsWithinItsShareAndStillFreesSpace(Load load) {
     play(
-        true,
+        load,
         (cluster, stores) -> {
           cluster.node("n1").kill();
           int lost = withFewerCopiesThan(3, cluster).size();
@@ -73,15 +84,10 @@ class RepairShareTest {
   @Test
   void repairYieldsToCoresThatAreNeverIdleAndStillEnds() {
     var took = new ArrayList<Duration>();
-    for (boolean neverIdle : List.of(false, true)) {
+    for (Load load : List.of(Load.BUSY, Load.NEVER_IDLE)) {
       play(
-          true,
-          (cluster, stores) -> {
-            cluster
-                .nodes()
-                .forEach(
-                    node ->
-                        stores.of(node).limitRepair(BYTES_A_SECOND, () -> true, () -> neverIdle));
+          load,
+          (cluster, _) -> {
             long start = cluster.clock().nanoTime();
             cluster.node("n1").kill();
             while (!withFewerCopiesThan(3, cluster).isEmpty()) {
@@ -96,10 +102,11 @@ class RepairShareTest {
     assertThat(without).isBetween(withGaps.multipliedBy(5).dividedBy(4), withGaps.multipliedBy(2));
   }
 
-  @Test
-  void aLastCopyWaitsNeitherForOtherRepairsNorForTheThrottle() {
+  @ParameterizedTest
+  @EnumSource(names = {"BUSY", "NEVER_IDLE"})
+  void aLastCopyWaitsNeitherForOtherRepairsNorForTheThrottle(Load load) {
     play(
-        true,
+        load,
         (cluster, _) -> {
           cluster.node("n1").kill();
           cluster.clock().sleep(UNTHROTTLED);
@@ -116,7 +123,9 @@ class RepairShareTest {
     void play(SimulatedCluster cluster, SimulatedStores stores) throws Exception;
   }
 
-  private static void play(boolean busy, Scenario scenario) {
+  private static void play(Load load, Scenario scenario) {
+    BooleanSupplier busy = () -> load != Load.IDLE;
+    BooleanSupplier coresInUse = () -> load == Load.NEVER_IDLE;
     SimulatedCluster.playMany(
         10,
         cluster -> {
@@ -129,7 +138,7 @@ class RepairShareTest {
             cluster
                 .nodes()
                 .forEach(
-                    node -> stores.of(node).limitRepair(BYTES_A_SECOND, () -> busy, () -> false));
+                    node -> stores.of(node).limitRepair(BYTES_A_SECOND, busy, coresInUse));
             scenario.play(cluster, stores);
           }
         });
