@@ -137,8 +137,7 @@ class RepairShareTest {
             cluster.clock().sleep(Duration.ofSeconds(20));
             cluster
                 .nodes()
-                .forEach(
-                    node -> stores.of(node).limitRepair(BYTES_A_SECOND, busy, coresInUse));
+                .forEach(node -> stores.of(node).limitRepair(BYTES_A_SECOND, busy, coresInUse));
             scenario.play(cluster, stores);
           }
         });
