@@ -18,7 +18,7 @@ record NodeCommandLines(ClusterSpec plan, int zooKeeperServers, int keeperPort) 
   static final String HOST = "127.0.0.1";
 
   private static final String TUNED =
-      "-XX:.*(Tier4|CompileCommand|Inline|HugePages|PerfData|HeapFreeRatio|G1|GCTime).*";
+      "-Xss.*|-XX:.*(Tier4|CompileCommand|Inline|HugePages|PerfData|HeapFreeRatio|G1|GCTime).*";
   private static final long FIRST_HEAP_MIB = 1024;
   private static final long LEAST_HEAP_MIB = 256;
   private static final long HEAP_MIB_A_CORE = 2800;
