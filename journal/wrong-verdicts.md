@@ -160,8 +160,60 @@ What this hunt did not show:
 - Nothing was compared at the limits of memory or steps: caches that overflow, the last resort, or a peak that ends `incomplete`.
 - `SparseNetwork`'s flows were seldom reached, and nothing was tried on a cluster.
 
+## A fifth hunt: the rewrites for speed and size
+
+Someone who had written none of it read the new columns, maps and parser of `trace`, both inductions, the grounding, the checker's
+order and most of the closure solver, while they were still changing. No wrong verdict of the engine was found.
+
+**The checker confirmed false claims about a map's keys.** Its join had begun to list a key once for each stretch of states in which
+a process has it. So in `sum(p.m[k] for k in p.m)` a key that was removed and came back counted twice. A long run of the checker's own
+tests showed it minutes before the fuzzer did. Commit 619ebbf8. The fuzzer's 78 failures were all this one, and passed once it was mended.
+
+The other findings, all mended:
+
+| found | how | commit |
+| --- | --- | --- |
+| a law that rests on the skew was no longer confirmed: a Lamport time plus a tick does not rise along the order | reading | 79bc5bc4 |
+| a tar was accepted although its second extended header had a wrong checksum | comparing with 2da0e4fb | 2f9b4c53 |
+| `verify` overflowed its stack on a proof of 990 nested steps | editing reports | 3751c759 |
+| `definitely` of a count and a maximum was confirmed only in part | new questions | 4c5a7f40 |
+| a search for `sum(p.term … if p.holds_lease) > max(p.term …)` was not confirmed | new questions | |
+| a pair `and` an unrelated condition fell from 0.1 s to a search of 11 s or more | new questions | a9fc9db5, 483dfa2a |
+
+The last three came from deletions that lost nothing on the committed suites. Conjunctions of two ordinary questions showed them.
+
+| compared, on successive commits of the day | how many | differed, beyond the above |
+| --- | --- | --- |
+| awkward and damaged logs and tars, read on 1, 3 and 8 threads, with 2da0e4fb; the 716 legal ones were also audited | 1,200 | 11 name another byte of a damaged tar |
+| uncertified and certified verdicts at the exact edge, with brute force, on 3,888 runs of up to 10 processes | 351,745, and 53,473 peaks | 0 |
+| false claims with a neighbour's proof, a bare step, a random schedule or an edited proof | 1,145,261 | 0 |
+| on 158 runs of up to 90 processes and 2,500 events: false claims at the edge of a certified peak | 13,664 | 0 |
+| new questions on full-size runs, with 2da0e4fb, at last on 26b0a420 | 230, of which 3 were `invalid` | 1 confirmation; see below |
+
+Of those verdicts, 37,719 came from a copy with lowered thresholds. Then the outside oracles were run on new seeds, with only the quick compiler.
+The engine changed once more meanwhile, so the counts are for two commits.
+
+| oracle | commit | first seed | agreed | differed |
+| --- | --- | --- | --- | --- |
+| `oracle.py fuzz`, 250 rounds | c0ad2bb7 | 9910000 | 500,000 | 0 |
+| `oracle.py fuzz --extended`, 250 rounds | c0ad2bb7 | 9920000 | 500,000 | 0 |
+| `midsize.py`, 361 runs | c0ad2bb7 | 9930000 | 106,826 | 0 |
+| `oracle.py fuzz`, 40 rounds | 26b0a420 | 9950000 | 80,000 | 0 |
+| `oracle.py fuzz --extended`, 40 rounds | 26b0a420 | 9960000 | 80,000 | 0 |
+| `midsize.py`, 158 runs | 26b0a420 | 9940000 | 49,207 | 0 |
+
+On two more seeds, 9940006 and 9940013, `midsize.py` logs values beyond 64 bits. Its own oracle crashes on them, and cutcheck rejects the logs.
+It skipped 2,052 verdicts that were `invalid` and 79 that were `incomplete`. Two honest proofs were confirmed only in part.
+
+This hunt planted no bugs to test itself. It did not try `unset`, cancelling, the limits of memory, zstd logs that are damaged, or a cluster.
+
 ## Still open
 
+- `any(p.view[name(q)] > q.captured_sum for p, q in pairs(…)) and not ended` on a full-size Tollgate run is decided, but the checker runs out of the
+  default budget. 2da0e4fb confirmed it in 16 s; now that takes a larger `--budget`. The checker does not leave `not ended` out first.
+- A spread (`max - min`) that bounds or one state would settle goes to the join first, and takes 1 to 3 s where it took under 0.5.
+- `ConjunctSlice.conjunctsOf` charges no steps, and is cubic in the worst case. With a forged proof, a maximum over three nested domains
+  kept the checker there for eight minutes under a budget of 20 million steps.
 - The checker can still overflow on a binding that is no member, if it takes a third name to show that. With one huge
   `x`, `not any(p.x * s.x < 0 and s.y == p.y for p, q in pairs(procs) for s in history(q))` ends in an internal error.
 - Aggregates are written out, so some end as `incomplete` whatever the budget: `pairs` with a body that reads both
