@@ -14,6 +14,9 @@ the time was the sum of nine: `trace` 28 s, `query` 19, `testkit` 14, `generate`
 - **Properties of `CheckerTest` became parallel streams.** jqwik runs on one thread, after all other tests, which added 17 s.
 - **Forked compilers** use only the quick JIT compiler and the serial collector.
 
+It now takes **5m18s** on an idle machine of the same kind, in one run of `26b0a420`, with the dependencies already fetched. I had estimated 4m30s; `node` has gained
+simulated nodes since, and takes 64 s.
+
 ## What was tried and left
 
 - Only the quick JIT compiler for tests: those of `detect` took 587 s of CPU, against 361. The parallel collector took 339, which is within the noise.

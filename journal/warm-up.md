@@ -100,6 +100,9 @@ That should give quick code for most methods and optimised code for the hot few.
 But four runs took 54.2 s against 55.6, and the last of them 10.6 against 9.4. There are no hot few: a thousand methods are each a little warm.
 Fewer passes of loop optimisation saved about a seventh of the compiler's time in one noisy trial, which is 2% of eight runs, and I left it.
 
+With the final engine, `26b0a420`, eight runs took 70, 69 and 72 s with both compilers, and 71, 72 and 74 with the quick one, so the two still meet at about seven runs. With the four limits on loops back,
+fewer passes and no elimination of range checks, they took 66, 68 and 69. That is 4% for six flags, all of it in the first two runs, and they stay out.
+
 ## Memory
 
 The trace takes 200 MiB, its caches raise that to 690, and a check allocates 3.6 GB. G1 grows the heap for each large array rather than collect, up to its maximum, so
