@@ -17,7 +17,7 @@ Repair ran at normal priority and checks at nice 5, so checks got 6 to 9% of a c
 and runs queued behind it while other nodes idled. Noticing a death took 6 to 10 s. A queueing model fed with those times gave longest waits, for a
 destroyed node and a rolling restart, of 77 and 127 s; 50 and 106 with repair paced; 34 and 99 when idle nodes take work; 35 and 41 with draining and warming up too.
 
-## The changes
+## The first changes
 
 **Repair is a rate of bytes.** A turn on the core, as other classes have, does not fit: a copy takes two nodes at once, half its cost is in their kernels, and
 a core that is held while the other side waits is wasted. Resting in proportion to the time taken, on both sides, multiplies the two pauses. A limit on bytes
@@ -64,9 +64,74 @@ No saving of CPU could be told from the noise. We also guessed that the fixed 1.
 
 Holding the reader to its smaller reservation was a mistake, which only the stage times on real machines showed: Tollgate runs waited 7.8 s to be validated. The reader counts
 730 MiB for such a run, so the first try failed, and the second needed the memory of a running check. With the old limit and the new reservation they wait 0.5 s.
-No test covers this, since it takes a full-size run. A node's heap grows to its limit, so that is now 60% of the machine: 2.7 GiB resident instead of 3.0.
+`UploadValidatorTest` now covers it, by giving a smaller run a low estimate. A node's heap grows to its limit, so that is now 60% of the machine: 2.7 GiB resident instead of 3.0.
 
-## Not measured
+## The second round
 
-The changes were measured together, and not one by one: apart from those given above, the gains of each are only the queueing model's. Routing does not know that a machine is slow,
-though the slowest took twice as long as the fastest. That, and a repair that yields while runs are queueing, are what we would try next.
+With those changes a destroyed node added 9.7, 12.5 and 8.9 s to the slowest waits, and a destroyed leader 14.0, 7.7 and 7.9, where the bar is 10. We blamed repair and the election.
+
+**Whole nodes in the simulated cluster.** Until then only the store and the scheduler ran there. Now all of a node does but its HTTP server, with the real reader and engine on a tiny run. A simulated
+processor spends a payments run's time at their safe points, is slow while the process is new, and gives copying precedence. Machines differ by two times. It showed the misses at once, and then what
+each long wait had been waiting for. It does not charge for calls to peers or for a trickle, and its histories do not repeat exactly from one JVM to the next.
+
+**Repair cost far more than its bytes.** We had reckoned 5% of a core. These are single trials on one set of twelve machines, from their kernels' counters, less what the same uploads cost on eleven:
+
+| how repair was limited | runs restored a second | cores used | core-seconds a run |
+| --- | --- | --- | --- |
+| a steady trickle of 8 MiB a second | 0.37 | 0.8 | 2.1 |
+| bursts of 4 MiB a second, and no limit while the core is idle (`d52e9ae5`) | 0.45 | 0.6 | 1.3 |
+| whole runs at full speed, with rests that make 5 MiB a second | 0.31 | 0.3 to 0.4 | about 1 |
+
+The trickle doubled the machines' context switches. Idle time was not free either: checks on the fastest machines took half as long again, probably because machines share their hosts' cores.
+The third design stayed. But in its trial the machines had got slower, the load was over 80%, and waits reached 49 s during repair and 26 s after it. So a fetch now also waits for an idle core,
+for at most twice its own time at the rate, and the rate is 6. The cost is time at two copies, which [performance.md](../docs/performance.md#the-night-on-real-machines) gives.
+
+**The longest waits were collisions.** With no node idle, an upload pauses some check for as long as it takes to fetch, validate and copy it. That is harmless on a fast machine and sets the
+longest wait on a slow one. So a backlog now counts the machine's speed, how far its check has come, and whether that has been held up already. Weighing by speed at first gained nothing, and
+we nearly removed it: an upload left its node only for a peer with half the backlog, so it seldom left at all. Holding an upload until a node is idle would avoid collisions altogether,
+but then an acknowledgement would wait for checks.
+
+**A run that lost its node** was given to a replica with a short queue, which could be slow and busy validating. It now goes to the peer that says it would finish it soonest. That node then
+asked the dead one first for the run, and lost seconds to the call; the first replica is now asked last. Verdicts are saved every 2 s instead of 4.
+
+**The election** took 3.6 s on real machines, 3 of them to notice, and we left those. But three or four of eleven nodes tried the dead server again, and came back 2.5 s after the rest. They now
+pass over a server whose machine does not accept a connection within 0.25 s. A run that is lost with the leader pays for both faults, so the leader gets large uploads only when no other node is idle.
+That makes such a run rare at 70% load, and not quicker. Reading the run during the election would, and was not built.
+
+**Stealing can feed an overload.** Near full load a node stole every 5 s, each time reading again a run that its owner would soon have begun. It now waits 4 s before it takes one that is next in line.
+
+**An acknowledgement's memory.** If it does not fit beside the checks, they go back in line with the verdicts that they have. That costs reading their runs again; payments and Tollgate runs fit.
+
+### Each change apart
+
+`NightWaitsBenchmark`, with one thing switched off at a time in a copy of `8f24322c`: twelve nodes, 70% load, 12 histories of a lost node or leader and 6 of a rolling restart. A wait is the longest of
+about 100, and the mean of those is good to about 1 s. The undisturbed one was 19 to 21.5 s throughout. The rate is runs in 5 minutes at full load, the mean of 3 histories, and shows what a change costs.
+
+| without | fault | longest wait: mean, worst | histories over the bar | rate |
+| --- | --- | --- | --- | --- |
+| *nothing* | node | 22.9, 29 | 0 | 276 |
+| | leader | 24.0, 29 | 0 | |
+| | restart | 21.4, 23 | 0 | |
+| *the second round's routing, takeover and yielding* | node | 27.8, 44 | 3 | 264 |
+| | leader | 31.3, 40 | 8 | |
+| | restart | 27.8, 39 | 1 | |
+| a limit on repair | node | 36.2, 48 | 10 | |
+| warming up | restart | 46.0, 58 | 6 | |
+| handing over | restart | 23.1, 25 | 0 | |
+| acting on silence | node | 24.3, 32 | 1 | |
+| validating first | node | 21.4, 26 | 0 | 276; an acknowledgement takes 11.5 s instead of 5.3 |
+| stealing | node | 22.5, 29 | 0 | 283 |
+| a forwarder keeping its copy | | | | 263 |
+| backlogs by speed, progress and lateness | node | 23.4, 27 | 0 | 267 |
+| asking for a successor, and the dead replica last | node | 23.8, 32 | 1 | |
+| the leader as last choice | leader | 24.7, 32 | 1 | 276 |
+| asking twelve peers, not six | node | 22.4, 26 | 0 | 273 |
+| saving every 2 s | node | 21.6, 24 | 0 | |
+| yielding to checks | node | 22.1, 28 | 0 | |
+| waiting before a steal | node | 21.9, 25 | 0 | 276 |
+
+Only the limit on repair and warming up matter greatly alone. The second round's changes gain 5 to 7 s together, but each covers for the others, and **the last four rows show no gain at all**.
+They rest on what we saw on real machines nearer to full load, or on reasoning, and are the first to question. Stealing costs 2% of the rate in an even night; it is there for uneven ones.
+
+The bar is not always met even here: of 32 more histories of a lost node, one added 12.5 s, on the slowest machine during repair. So the benchmark is not among the tests that the build runs.
+The rules themselves are, in `SchedulingRulesTest`, `LongJobsTest`, `JobStealerTest`, `SchedulerTest` and `RepairShareTest`.
