@@ -270,7 +270,7 @@ ran again, and deleted runs came back).
 | 13 | `--seed 3102 --ceph --deck third`, 2e3e8888 | Uploading a run again did not retry its `failed` question: the guard against late uploads knew only cancellations. Its own test found it in the same hour | 1f7fcd8a; `FailedQuestionTest` |
 | 14 | `--seed 3101 --deck all` and 3102, 2e3e8888 | Eleven long searches were unfinished three minutes after the last fault. All but one had searched 98% or more, and were waiting for the independent checker, which spent 10 to 15 s on each question before it gave up, without a checkpoint. I first took it for a livelock of questions that take turns, but turns double. 0a21eca is as slow; a test machine with four times as much work as cores made it show | 4e3f2875 gives up sooner. Seed 3101 then finished every job, on a somewhat less busy machine |
 | 15 | `--seed 3101 --deck all`, abd9bd53 | A node whose links to the replicas were broken answered 404 for an issue that had just been listed. It could not read the reports, and took that for no failures | 7e63de5d: 503; `ObjectStoreTest.aNodeThatCannotReadTheReportsDoesNotDenyAnIssue` |
-| 16 | `--seed 4101`, 5a800e3e | Two long searches ended 34 and 82 s after the audit's three minutes. One node worked through nine of them, one after another, and for the last two and a half minutes the other four had none. By the code, an idle node takes only jobs that their owner has not started, and a search that was put back in line counts as started | **Open.** It cost time, and no job or verdict |
+| 16 | `--seed 4101`, 5a800e3e | Two long searches ended 34 and 82 s after the audit's three minutes. One node worked through nine of them, one after another, and for the last two and a half minutes the other four had none. An idle node took only jobs that their owner had not started. That left out those that shared a core, those that had been running when their node crashed, and any that had met three crashes. We first blamed searches that are put back in line, but those did count as waiting | a80c23a5: the thief asks the owner which jobs have no core; `LongJobsTest`, which failed in all three ways |
 
 Reading the code of issues before it landed showed three more holes, which [were closed](issues.md).
 
@@ -292,8 +292,10 @@ and the node whose disk hung need not have had a job, while a 503 for a run coun
 | 5 nodes | **7e63de5d, after the last fixes**, `--seed 4103 --short`: broken links, a power loss of all, a pause, a warm rolling restart and a lost catalog | 5 | 1,000 | 32 of 32 |
 
 In none of them was a run lost, or a verdict wrong or changed. With one machine down, an upload was acknowledged within 4.9 s. A graceful stop took 4.2 s at most.
-In seed 4101, three copies came back 105 s after a machine was lost, where the audit allows 120, and 17 to 43 s was usual. Repair now has only a share of
-a busy node, which may be why; that was not looked into.
+In seed 4101, three copies came back 105 s after a machine was lost, where the audit allows 120, and 17 to 43 s was usual. We suspected the limit on repair's bytes, but 2,800 of
+the audit's runs are only some 500 MB. Repairing a small run is nearly all waiting, and with two workers a node the cluster restored 30 a second: 75 s for so many, with the 16 s before it
+begins, and more on a busier machine. That record was not kept, so this is reckoned from a repeat with 578 runs. Nodes now have six workers (1632adc6). The cluster then restored about 50 runs a second, and 28 on
+a machine with five times as much work as cores. A long audit on such a machine could still come near the limit.
 
 The test machine had two to five times as much work as cores throughout. Only the last row is of the last commit, and it has the short form's smaller runs
 and searches; two small changes, to issues and to an upload's memory, lie between it and the two rows before. Not tried at all: expiry, the overload limits,
