@@ -38,7 +38,11 @@ class Trial:
         cells = [self.title, *(describe(waits) for waits in (self.undisturbed, self.disturbed)), f"**{added:.1f}**", self.whole_after()]
         return "| " + " | ".join(cells) + " |"
 
-    def panel(self, longest):
+    def height(self):
+        return 10 * math.ceil(max(wait for _, wait in self.runs) / 10)
+
+    def panel(self, usual_longest):
+        longest = max(usual_longest, self.height())
         start, end = self.runs[0][0], self.runs[-1][0]
         x = lambda time: LEFT + (time - start) / (end - start) * (WIDTH - LEFT - 10)
         y = lambda wait: HEIGHT - BOTTOM - wait / longest * (HEIGHT - BOTTOM - TOP)
@@ -47,7 +51,7 @@ class Trial:
         for wait in range(0, longest + 1, 10 * math.ceil(longest / 50)):
             yield f'<path d="M{LEFT} {y(wait):.0f}H{WIDTH - 10}" stroke="#ddd"/>'
             yield text(LEFT - 4, y(wait) + 4, f"{wait} s", 'text-anchor="end"')
-        for minute in range(0, int(end - start) // 60, 3):
+        for minute in range(0, int(end - start) // 60, 5):
             yield text(x(start + 60 * minute), HEIGHT - 8, f"{minute} min", 'text-anchor="middle"')
         dots = "".join(f"M{x(due):.0f} {y(wait):.0f}h0" for due, wait in self.runs)
         yield f'<path d="{dots}" stroke="#1565c0" stroke-width="2.5" stroke-linecap="round"/>'
@@ -67,7 +71,8 @@ def text(x, y, words, more):
 
 
 def draw(trials):
-    longest = 10 * math.ceil(max(wait for trial in trials for _, wait in trial.runs) / 10)
+    heights = sorted(trial.height() for trial in trials)
+    longest = max(height for height in heights if height <= 3 * heights[0])  # A far higher panel gets a scale of its own.
     size = f'width="{COLUMNS * WIDTH}" height="{math.ceil(len(trials) / COLUMNS) * HEIGHT}"'
     yield f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="12">'
     yield '<rect width="100%" height="100%" fill="white"/>'

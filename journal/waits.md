@@ -95,12 +95,15 @@ but then an acknowledgement would wait for checks.
 asked the dead one first for the run, and lost seconds to the call; the first replica is now asked last. Verdicts are saved every 2 s instead of 4.
 
 **The election** took 3.6 s on real machines, 3 of them to notice, and we left those. But three or four of eleven nodes tried the dead server again, and came back 2.5 s after the rest. They now
-pass over a server whose machine does not accept a connection within 0.25 s. A run that is lost with the leader pays for both faults, so the leader gets large uploads only when no other node is idle.
+pass over a server whose machine does not accept a connection within 0.25 s, and in three trials all were back within 1.3 s of the election. The cost is an "unsuccessful handshake" in the server's log for each such probe. A run that is lost with the leader pays for both faults, so the leader gets large uploads only when no other node is idle.
 That makes such a run rare at 70% load, and not quicker. Reading the run during the election would, and was not built.
 
 **Stealing can feed an overload.** Near full load a node stole every 5 s, each time reading again a run that its owner would soon have begun. It now waits 4 s before it takes one that is next in line.
 
 **An acknowledgement's memory.** If it does not fit beside the checks, they go back in line with the verdicts that they have. That costs reading their runs again; payments and Tollgate runs fit.
+
+**On real machines** a node then added 0 to 4.1 s, the leader 2.6 to 5.4, and two whole rolling restarts 5.2 and 6.4. Three copies take 673 to 818 s instead of 566 to 631. A third restart lost a machine by accident,
+and missed by minutes: last copies are repaired without a limit, and every further stop made some. Giving a stopped node its grace then too would spare the checks, at the price of a minute with one copy. We left safety first.
 
 ### Each change apart
 
