@@ -292,6 +292,10 @@ and the node whose disk hung need not have had a job, while a 503 for a run coun
 | 5 nodes | **7e63de5d, after the last fixes**, `--seed 4103 --short`: broken links, a power loss of all, a pause, a warm rolling restart and a lost catalog | 5 | 1,000 | 32 of 32 |
 
 In none of them was a run lost, or a verdict wrong or changed. With one machine down, an upload was acknowledged within 4.9 s. A graceful stop took 4.2 s at most.
+After the fix of bug 16, `--seed 4101 --faults 24 --pace 1.5` was run four times. It draws the first deck, so it does not repeat the run that found the bug, whose list of kinds was not written down.
+It kept 32 of 32 checks on two builds along the way, and on the released engine (26b0a420), with one to two and a half times as much work as cores. On c0ad2bb7, with four to five times as much, 33 jobs
+were unfinished at the limit. The engine changed before the last run, but so did the load, so that run does not show that the audit would pass on so busy a machine.
+
 In seed 4101, three copies came back 105 s after a machine was lost, where the audit allows 120, and 17 to 43 s was usual. We suspected the limit on repair's bytes, but 2,800 of
 the audit's runs are only some 500 MB. Repairing a small run is nearly all waiting, and with two workers a node the cluster restored 30 a second: 75 s for so many, with the 16 s before it
 begins, and more on a busier machine. That record was not kept, so this is reckoned from a repeat with 578 runs. Nodes now have six workers (1632adc6). The cluster then restored about 50 runs a second, and 28 on
