@@ -255,7 +255,7 @@ After that round's last fixes, `e59ab4d` was audited once more on each store, an
 
 These runs did not try expiry, the overload limits, zones, five ZooKeeper servers or separate machines.
 
-## The latest audit
+## The audit of 5a800e3e
 
 After 0a21eca the cluster got drafts of suites, an owner for its bucket, the status `failed`, peaks, issues, and new rules for stopping, starting and silent
 nodes. Someone who had written none of that listed the promises afresh, and added checks for bare names, late uploads, peaks, `sometimes`, `failed`,
@@ -304,3 +304,44 @@ a machine with five times as much work as cores. A long audit on such a machine 
 The test machine had two to five times as much work as cores throughout. Only the last row is of the last commit, and it has the short form's smaller runs
 and searches; two small changes, to issues and to an upload's memory, lie between it and the two rows before. Not tried at all: expiry, the overload limits,
 zones, frozen ZooKeeper majorities, quiet damage, most crash points, a restored catalog on Ceph, and separate machines.
+
+## The audit of c0ad2bb7
+
+By someone who had written none of that round's changes: taking started jobs, preempting checks for memory, repair by whole runs, routing, bids for a
+dead node's jobs, probing ZooKeeper servers, and drafts. Reading them showed no way to lose a run or a job, or to change a verdict.
+**The runs were not clean.** No run was lost and no verdict was wrong or changed, and the protocol suite held wherever there were disks. But three checks broke.
+
+| cluster | commit, options of `audit run` | faults | runs acknowledged | checks kept |
+| --- | --- | --- | --- | --- |
+| 5 nodes | c0ad2bb7, `--seed 4101 --faults 24 --pace 1.5` | 24 | 2,207 | 31 of 32: bug 17, 26 jobs |
+| 5 nodes | c0ad2bb7, the same with the `--kinds` below | 24 | 2,525 | 33 of 35: bug 17, 3 jobs; bug 19 |
+| 5 nodes | c0ad2bb7, `--seed 5101 --deck all --faults 22 --pace 1.5` | 23 | 4,164 | 35 of 37: bug 17, 52 jobs; bug 18 |
+| 4 nodes, Ceph | c0ad2bb7, `--seed 5102 --ceph --nodes 4 --deck all --faults 10 --pace 2` | 10 | 1,226 | 31 of 32: bug 17, 14 jobs |
+| 4 nodes, Ceph | 26b0a420, the same, after the fix for 17 | 10 | 737 | 32 of 32 |
+| 5 nodes | 26b0a420's engine, the first row's options; run by the cluster's author | 24 | 1,432 | 32 of 32 |
+
+The test machine had four to six times as much work as cores. That fell to less than two for the last minutes of the second and the fifth row, and for most of the sixth. So the two
+clean runs do not show that the fix alone is enough. Seed 5101 and the second row were not repeated after the fixes, and no audit ran on 5ee64e81.
+
+| | what happened | fix and regression test |
+| --- | --- | --- |
+| 17 | Long searches were unfinished three minutes after the last fault. No node was idle, so it is not bug 16, but bug 14 again: f5bbb11e had deleted its fix, and that fix's test, to save 72 lines | **In part.** 9d52a0d7 brings both back. With the audit's compiler flags, three of its suites took 31, 33 and 29 s of CPU without it, and 12, 27 and 26 s with it (2da0e4fb: 10, 30 and 31; once each). With `--no-certify` each takes 5 s. So most of such a job is still a confirmation that gives up, and it starts anew whenever the questions take turns |
+| 18 | A suite that nests too deep got 500 and not 422: the parser overflowed its stack before it reached the limit of 200. It takes 14 frames a level, and their size depends on what has been compiled. With the parser compiled, `check` also failed on a valid query | 5ee64e81: 8 MiB of stack; `scripts/test-launcher`. A node that is made to compile large frames answered 500 to all of 120 deep suites before, and to none after |
+| 19 | **A deleted run came back.** An upload waited 42 s on a hung disk. Its client gave up after 20 s and deleted the name, which had no run yet and so got no tombstone. Then the disk came back, and the upload was recorded. This code is older than the round | **Open.** A tombstone for a name without a run is no quick cure: clean-up and the rebuild take any tombstone as leave to drop files of that name that have no manifest |
+
+**Bug 16's run can't be repeated exactly.** The options that were written down draw the first deck, but that run had the third deck and a flood, so it must have had
+a `--kinds`. The second row follows its description: `hung_disk warm_rolling_restart failing_question kill kill_leader kill_all pause pause_leader partition
+partition_leader power_loss power_loss_of_all machine_gone old_disk empty_disk slow_disk flipped_bits clock_jump crash_point flood`. Nodes took jobs from each other to the end,
+and its three late searches were on three nodes, 2 to 8 s over. Write the whole command down.
+
+**Changes to tests** since 2da0e4fb in `cluster`, `cli` and `audit` lowered no limit, wait, seed or assertion. `ColumnCacheTest` went with its class. Four needed a closer look:
+
+- `RepairShareTest` gave the throttle's new argument the value at which repair never yields. That kept the old test, but left the slowest case out of it. Its limits now hold for both values.
+- Streamed downloads made `SimulatedNetwork` kinder in one way: once a file had begun, a paused sender went on sending and no silence was too long. Both now time out.
+- The new `SchedulingRulesTest` allows a stop 14 s for each check begun, where a draft had 15 s in all. With two checks that is not as strict, and can't fail, since a stop ends at 25 s. But the five
+  histories that the build plays have one each. **Of the first 40 histories, 12 fail:** nine take 15 to 22 s, and three more leave a job behind. In the one that was traced (`-Dseed=6`), an upload was being
+  validated when the stop came, and the node began its check too. The promised 30 s hold in all 40, and a job that is left moves when the node leaves. **Open.**
+- `NightWaitsBenchmark` is new, and its bar was never moved. The build does not run it, so it guards nothing. With the stricter network, ten histories of each fault added 7.7 s at most; its author saw about one in thirty miss the 10 s.
+
+With one machine down, an upload was acknowledged within 5.0 s. The slowest surviving node once took 19.5 s, which was not looked into. Three copies were back 20, 42 and 72 s after a machine was lost.
+Not tried: the recovery deck, expiry, zones, five ZooKeeper servers, a second cluster on a bucket, most crash points, full-size runs, and separate machines.
