@@ -42,7 +42,9 @@ public final class WarmUp {
   private static final int SAMPLED_QUEUES = 16;
   private static final int JOBS_A_QUEUE = 2;
 
-  /** A smaller run is checked quickly even by a cold node. */
+  /** A run that is smaller in both ways is checked quickly even by a cold node. */
+  private static final int LEAST_EVENTS = 200_000;
+
   private static final int LEAST_COST = 20;
 
   /** After one, the next check still took nearly twice as long as a warm one. */
@@ -99,14 +101,18 @@ public final class WarmUp {
       for (Queued job : jobs) {
         RunEntry run = catalog.runs().read(job.id().run());
         Optional<CheckEntry> check = catalog.checks().read(job.id()).filter(WarmUp::isHarmless);
-        if (run.exists()
-            && scheduler.cost(run.record().memoryBytes()) >= LEAST_COST
-            && check.isPresent()) {
+        if (run.exists() && isLarge(run) && check.isPresent()) {
           return Optional.of(new Rehearsal(run, suites.of(check.get())));
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** Many events may take little memory, and few events with large maps much. */
+  private boolean isLarge(RunEntry run) {
+    return run.record().events() >= LEAST_EVENTS
+        || scheduler.cost(run.record().memoryBytes()) >= LEAST_COST;
   }
 
   /** A job that has been started more than once may be what took its nodes down. */
