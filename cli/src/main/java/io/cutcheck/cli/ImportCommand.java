@@ -69,6 +69,10 @@ final class ImportCommand {
       return ExitCode.OK.number();
     }
 
+    Path out() {
+      return out;
+    }
+
     PrintWriter err() {
       return spec.commandLine().getErr();
     }

@@ -1,5 +1,9 @@
 package io.cutcheck.cli;
 
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
+import java.util.Map;
+import io.cutcheck.importer.SavedExports;
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.ImportResult;
 import io.cutcheck.importer.InitialValue;
@@ -30,6 +34,9 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
   private static final Pattern ADDRESS = Pattern.compile("(?:\\[?(.+?)]?:)?(\\d{1,5})");
   private static final int HIGHEST_PORT = 65_535;
 
+  /** A shell adds the signal's number to this. */
+  private static final int KILLED_BY_SIGNAL = 128;
+
   @Parameters(
       paramLabel = "FILE",
       description = "OTLP as JSON or protobuf, plain, gzip or zstd; or a folder of such files.")
@@ -53,7 +60,8 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
   private String command;
 
   private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
-  private int commandExit;
+  private String commandFailure;
+  private SavedExports saved;
 
   @Override
   public Integer call() throws IOException {
@@ -74,17 +82,7 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
     Runtime.getRuntime().addShutdownHook(onSignal);
     int code = ExitCode.FAILED.number();
     try {
-      code = super.call();
-      if (commandExit != 0) {
-        err().println("cutcheck: the command exited with " + commandExit + "; its spans are saved");
-        code = ExitCode.FAILED.number();
-      }
-    } catch (UsageError | IOException e) {
-      if (!stopRequested.isDone()) {
-        throw e;
-      }
-      err().println("cutcheck: " + e.getMessage());
-      code = (e instanceof UsageError ? ExitCode.INVALID : ExitCode.FAILED).number();
+      code = listenAndWrite();
     } finally {
       if (!stopRequested.isDone()) {
         Runtime.getRuntime().removeShutdownHook(onSignal);
@@ -95,24 +93,59 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
     return code;
   }
 
+  /** Reports failures itself, since after a signal the JVM halts as soon as this has returned. */
+  private int listenAndWrite() {
+    try {
+      super.call();
+    } catch (IOException | RuntimeException | Error e) {
+      int code = FailureReporter.report(e, err());
+      if (saved != null && saved.count() > 0) {
+        err().printf(
+            "cutcheck: no run was written, but the %d exports are kept. Make it with: cutcheck import otlp %s --out DIR%n",
+            saved.count(),
+            Stream.concat(inputs.stream(), Stream.of(saved.folder())).map(Path::toString).collect(joining(" ")));
+      } else {
+        deleteSaved();
+      }
+      return code;
+    }
+    deleteSaved();
+    if (commandFailure != null) {
+      err().println("cutcheck: " + commandFailure + "; its spans are saved");
+    }
+    return (commandFailure == null ? ExitCode.OK : ExitCode.FAILED).number();
+  }
+
+  private void deleteSaved() {
+    try {
+      if (saved != null) {
+        saved.delete();
+      }
+    } catch (IOException e) {
+      err().println("note: " + saved.folder() + " is not needed, but could not be deleted: " + e);
+    }
+  }
+
   @Override
   ImportResult read(List<InitialValue> initialValues) throws ImportException, IOException {
     OtlpImporter importer = new OtlpImporter();
     for (Path input : inputs) {
       for (Path file : filesIn(input)) {
-        importer.add(file.toString(), Files.readAllBytes(file));
+        importer.add(file);
       }
     }
     if (listen != null) {
+      saved = SavedExports.beside(out());
+      importer.saveTo(saved);
       try (OtlpReceiver receiver = new OtlpReceiver(address(), importer)) {
         err().println("listening for OTLP over HTTP and gRPC at " + receiver.endpoint());
-        awaitEndOfRun(receiver);
+        awaitEndOfRun(receiver, importer);
       }
     }
     return importer.finish(initialValues);
   }
 
-  private void awaitEndOfRun(OtlpReceiver receiver) throws IOException {
+  private void awaitEndOfRun(OtlpReceiver receiver, OtlpImporter importer) throws IOException {
     if (command == null) {
       err().println("press Ctrl-C when the run has ended");
       stopRequested.join();
@@ -125,11 +158,18 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
     Process process = shell.start();
     process.getOutputStream().close();
     CompletableFuture.anyOf(process.onExit(), stopRequested).join();
-    if (process.isAlive()) {
-      process.descendants().forEach(ProcessHandle::destroy);
+    // A signal to the whole group reaches the command too, which may then exit with any code.
+    if (stopRequested.isDone()) {
+      commandFailure = "a signal stopped the command before its end";
+      importer.recordLoss(commandFailure);
+      List<ProcessHandle> children = process.descendants().toList();
       process.destroy();
-    } else {
-      commandExit = process.exitValue();
+      children.forEach(ProcessHandle::destroy);
+    } else if (process.exitValue() != 0) {
+      commandFailure = "the command exited with " + process.exitValue();
+      if (process.exitValue() > KILLED_BY_SIGNAL) {
+        importer.recordLoss(commandFailure + ", as after a signal");
+      }
     }
   }
 
@@ -142,12 +182,14 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
         parts.group(1) == null ? "127.0.0.1" : parts.group(1), Integer.parseInt(parts.group(2)));
   }
 
-  private static List<Path> filesIn(Path input) throws IOException {
+  private List<Path> filesIn(Path input) throws IOException {
     if (!Files.isDirectory(input)) {
       return List.of(input);
     }
     try (Stream<Path> entries = Files.list(input)) {
-      return entries.filter(Files::isRegularFile).sorted().toList();
+      Map<Boolean, List<Path>> isFile = entries.sorted().collect(partitioningBy(Files::isRegularFile));
+      isFile.get(false).forEach(other -> err().println("warning: " + other + " is no file, and is not read"));
+      return isFile.get(true);
     }
   }
 }

@@ -123,6 +123,7 @@ class ImportCommandTest {
     Ran ran = cutcheck("import", "otlp", "--listen", "0", "--out", run, "--exec", EXPORT);
     assertThat(ran.exit()).as(ran.err()).isZero();
     assertThat(ran.out()).contains("1 processes, 2 events");
+    assertThat(scratch.resolve("run.exports")).doesNotExist();
   }
 
   @Test
@@ -135,8 +136,25 @@ class ImportCommandTest {
     command.addAll(List.of("--out", run.toString(), "--exec", EXPORT + "; kill $PPID; sleep 60"));
     Process listener = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(listener.getInputStream().readAllBytes(), UTF_8);
-    assertThat(listener.waitFor()).as(output).isZero();
+    assertThat(listener.waitFor()).as(output).isEqualTo(4);
     assertThat(cutcheck("cuts", run).out()).isEqualToIgnoringNewLines("3");
+    assertThat(cutcheck("check", run, "--json", "--query", "possibly false").out())
+        .contains("\"sealed\":false");
+  }
+
+  @Test
+  void acknowledgedExportsOutliveAFailureAtTheEndAndCanBeImported() throws Exception {
+    Path run = scratch.resolve("run");
+    String twice = EXPORT + "; " + EXPORT.replace("/v1/traces", "/") + "; true";
+    Ran failed =
+        cutcheck("import", "otlp", "--listen", "0", "--out", run, "--init", "typo:x=1", "--exec", twice);
+    Path kept = scratch.resolve("run.exports");
+    assertThat(failed.exit()).isEqualTo(2);
+    assertThat(failed.err()).contains("no such process", "import otlp " + kept);
+
+    Ran again = cutcheck("import", "otlp", kept, "--out", run);
+    assertThat(again.out()).contains("1 processes, 2 events");
+    assertThat(again.err()).contains("the run is not sealed");
   }
 
   private Ran importLog(String log, String pattern, Path out) throws Exception {

@@ -1,5 +1,8 @@
 package io.cutcheck.importer;
 
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.server.handler.ErrorHandler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -40,8 +43,13 @@ final class OtlpExportHandler extends Handler.Abstract {
       Set.of(
           "/v1/metrics",
           "/v1/logs",
+          "/v1development/profiles",
+          GRPC_SERVICES + "profiles.v1development.ProfilesService/Export",
           GRPC_SERVICES + "metrics.v1.MetricsService/Export",
           GRPC_SERVICES + "logs.v1.LogsService/Export");
+
+  private static final Set<String> WITHOUT_BODY = Set.of("GET", "HEAD", "OPTIONS");
+  private static final String HANDLED = OtlpExportHandler.class.getName();
 
   /** Addresses, and names that nobody can register. */
   private static final Pattern NOT_A_DOMAIN =
@@ -53,6 +61,8 @@ final class OtlpExportHandler extends Handler.Abstract {
   /** For the bodies of all requests that are being read, or wait for the importer. */
   private final Semaphore bufferBytes = new Semaphore(4 * OtlpLimits.REQUEST.bytes());
 
+  private int underWay;
+
   /** The address is the one that is listened on, resolved. */
   OtlpExportHandler(OtlpImporter importer, InetSocketAddress address) {
     this.importer = importer;
@@ -60,19 +70,64 @@ final class OtlpExportHandler extends Handler.Abstract {
   }
 
   @Override
-  public boolean handle(Request request, Response response, Callback done) throws IOException {
+  public boolean handle(Request request, Response response, Callback done) {
+    request.setAttribute(HANDLED, true);
+    count(2);
+    try {
+      // An export is under way until this thread is through with it, and its answer has left.
+      return answer(request, response, Callback.from(done, () -> count(-1)));
+    } finally {
+      count(-1);
+    }
+  }
+
+  /** Counts a request that the server has refused before it got here, such as for its path. */
+  void recordIfUnseen(Request request) {
+    if (request.getAttribute(HANDLED) == null) {
+      Object why = request.getAttribute(ErrorHandler.ERROR_MESSAGE);
+      recordRefusal(request, "a request is not valid HTTP: " + why);
+    }
+  }
+
+  /** Waits for a moment at which no export is under way. Returns whether there was one in time. */
+  boolean awaitIdle(Duration patience) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    synchronized (this) {
+      while (underWay > 0 && deadline - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+      }
+      return underWay == 0;
+    }
+  }
+
+  private synchronized void count(int change) {
+    underWay += change;
+    notifyAll();
+  }
+
+  /** Whatever may have had spans, and was not stored, leaves the run incomplete. */
+  private void recordRefusal(Request request, String why) {
+    if (!WITHOUT_BODY.contains(request.getMethod())
+        && !DROPPED.contains(Objects.toString(request.getHttpURI().getPath()))) {
+      importer.recordRefusal(new ImportException(why));
+    }
+  }
+
+  private boolean answer(Request request, Response response, Callback done) {
     String path = Request.getPathInContext(request);
     String type = Objects.toString(request.getHeaders().get(HttpHeader.CONTENT_TYPE), "");
     boolean grpc = type.startsWith("application/grpc");
     boolean json = type.startsWith("application/json");
     if (!request.getMethod().equals("POST") || !TRACES.contains(path) && !DROPPED.contains(path)) {
-      return refuse(response, HttpStatus.NOT_FOUND_404, "POST traces to /v1/traces", done);
+      String why = "POST traces to /v1/traces";
+      recordRefusal(request, "%s %.80s: %s".formatted(request.getMethod(), path, why));
+      return refuse(response, HttpStatus.NOT_FOUND_404, why, done);
     }
     if (mayBeFromAWebPage(request)) {
       String why =
           "a request has an Origin, or a foreign domain as its Host; export to the address that is"
               + " listened on";
-      importer.recordRefusal(new ImportException(why));
+      recordRefusal(request, why);
       return refuse(response, HttpStatus.FORBIDDEN_403, why, done);
     }
     var body = new ByteArrayOutputStream();
@@ -81,11 +136,7 @@ final class OtlpExportHandler extends Handler.Abstract {
         throw new ImportException("the Content-Type \"" + type + "\" is none of OTLP's");
       }
       if (!read(request, body)) {
-        String why = "too many large exports at once; send it again";
-        importer.recordRefusal(new ImportException(why));
-        return grpc
-            ? answerGrpc(response, GRPC_UNAVAILABLE, why, done)
-            : refuse(response, HttpStatus.SERVICE_UNAVAILABLE_503, why, done);
+        throw new IOException("too many large exports at once");
       }
       if (TRACES.contains(path)) {
         add(
@@ -93,10 +144,16 @@ final class OtlpExportHandler extends Handler.Abstract {
             grpc ? message(body.toByteArray()) : body.toByteArray());
       }
     } catch (ImportException e) {
-      importer.recordRefusal(e);
+      recordRefusal(request, e.getMessage());
       return grpc
           ? answerGrpc(response, GRPC_INVALID_ARGUMENT, e.getMessage(), done)
           : refuse(response, HttpStatus.BAD_REQUEST_400, e.getMessage(), done);
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      String why = "an export broke off, or could not be stored (" + e + "); send it again";
+      recordRefusal(request, why);
+      return grpc
+          ? answerGrpc(response, GRPC_UNAVAILABLE, why, done)
+          : refuse(response, HttpStatus.SERVICE_UNAVAILABLE_503, why, done);
     } finally {
       bufferBytes.release(body.size());
     }

@@ -1,5 +1,8 @@
 package io.cutcheck.importer;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiConsumer;
 import io.cutcheck.importer.OtlpSpan.SpanOrigin;
 import io.cutcheck.importer.RunBuilder.ImportedEvent;
 import io.cutcheck.importer.RunBuilder.ImportedLog;
@@ -23,9 +26,10 @@ import java.util.stream.Stream;
 public final class OtlpImporter {
   private static final String ASSUMED_ORDER =
       "order assumed: within a service instance, by its own timestamps; between instances, a span"
-          + " starts after its parent and the spans it links to have started, and a server span"
-          + " ends before its client span does, unless the client failed or was the shorter."
-          + " Timestamps of different instances are never compared";
+          + " starts after its parent has started, and ends after the spans it links to have"
+          + " started, and a server span ends before its client span does, unless the client"
+          + " failed, gave up or was the shorter. Timestamps of different instances never add"
+          + " order, but may rule such an assumption out";
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   /** A span is at least two events, and the reader admits four million by default. */
@@ -36,6 +40,8 @@ public final class OtlpImporter {
   private long bytesLeft;
   private int refusals;
   private String firstRefusal;
+  private final List<String> otherLosses = new ArrayList<>();
+  private SavedExports saved;
 
   /** Spans may take half the heap. The rest is for decoding, and for making the run. */
   public OtlpImporter() {
@@ -44,6 +50,20 @@ public final class OtlpImporter {
 
   OtlpImporter(long memoryBytes) {
     bytesLeft = memoryBytes;
+  }
+
+  /** From now on, an export is added only once it is in that folder. */
+  public synchronized void saveTo(SavedExports folder) {
+    saved = folder;
+  }
+
+  /** Adds a file of exports, which may be one that a listener has left. */
+  public void add(Path file) throws ImportException, IOException {
+    switch (file.getFileName().toString()) {
+      case SavedExports.LOSS -> recordLoss(Files.readString(file));
+      case SavedExports.UNFINISHED -> recordLoss("the listener could not save an export");
+      default -> add(file.toString(), Files.readAllBytes(file));
+    }
   }
 
   /**
@@ -71,10 +91,10 @@ public final class OtlpImporter {
       added.put(span.id(), span);
     }
     added.keySet().removeIf(spans::containsKey);
-    keep(source, added);
+    keep(source, export, added);
   }
 
-  private void keep(String source, Map<String, OtlpSpan> added) throws ImportException {
+  private void keep(String source, byte[] export, Map<String, OtlpSpan> added) throws ImportException, IOException {
     if (spans.size() + added.size() > MAX_SPANS) {
       throw new ImportException(source + ": over " + MAX_SPANS + " spans; import a shorter run");
     }
@@ -91,6 +111,9 @@ public final class OtlpImporter {
                 + " CUTCHECK_JAVA_OPTS=-Xmx8g");
       }
     }
+    if (saved != null && !added.isEmpty()) {
+      saved.add(export);
+    }
     bytesLeft -= bytes;
     origins.addAll(theirOrigins);
     spans.putAll(added);
@@ -100,6 +123,23 @@ public final class OtlpImporter {
   synchronized void recordRefusal(ImportException reason) {
     if (refusals++ == 0) {
       firstRefusal = reason.getMessage();
+      saveLoss("an export was refused: " + firstRefusal);
+    }
+  }
+
+  /** Remembers another reason why the run lacks spans. */
+  public synchronized void recordLoss(String why) {
+    otherLosses.add(why);
+    saveLoss(why);
+  }
+
+  private void saveLoss(String why) {
+    try {
+      if (saved != null) {
+        saved.recordLoss(why);
+      }
+    } catch (IOException e) {
+      otherLosses.add(saved.folder() + " could not be marked as incomplete: " + e.getMessage());
     }
   }
 
@@ -112,19 +152,25 @@ public final class OtlpImporter {
               ? "no spans; an export was refused: " + firstRefusal
               : "no spans in the input; expected OTLP traces, which have \"resourceSpans\"");
     }
-    List<ProcessTimeline> timelines = SpanConstraints.timelines(spans);
+    List<String> warnings = new ArrayList<>();
+    List<ProcessTimeline> timelines = SpanConstraints.timelines(spans, warnings);
     TimelineSorter.sort(timelines);
     RunBuilder run = new RunBuilder();
     Map<SpanPoint, ImportedEvent> events = new LinkedHashMap<>();
-    List<String> warnings = new ArrayList<>();
     if (refusals > 0) {
       warnings.add(
-          refusals + " exports were refused, so spans are missing; first: " + firstRefusal);
+          refusals + " exports were refused, so spans are missing and the run is not sealed; first: " + firstRefusal);
+    }
+    otherLosses.forEach(why -> warnings.add("spans may be missing, so the run is not sealed: " + why));
+    if (refusals > 0 || !otherLosses.isEmpty()) {
+      run.markIncomplete();
     }
     List<String> names = spans.values().stream().map(OtlpSpan::name).distinct().sorted().toList();
+    AttributeNames attributes = new AttributeNames(spans.values());
+    warnings.addAll(attributes.warnings());
     for (ProcessTimeline timeline : timelines) {
       names.forEach(name -> run.process(timeline.process()).init().set("open." + name, 0L));
-      addEvents(timeline, run.process(timeline.process()), events);
+      addEvents(timeline, run.process(timeline.process()), attributes, events);
       warnOfGuesses(timeline, warnings);
     }
     events.forEach(
@@ -141,7 +187,7 @@ public final class OtlpImporter {
   }
 
   private static void addEvents(
-      ProcessTimeline timeline, ImportedLog log, Map<SpanPoint, ImportedEvent> events) {
+      ProcessTimeline timeline, ImportedLog log, AttributeNames attributes, Map<SpanPoint, ImportedEvent> events) {
     String service = timeline.points().getFirst().span.origin().service();
     log.init().set("service", service).set("open_spans", 0L).set("errors", 0L);
     Map<String, Long> counters = new HashMap<>();
@@ -158,15 +204,16 @@ public final class OtlpImporter {
         event.line().withObjectProperty("meta").put("order", "guessed");
       }
       event.line().withObjectProperty("meta").put("span", span.id());
+      BiConsumer<String, Object> set = (key, value) -> event.set(attributes.variableOf(key), value);
       String open = "open." + span.name();
       Map<String, Long> steps = new LinkedHashMap<>();
       switch (point.kind) {
         case START -> {
-          span.attributes().forEach(event::set);
+          span.attributes().forEach(set);
           steps.put("open_spans", 1L);
           steps.put(open, 1L);
         }
-        case EVENT -> point.event.attributes().forEach(event::set);
+        case EVENT -> point.event.attributes().forEach(set);
         case END -> {
           steps.put("open_spans", -1L);
           steps.put(open, -1L);

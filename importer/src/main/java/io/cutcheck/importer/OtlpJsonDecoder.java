@@ -1,5 +1,7 @@
 package io.cutcheck.importer;
 
+import java.util.Set;
+import java.util.Optional;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -24,6 +26,11 @@ import java.util.Objects;
 final class OtlpJsonDecoder {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** The keys that may stand where a list of spans is left out, as it is when it is empty. */
+  private static final Set<String> BESIDE_SPANS =
+      Set.of(
+          "resource", "scope", "instrumentationLibrary", "schemaUrl", "resourceMetrics", "resourceLogs", "resourceProfiles", "dictionary");
+
   private OtlpJsonDecoder() {}
 
   static List<OtlpSpan> decode(String source, String text, OtlpLimits limits)
@@ -36,7 +43,9 @@ final class OtlpJsonDecoder {
       while (parser.nextToken() != null) {
         JsonNode request = JSON.readTree(parser);
         if (request != null) {
-          request.path("resourceSpans").forEach(resource -> addSpans(resource, spans));
+          for (JsonNode resource : parts(source, request, "resourceSpans")) {
+            addSpans(source, resource, spans);
+          }
         }
       }
     } catch (JsonProcessingException e) {
@@ -51,13 +60,34 @@ final class OtlpJsonDecoder {
     return spans;
   }
 
-  private static void addSpans(JsonNode resource, List<OtlpSpan> spans) {
+  private static void addSpans(String source, JsonNode resource, List<OtlpSpan> spans) throws ImportException {
     Map<String, Object> about = attributes(resource.path("resource"));
-    for (JsonNode scope :
-        resource.path(resource.has("scopeSpans") ? "scopeSpans" : "instrumentationLibrarySpans")) {
+    String old = "instrumentationLibrarySpans";
+    boolean isOld = resource.has(old) && resource.path("scopeSpans").isEmpty();
+    for (JsonNode scope : parts(source, resource, isOld ? old : "scopeSpans")) {
       SpanOrigin origin = SpanOrigin.of(about, scope.path("scope").path("name").asText());
-      scope.path("spans").forEach(span -> spans.add(span(origin, span)));
+      parts(source, scope, "spans").forEach(span -> spans.add(span(origin, span)));
     }
+  }
+
+  /** The list under the key. Spans under any other key must not pass for an empty export. */
+  private static JsonNode parts(String source, JsonNode owner, String key) throws ImportException {
+    JsonNode list = owner.path(key);
+    if (list.isArray()) {
+      return list;
+    }
+    Optional<String> other =
+        owner
+            .propertyStream()
+            .filter(entry -> !entry.getValue().isNull() && !BESIDE_SPANS.contains(entry.getKey()))
+            .map(Map.Entry::getKey)
+            .findFirst();
+    if (other.isPresent() || !owner.isObject()) {
+      throw new ImportException(
+          "%s: no spans can be read from %s; OTLP's JSON has an object with the list \"%s\" there"
+              .formatted(source, other.map("\"%.80s\""::formatted).orElse("a value"), key));
+    }
+    return list;
   }
 
   private static OtlpSpan span(SpanOrigin origin, JsonNode json) {

@@ -93,6 +93,9 @@ final class OtlpProtobufDecoder {
         CodedInputStream.newInstance(request), ExportTraceServiceRequest.getDescriptor(), 0);
     for (ResourceSpans resource :
         ExportTraceServiceRequest.parseFrom(request).getResourceSpansList()) {
+      if (resource.getScopeSpansCount() == 0 && !resource.getUnknownFields().asMap().isEmpty()) {
+        throw new ImportException(source + ": its spans are in no field of OTLP 1; use a newer exporter");
+      }
       Map<String, Object> about = attributes(resource.getResource().getAttributesList());
       for (ScopeSpans scope : resource.getScopeSpansList()) {
         SpanOrigin origin = SpanOrigin.of(about, scope.getScope().getName());

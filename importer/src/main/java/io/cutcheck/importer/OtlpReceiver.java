@@ -1,5 +1,6 @@
 package io.cutcheck.importer;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -8,18 +9,21 @@ import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.handler.GracefulHandler;
+import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.component.LifeCycle;
 
 /** A server that OpenTelemetry exporters can send to. One port takes OTLP/HTTP and OTLP/gRPC. */
 public final class OtlpReceiver implements AutoCloseable {
-  private static final int STOP_TIMEOUT_MILLIS = 10_000;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final Server server = new Server();
   private final ServerConnector connector;
+  private final OtlpImporter importer;
+  private final OtlpExportHandler exports;
 
   /** Starts to add whatever arrives at the address to the importer. Port 0 means any free one. */
   public OtlpReceiver(InetSocketAddress address, OtlpImporter importer) throws IOException {
+    this.importer = importer;
     HttpConfiguration http = new HttpConfiguration();
     connector =
         new ServerConnector(
@@ -29,8 +33,14 @@ public final class OtlpReceiver implements AutoCloseable {
     connector.open();
     server.addConnector(connector);
     var resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-    server.setHandler(new GracefulHandler(new OtlpExportHandler(importer, resolved)));
-    server.setStopTimeout(STOP_TIMEOUT_MILLIS);
+    exports = new OtlpExportHandler(importer, resolved);
+    server.setHandler(exports);
+    var errors = new ErrorHandler();
+    server.setErrorHandler(
+        (request, response, done) -> {
+          exports.recordIfUnseen(request);
+          return errors.handle(request, response, done);
+        });
     LifeCycle.start(server);
   }
 
@@ -44,9 +54,26 @@ public final class OtlpReceiver implements AutoCloseable {
             + connector.getLocalPort());
   }
 
-  /** Finishes the exports that are under way, and stops. */
+  /**
+   * Gives the exports that are under way some time, cuts off the rest, and stops. It never fails,
+   * since the run is yet to be written. Jetty's own graceful stop also waits for idle connections,
+   * refuses exports unseen, and throws when its time is up.
+   */
   @Override
   public void close() {
-    LifeCycle.stop(server);
+    try {
+      exports.awaitIdle(STOP_TIMEOUT);
+      LifeCycle.stop(server);
+      // An export that is cut off counts itself as refused.
+      if (!exports.awaitIdle(STOP_TIMEOUT)) {
+        importer.recordLoss("an export was still under way at the end");
+      }
+    } catch (InterruptedException e) {
+      importer.recordLoss("the wait for the last exports was interrupted");
+      LifeCycle.stop(server);
+      Thread.currentThread().interrupt();
+    } catch (RuntimeException e) {
+      importer.recordLoss("the listener did not stop cleanly: " + e);
+    }
   }
 }

@@ -25,6 +25,9 @@ record OtlpSpan(
     List<SpanEvent> events) {
 
   private static final int ENTRY_BYTES = 128;
+  private static final int GRPC_CANCELLED = 1;
+  private static final int GRPC_DEADLINE_EXCEEDED = 4;
+  private static final int HTTP_ACCEPTED = 202;
 
   /** OpenTelemetry's span kind, as far as it decides order. */
   enum SpanRole {
@@ -51,9 +54,9 @@ record OtlpSpan(
       return new SpanOrigin(process, service, scope, resource);
     }
 
-    /** Whether two instances of the service would have different names. */
+    /** Whether two instances would have different names. In containers, all may have one pid. */
     boolean namesItsInstance() {
-      return resource.containsKey("service.instance.id") || resource.containsKey("process.pid");
+      return resource.containsKey("service.instance.id") || resource.containsKey("process.pid") && resource.containsKey("host.name");
     }
   }
 
@@ -66,7 +69,7 @@ record OtlpSpan(
     return origin.process();
   }
 
-  /** The ids of the spans that started before this one: its parent, and those it links to. */
+  /** The ids of the spans that this one refers to: its parent, and those it links to. */
   List<String> causes() {
     return Stream.concat(Stream.ofNullable(parent), links.stream()).distinct().toList();
   }
@@ -90,18 +93,31 @@ record OtlpSpan(
     return end - start;
   }
 
-  /** Whether this is a call that did not fail, and the other span served it. */
+  /** Whether this is a call that may have waited for its answer, and the other span served it. */
   boolean calls(OtlpSpan served) {
     return id.equals(served.parent)
         && role == SpanRole.CLIENT
         && served.role == SpanRole.SERVER
-        && !failed;
+        && !failed
+        && !leftEarly();
+  }
+
+  /** Whether the call was cancelled, timed out, or was only told that its request is accepted. */
+  private boolean leftEarly() {
+    return has("rpc.grpc.status_code", GRPC_CANCELLED)
+        || has("rpc.grpc.status_code", GRPC_DEADLINE_EXCEEDED)
+        || has("http.response.status_code", HTTP_ACCEPTED)
+        || has("http.status_code", HTTP_ACCEPTED);
+  }
+
+  private boolean has(String attribute, int value) {
+    return Integer.toString(value).equals(String.valueOf(attributes.get(attribute)));
   }
 
   /** Whether the span records a response, which a call that was abandoned does not. */
   boolean gotResponse() {
     return attributes.containsKey("http.response.status_code")
         || attributes.containsKey("http.status_code")
-        || Long.valueOf(0).equals(attributes.get("rpc.grpc.status_code"));
+        || has("rpc.grpc.status_code", 0);
   }
 }

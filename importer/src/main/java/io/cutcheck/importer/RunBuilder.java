@@ -1,5 +1,6 @@
 package io.cutcheck.importer;
 
+import java.util.regex.Pattern;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -60,9 +61,18 @@ final class RunBuilder {
 
   private record InferredMessage(ImportedEvent from, ImportedEvent to) {}
 
+  /** JSON may have one as an escape, but UTF-8 has no bytes for it. */
+  private static final Pattern LONE_SURROGATE = Pattern.compile("\\p{Cs}");
+
   private final Map<String, ImportedLog> logs = new TreeMap<>();
   private final List<InferredMessage> messages = new ArrayList<>();
   private final Map<String, Class<?>> types = new HashMap<>();
+  private boolean sealed = true;
+
+  /** Leaves the run unsealed, so that every check of it warns that it may lack events. */
+  void markIncomplete() {
+    sealed = false;
+  }
 
   ImportedLog process(String name) {
     return logs.computeIfAbsent(name, _ -> new ImportedLog());
@@ -171,7 +181,12 @@ final class RunBuilder {
     for (ImportedEvent event : log.events) {
       text.append(event.line.<JsonNode>set("set", values(event))).append('\n');
     }
-    return text.append("{\"end\":").append(log.events.size()).append("}\n").toString();
+    if (sealed) {
+      text.append("{\"end\":").append(log.events.size()).append("}\n");
+    }
+    return LONE_SURROGATE
+        .matcher(text)
+        .replaceAll(half -> "\\\\u" + Integer.toHexString(half.group().charAt(0)));
   }
 
   private ObjectNode values(ImportedEvent event) {

@@ -1,5 +1,7 @@
 package io.cutcheck.importer;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -30,7 +32,14 @@ final class SpanConstraints {
   /** Bounds the work where thousands of siblings start within one tick. */
   private static final int MOST_EARLIER_SIBLINGS = 32;
 
+  /** Synchronised clocks seldom differ by more. */
+  private static final long USUAL_SKEW_MILLIS = 5;
+
+  private static final long USUAL_SKEW = USUAL_SKEW_MILLIS * 1_000_000;
+
   private final Map<String, OtlpSpan> spans;
+  private final Map<String, Long> ticks = new HashMap<>();
+  private final Set<String> contradicted = new LinkedHashSet<>();
   private final Map<String, SpanPoint> starts = new HashMap<>();
   private final Map<String, SpanPoint> ends = new HashMap<>();
   private final Map<String, TreeMap<Long, SpanPoint>> pointsByTime = new HashMap<>();
@@ -40,13 +49,23 @@ final class SpanConstraints {
   }
 
   /** Returns a timeline for each process, by name. The spans are in the order of their export. */
-  static List<ProcessTimeline> timelines(Map<String, OtlpSpan> spansById) {
+  static List<ProcessTimeline> timelines(Map<String, OtlpSpan> spansById, List<String> warnings) {
     SpanConstraints constraints = new SpanConstraints(spansById);
     List<ProcessTimeline> timelines = new ArrayList<>();
     spansById.values().stream()
         .collect(groupingBy(OtlpSpan::process, TreeMap::new, toList()))
         .forEach((process, own) -> timelines.add(constraints.timeline(process, own)));
     spansById.values().forEach(constraints::orderAfterCauses);
+    if (!constraints.contradicted.isEmpty()) {
+      warnings.add(
+          ("%d spans start before their parent or end after their call, by over %d ms. Either"
+                  + " clocks differ, or a span was backdated or answered early. Of that order only a server's"
+                  + " start after its caller's is kept, so a held may be false. The first is %s")
+              .formatted(
+                  constraints.contradicted.size(),
+                  USUAL_SKEW_MILLIS,
+                  constraints.contradicted.iterator().next()));
+    }
     return timelines;
   }
 
@@ -56,6 +75,7 @@ final class SpanConstraints {
     pointsByTime.put(process, new TreeMap<>());
     points.forEach(point -> pointsByTime.get(process).put(point.time, point));
     long tick = tick(own);
+    ticks.put(process, tick);
     own.forEach(span -> endBeforeParent(span, tick));
     groups(own, span -> span.origin().scope()).forEach(scope -> endInExportOrder(scope, tick));
     groups(own, span -> Objects.toString(span.parent())).forEach(group -> takeTurns(group, tick));
@@ -89,14 +109,26 @@ final class SpanConstraints {
   }
 
   private void orderAfterCauses(OtlpSpan span) {
-    for (String id : span.causes()) {
-      OtlpSpan cause = spans.get(id);
-      if (cause != null) {
-        starts.get(span.id()).certainlyAfter.add(starts.get(id));
-        if (cause.calls(span)) {
-          orderResponse(cause, span);
-        }
-      }
+    // A link may be added at any time until the span ends, as by a consumer that waits.
+    span.links().stream()
+        .filter(id -> spans.containsKey(id) && !id.equals(span.parent()))
+        .distinct()
+        .forEach(id -> ends.get(span.id()).certainlyAfter.add(starts.get(id)));
+    OtlpSpan parent = spans.get(span.parent());
+    if (parent == null) {
+      return;
+    }
+    // A consumer may learn its parent from a message, and date its span back to when it began to wait.
+    boolean early = parent.start() - span.start() > USUAL_SKEW;
+    if (early && !parent.process().equals(span.process())) {
+      contradicted.add(span.id() + " on " + span.process());
+    }
+    (early && span.role() != OtlpSpan.SpanRole.SERVER ? ends : starts)
+        .get(span.id())
+        .certainlyAfter
+        .add(starts.get(parent.id()));
+    if (parent.calls(span)) {
+      orderResponse(parent, span);
     }
   }
 
@@ -108,14 +140,30 @@ final class SpanConstraints {
   private void orderResponse(OtlpSpan client, OtlpSpan server) {
     SpanPoint arrival = ends.get(client.id());
     if (client.duration() >= server.duration()) {
-      arrival.certainlyAfter.add(ends.get(server.id()));
+      if (mayHaveWaited(client, ends.get(server.id()), server)) {
+        arrival.certainlyAfter.add(ends.get(server.id()));
+      }
     } else if (client.gotResponse() && !client.process().equals(server.process())) {
-      arrival.probableResponse =
+      SpanPoint departure =
           pointsByTime
               .get(server.process())
               .floorEntry(server.start() + client.duration())
               .getValue();
+      arrival.probableResponse = mayHaveWaited(client, departure, server) ? departure : null;
     }
+  }
+
+  /**
+   * Whether the clocks allow that the call ended after the point. A request may wait in a queue
+   * until its caller has gone, so only a call that records a response gets the benefit of skew.
+   */
+  private boolean mayHaveWaited(OtlpSpan client, SpanPoint point, OtlpSpan server) {
+    long late = point.time - client.end();
+    if (late > USUAL_SKEW) {
+      contradicted.add(server.id() + " on " + server.process());
+    }
+    long rounding = ticks.get(client.process()) + ticks.get(server.process());
+    return client.gotResponse() ? late <= USUAL_SKEW : late < rounding;
   }
 
   /** A child usually ends before its parent. */

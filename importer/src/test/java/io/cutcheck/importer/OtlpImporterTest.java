@@ -186,6 +186,68 @@ class OtlpImporterTest {
     assertThat(importer.finish(List.of()).runs().getFirst().events()).isEqualTo(3);
   }
 
+  @Test
+  void anAttributeLeavesTheImportersOwnVariablesAlone() throws Exception {
+    for (String key : List.of("service", "errors", "open_spans", "open.work", Trace.INFERRED_MESSAGES)) {
+      ImportResult imported = read(export("web", span("a", "", "1", 1, 2, attribute(key, 7))));
+      Trace trace = ShiVizImporterTest.trace(imported);
+      assertThat(trace.variables().get("attribute." + key).valueAt(0, 1)).isEqualTo(7);
+      assertThat(trace.variables().get("errors").valueAt(0, 1)).isZero();
+      assertThat(imported.warnings()).singleElement(STRING).contains("attribute." + key);
+    }
+  }
+
+  @Test
+  void aLinkOrALateParentOrdersOnlyTheEndOfTheSpanThatWaited() throws Exception {
+    String publish = export("a", timed("publish", "", "4", 900, 901, ""));
+    String link = ",\"links\":[{\"traceId\":\"ab\",\"spanId\":\"publish\"}]";
+    for (String receive :
+        List.of(timed("r", "", "5", 0, 902, link), timed("r", "publish", "5", 0, 902, ""))) {
+      assertThat(links(ShiVizImporterTest.trace(read(publish + export("b", receive)))))
+          .containsExactly("a@1:1 to b@1:2");
+    }
+  }
+
+  @Test
+  void aServerThatEndsAfterItsCallerHasGoneIsNotOrderedBeforeThat() throws Exception {
+    String ok = attribute("http.response.status_code", 200);
+    assertThat(linksOfCall("", 99)).hasSize(2);
+    assertThat(linksOfCall(ok, 102)).as("the clocks may differ by so much").hasSize(2);
+    assertThat(
+            List.of(
+                linksOfCall("", 102),
+                linksOfCall("", 900),
+                linksOfCall(ok, 900),
+                linksOfCall(attribute("http.response.status_code", 202), 99),
+                linksOfCall(attribute("rpc.grpc.status_code", 1), 99)))
+        .containsOnly(List.of("web@1:1 to db@1:1"));
+  }
+
+  @Test
+  void aPidWithoutAHostDoesNotTellInstancesApart() throws Exception {
+    String pod = export("web", span("a", "", "1", 1, 2, ""));
+    assertThat(read(pod.replace("service.instance.id", "process.pid")).notes())
+        .anyMatch(note -> note.contains("merged into one process"));
+  }
+
+  /** The call lasts from 0 to 100 ms, and is served in 10. */
+  private static List<String> linksOfCall(String attributes, long served) throws Exception {
+    return links(
+        ShiVizImporterTest.trace(
+            read(
+                export("web", timed("c", "", "3", 0, 100, attributes))
+                    + export("db", timed("s", "c", "2", served - 10, served, "")))));
+  }
+
+  /** The times are in milliseconds, by a fine clock. */
+  private static String timed(String id, String parent, String kind, long start, long end, String more) {
+    return span(id, parent, kind, start * 1_000_000 + 1, end * 1_000_000 + 1, more);
+  }
+
+  private static String attribute(String key, long value) {
+    return ",\"attributes\":[{\"key\":\"" + key + "\",\"value\":{\"intValue\":" + value + "}}]";
+  }
+
   private static List<String> links(Trace trace) {
     return IntStream.range(0, trace.messages().count())
         .mapToObj(

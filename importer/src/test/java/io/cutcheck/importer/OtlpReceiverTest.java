@@ -1,5 +1,6 @@
 package io.cutcheck.importer;
 
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,6 +36,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Points OpenTelemetry's Java SDK at the receiver. */
 class OtlpReceiverTest {
   private static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
+
+  private static final String ONE_SPAN =
+      """
+      {"resourceSpans":[{"scopeSpans":[{"spans":[{"spanId":"1","endTimeUnixNano":"2"}]}]}]}
+      """;
 
   private final OtlpImporter importer = new OtlpImporter();
 
@@ -86,7 +92,7 @@ class OtlpReceiverTest {
     }
     ImportResult imported = importer.finish(List.of());
     assertThat(imported.runs().getFirst().events()).isEqualTo(2);
-    assertThat(imported.warnings()).anyMatch(text -> text.startsWith("2 exports were refused"));
+    assertThat(imported.warnings()).anyMatch(text -> text.startsWith("3 exports were refused"));
   }
 
   /** Each is a few kilobytes, and under the limit on bytes when it is decompressed. */
@@ -163,5 +169,75 @@ class OtlpReceiverTest {
         .setResource(Resource.builder().put("service.name", service).build())
         .addSpanProcessor(BatchSpanProcessor.builder(exporter).build())
         .build();
+  }
+
+  @Test
+  void anExportThatOutlastsTheStopIsCutOffAndTheOthersAreKept() throws Exception {
+    try (var slow = new Socket()) {
+      try (OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer)) {
+        assertThat(post(receiver, "/v1/traces", "application/json", ONE_SPAN)).isEqualTo(200);
+        beginExport(slow, receiver);
+        Thread.startVirtualThread(() -> trickle(slow));
+      }
+      assertOneSpanIsKeptAndOneExportLost();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/, resourceSpans, resourceSpans",
+    "//v1/traces, resourceSpans, resourceSpans",
+    "/v1/traces, resourceSpans, resource_spans",
+    "/v1/traces, scopeSpans, scope_spans",
+    "/v1/traces, \"spans, \"Spans"
+  })
+  void anExportThatIsNotStoredLeavesTheRunUnsealed(String path, String key, String spelt)
+      throws Exception {
+    try (OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer)) {
+      assertThat(post(receiver, "/v1/traces", "application/json", ONE_SPAN)).isEqualTo(200);
+      assertThat(post(receiver, "/v1/metrics", "text/plain", "")).isEqualTo(400);
+      String other = ONE_SPAN.replace(key, spelt);
+      assertThat(post(receiver, receiver.endpoint() + path, "application/json", other))
+          .isBetween(400, 404);
+    }
+    assertOneSpanIsKeptAndOneExportLost();
+  }
+
+  @Test
+  void anExportThatBreaksOffLeavesTheRunUnsealed() throws Exception {
+    try (OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer);
+        var broken = new Socket()) {
+      assertThat(post(receiver, "/v1/traces", "application/json", ONE_SPAN)).isEqualTo(200);
+      beginExport(broken, receiver);
+    }
+    assertOneSpanIsKeptAndOneExportLost();
+  }
+
+  private void assertOneSpanIsKeptAndOneExportLost() throws Exception {
+    ImportResult imported = importer.finish(List.of());
+    assertThat(imported.runs().getFirst().events()).isEqualTo(2);
+    assertThat(imported.warnings()).anyMatch(text -> text.startsWith("1 exports were refused"));
+    assertThat(ShiVizImporterTest.trace(imported).sealed()).isFalse();
+  }
+
+  /** Returns once the receiver waits for the body. */
+  private static void beginExport(Socket socket, OtlpReceiver receiver) throws IOException {
+    socket.connect(new InetSocketAddress("127.0.0.1", receiver.endpoint().getPort()));
+    String head =
+        "POST /v1/traces HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
+            + "Content-Length: 1000000\r\nExpect: 100-continue\r\n\r\n";
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
+  }
+
+  private static void trickle(Socket socket) {
+    try {
+      while (!socket.isClosed()) {
+        socket.getOutputStream().write(' ');
+        Thread.sleep(100);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The receiver has cut it off.
+    }
   }
 }

@@ -1,0 +1,25 @@
+# Exports were dropped without a trace
+
+## How it showed
+
+An export to a wrong path, one that broke off, and JSON with `resource_spans` were lost with no warning, and the run passed `--strict`. A
+refusal that was counted left no mark on the run either.
+
+## Cause
+
+Only some ways out of `OtlpExportHandler` counted a refusal, the decoder took unknown JSON for an empty export, and every run was sealed.
+
+## Fix
+
+Every request that may have had spans and is not stored is counted, also one that Jetty refuses itself, such as `//v1/traces`. Both decoders
+refuse an object that has other keys in place of its spans. A run that lacks spans gets no `end` lines, so every version of `check` warns of
+it. A folder inside an input folder gets a warning.
+
+## Test
+
+`OtlpReceiverTest.anExportThatIsNotStoredLeavesTheRunUnsealed` and `anExportThatBreaksOffLeavesTheRunUnsealed`.
+`aBadExportIsRefusedAndReportedAndTheOthersAreKept` now counts its 404 too.
+
+## Cost
+
+A stray POST, or an export that failed and was then sent again, also leaves the run unsealed, since the listener can't know what it held.
