@@ -1,5 +1,6 @@
 package io.cutcheck.check;
 
+import io.cutcheck.query.Surrogates;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.JsonForm.Inline;
@@ -138,7 +139,7 @@ public record Reason(
   }
 
   static String shorten(String text) {
-    return text.length() > LONGEST_STRING ? text.substring(0, LONGEST_STRING) + "..." : text;
+    return Surrogates.shorten(text, LONGEST_STRING);
   }
 
   @Override

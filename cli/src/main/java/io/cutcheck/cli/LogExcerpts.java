@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.query.Surrogates;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.LogLine;
 import io.cutcheck.trace.LogLines;
@@ -23,7 +24,7 @@ record LogExcerpts(Optional<RunSource> logs) {
     try {
       List<LogLine> lines = LogLines.read(logs.get(), Limits.DEFAULT, process, event, event);
       String text = lines.isEmpty() ? "" : lines.getFirst().text().strip();
-      return text.length() > LONGEST ? text.substring(0, LONGEST) + "..." : text;
+      return Surrogates.shorten(text, LONGEST);
     } catch (RejectedRun | IOException _) {
       return "";
     }

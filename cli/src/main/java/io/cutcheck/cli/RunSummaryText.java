@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.query.Surrogates;
 import static io.cutcheck.cli.TextFormat.count;
 import static io.cutcheck.cli.TextFormat.number;
 
@@ -180,7 +181,7 @@ final class RunSummaryText {
   }
 
   private static String quoted(String text) {
-    String kept = text.length() > LONGEST_TEXT ? text.substring(0, LONGEST_TEXT) + "..." : text;
+    String kept = Surrogates.shorten(text, LONGEST_TEXT);
     return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(kept)) + '"';
   }
 

@@ -49,7 +49,8 @@ public interface Json {
 
   /** The text as a JSON string, which is also how a query spells it. */
   static String quote(String text) {
-    return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    String quoted = new String(JsonStringEncoder.getInstance().quoteAsString(text));
+    return '"' + Surrogates.escapeLone(quoted) + '"';
   }
 
   static Json string(String text) {
@@ -58,6 +59,11 @@ public interface Json {
 
   /** A value that is already JSON. */
   record Raw(String text) implements Json {
+    /** Raw text is written as UTF-8, with no escapes added. */
+    public Raw {
+      text = Surrogates.escapeLone(text);
+    }
+
     @Override
     public void write(JsonGenerator json) throws IOException {
       json.writeRawValue(text);

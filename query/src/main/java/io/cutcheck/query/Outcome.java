@@ -57,7 +57,7 @@ public sealed interface Outcome {
           problem instanceof OutOfMemoryError
               ? "out of memory; give it more, as in CUTCHECK_JAVA_OPTS=-Xmx4g"
               : "internal error: " + problem;
-      return new Failed(message.substring(0, Math.min(message.length(), LONGEST_MESSAGE)));
+      return new Failed(Surrogates.shorten(message, LONGEST_MESSAGE));
     }
   }
 

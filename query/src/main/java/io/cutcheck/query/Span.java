@@ -19,16 +19,16 @@ public record Span(int start, int end) {
   /** The text that this span covers, on one line and short enough to quote in a message. */
   public String excerpt(String text) {
     String line = in(text).replaceAll("\\s+", " ");
-    return line.length() > LONGEST_EXCERPT ? line.substring(0, LONGEST_EXCERPT) + "..." : line;
+    return Surrogates.shorten(line, LONGEST_EXCERPT);
   }
 
   /** Two indented lines: the line of the text on which this span starts, and carets under it. */
   public String underline(String text) {
     int lineStart = text.lastIndexOf('\n', start - 1) + 1;
     int newline = text.indexOf('\n', start);
-    int from = Math.max(lineStart, start - CONTEXT_CHARS);
+    int from = Surrogates.boundary(text, Math.max(lineStart, start - CONTEXT_CHARS));
     int to = Math.min(newline < 0 ? text.length() : newline, start + CONTEXT_CHARS);
-    String line = text.substring(from, to).replaceAll("\\p{Cntrl}", " ");
+    String line = text.substring(from, Surrogates.boundary(text, to)).replaceAll("\\p{Cntrl}", " ");
     String carets = "^".repeat(Math.max(1, Math.min(end, to) - start));
     return "  " + line + "\n  " + " ".repeat(start - from) + carets;
   }

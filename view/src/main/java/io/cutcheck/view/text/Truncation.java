@@ -1,14 +1,12 @@
 package io.cutcheck.view.text;
 
+import io.cutcheck.query.Surrogates;
+
 /** Cuts long text short, without splitting a character. */
 public final class Truncation {
   private Truncation() {}
 
   public static String truncate(String text, int longest) {
-    if (text.length() <= longest) {
-      return text;
-    }
-    int end = Character.isLowSurrogate(text.charAt(longest)) ? longest - 1 : longest;
-    return text.substring(0, end) + "...";
+    return Surrogates.shorten(text, longest);
   }
 }

@@ -200,7 +200,8 @@ public final class DigestBuilder {
       Keys keys = new Keys(Map.copyOf(verdicts), report.warnings().stream().findFirst().orElse(""));
       cache.put(check.record().file(), keys);
       return keys;
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
+      // Its statuses are the catalog's, so the run still counts as it should.
       LoggerFactory.getLogger(DigestBuilder.class).debug("{} stays ungrouped", check.id(), e);
       return Keys.UNREAD;
     }
