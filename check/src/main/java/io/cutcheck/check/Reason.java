@@ -1,12 +1,12 @@
 package io.cutcheck.check;
 
-import io.cutcheck.query.Surrogates;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.JsonForm.Inline;
 import io.cutcheck.query.JsonReader;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.RecordJson;
+import io.cutcheck.query.Surrogates;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;

@@ -2,18 +2,19 @@ package io.cutcheck.cli;
 
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.partitioningBy;
-import java.util.Map;
-import io.cutcheck.importer.SavedExports;
+
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.ImportResult;
 import io.cutcheck.importer.InitialValue;
 import io.cutcheck.importer.OtlpImporter;
 import io.cutcheck.importer.OtlpReceiver;
+import io.cutcheck.importer.SavedExports;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -100,10 +101,14 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
     } catch (IOException | RuntimeException | Error e) {
       int code = FailureReporter.report(e, err());
       if (saved != null && saved.count() > 0) {
-        err().printf(
-            "cutcheck: no run was written, but the %d exports are kept. Make it with: cutcheck import otlp %s --out DIR%n",
-            saved.count(),
-            Stream.concat(inputs.stream(), Stream.of(saved.folder())).map(Path::toString).collect(joining(" ")));
+        err()
+            .printf(
+                "cutcheck: no run was written, but the %d exports are kept. Make it with: cutcheck"
+                    + " import otlp %s --out DIR%n",
+                saved.count(),
+                Stream.concat(inputs.stream(), Stream.of(saved.folder()))
+                    .map(Path::toString)
+                    .collect(joining(" ")));
       } else {
         deleteSaved();
       }
@@ -187,8 +192,11 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
       return List.of(input);
     }
     try (Stream<Path> entries = Files.list(input)) {
-      Map<Boolean, List<Path>> isFile = entries.sorted().collect(partitioningBy(Files::isRegularFile));
-      isFile.get(false).forEach(other -> err().println("warning: " + other + " is no file, and is not read"));
+      Map<Boolean, List<Path>> isFile =
+          entries.sorted().collect(partitioningBy(Files::isRegularFile));
+      isFile
+          .get(false)
+          .forEach(other -> err().println("warning: " + other + " is no file, and is not read"));
       return isFile.get(true);
     }
   }

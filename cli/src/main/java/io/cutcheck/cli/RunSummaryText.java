@@ -1,10 +1,10 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.query.Surrogates;
 import static io.cutcheck.cli.TextFormat.count;
 import static io.cutcheck.cli.TextFormat.number;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.cutcheck.query.Surrogates;
 import io.cutcheck.view.summary.RunSummary;
 import io.cutcheck.view.summary.RunSummary.ClockRange;
 import io.cutcheck.view.summary.RunSummary.MapUse;

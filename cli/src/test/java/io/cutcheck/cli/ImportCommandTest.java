@@ -147,7 +147,8 @@ class ImportCommandTest {
     Path run = scratch.resolve("run");
     String twice = EXPORT + "; " + EXPORT.replace("/v1/traces", "/") + "; true";
     Ran failed =
-        cutcheck("import", "otlp", "--listen", "0", "--out", run, "--init", "typo:x=1", "--exec", twice);
+        cutcheck(
+            "import", "otlp", "--listen", "0", "--out", run, "--init", "typo:x=1", "--exec", twice);
     Path kept = scratch.resolve("run.exports");
     assertThat(failed.exit()).isEqualTo(2);
     assertThat(failed.err()).contains("no such process", "import otlp " + kept);

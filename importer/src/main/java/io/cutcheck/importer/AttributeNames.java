@@ -16,7 +16,8 @@ final class AttributeNames {
   private final Map<String, String> renamed = new TreeMap<>();
 
   AttributeNames(Collection<OtlpSpan> spans) {
-    Set<String> own = new TreeSet<>(Set.of("service", "errors", "open_spans", Trace.INFERRED_MESSAGES));
+    Set<String> own =
+        new TreeSet<>(Set.of("service", "errors", "open_spans", Trace.INFERRED_MESSAGES));
     Set<String> keys = new HashSet<>();
     for (OtlpSpan span : spans) {
       own.add("open." + span.name());

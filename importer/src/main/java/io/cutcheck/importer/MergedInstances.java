@@ -44,8 +44,9 @@ record MergedInstances(Collection<SpanOrigin> origins) {
         .map(SpanOrigin::process)
         .min(String::compareTo)
         .map(
-            ("%s has no service.instance.id, nor both host.name and process.pid. If such a service has several"
-                 + " instances, they are merged into one process, which hides races between them")
+            ("%s has no service.instance.id, nor both host.name and process.pid. If such a service"
+                 + " has several instances, they are merged into one process, which hides races"
+                 + " between them")
                 ::formatted);
   }
 

@@ -1,12 +1,11 @@
 package io.cutcheck.importer;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.function.BiConsumer;
 import io.cutcheck.importer.OtlpSpan.SpanOrigin;
 import io.cutcheck.importer.RunBuilder.ImportedEvent;
 import io.cutcheck.importer.RunBuilder.ImportedLog;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -94,7 +94,8 @@ public final class OtlpImporter {
     keep(source, export, added);
   }
 
-  private void keep(String source, byte[] export, Map<String, OtlpSpan> added) throws ImportException, IOException {
+  private void keep(String source, byte[] export, Map<String, OtlpSpan> added)
+      throws ImportException, IOException {
     if (spans.size() + added.size() > MAX_SPANS) {
       throw new ImportException(source + ": over " + MAX_SPANS + " spans; import a shorter run");
     }
@@ -159,9 +160,12 @@ public final class OtlpImporter {
     Map<SpanPoint, ImportedEvent> events = new LinkedHashMap<>();
     if (refusals > 0) {
       warnings.add(
-          refusals + " exports were refused, so spans are missing and the run is not sealed; first: " + firstRefusal);
+          refusals
+              + " exports were refused, so spans are missing and the run is not sealed; first: "
+              + firstRefusal);
     }
-    otherLosses.forEach(why -> warnings.add("spans may be missing, so the run is not sealed: " + why));
+    otherLosses.forEach(
+        why -> warnings.add("spans may be missing, so the run is not sealed: " + why));
     if (refusals > 0 || !otherLosses.isEmpty()) {
       run.markIncomplete();
     }
@@ -187,7 +191,10 @@ public final class OtlpImporter {
   }
 
   private static void addEvents(
-      ProcessTimeline timeline, ImportedLog log, AttributeNames attributes, Map<SpanPoint, ImportedEvent> events) {
+      ProcessTimeline timeline,
+      ImportedLog log,
+      AttributeNames attributes,
+      Map<SpanPoint, ImportedEvent> events) {
     String service = timeline.points().getFirst().span.origin().service();
     log.init().set("service", service).set("open_spans", 0L).set("errors", 0L);
     Map<String, Long> counters = new HashMap<>();

@@ -1,7 +1,5 @@
 package io.cutcheck.importer;
 
-import java.util.Set;
-import java.util.Optional;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decodes OTLP's JSON encoding: one export request, or several in a row. Protobuf's own JSON parser
@@ -29,7 +29,14 @@ final class OtlpJsonDecoder {
   /** The keys that may stand where a list of spans is left out, as it is when it is empty. */
   private static final Set<String> BESIDE_SPANS =
       Set.of(
-          "resource", "scope", "instrumentationLibrary", "schemaUrl", "resourceMetrics", "resourceLogs", "resourceProfiles", "dictionary");
+          "resource",
+          "scope",
+          "instrumentationLibrary",
+          "schemaUrl",
+          "resourceMetrics",
+          "resourceLogs",
+          "resourceProfiles",
+          "dictionary");
 
   private OtlpJsonDecoder() {}
 
@@ -60,7 +67,8 @@ final class OtlpJsonDecoder {
     return spans;
   }
 
-  private static void addSpans(String source, JsonNode resource, List<OtlpSpan> spans) throws ImportException {
+  private static void addSpans(String source, JsonNode resource, List<OtlpSpan> spans)
+      throws ImportException {
     Map<String, Object> about = attributes(resource.path("resource"));
     String old = "instrumentationLibrarySpans";
     boolean isOld = resource.has(old) && resource.path("scopeSpans").isEmpty();

@@ -94,7 +94,8 @@ final class OtlpProtobufDecoder {
     for (ResourceSpans resource :
         ExportTraceServiceRequest.parseFrom(request).getResourceSpansList()) {
       if (resource.getScopeSpansCount() == 0 && !resource.getUnknownFields().asMap().isEmpty()) {
-        throw new ImportException(source + ": its spans are in no field of OTLP 1; use a newer exporter");
+        throw new ImportException(
+            source + ": its spans are in no field of OTLP 1; use a newer exporter");
       }
       Map<String, Object> about = attributes(resource.getResource().getAttributesList());
       for (ScopeSpans scope : resource.getScopeSpansList()) {

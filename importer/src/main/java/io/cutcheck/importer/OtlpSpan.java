@@ -56,7 +56,8 @@ record OtlpSpan(
 
     /** Whether two instances would have different names. In containers, all may have one pid. */
     boolean namesItsInstance() {
-      return resource.containsKey("service.instance.id") || resource.containsKey("process.pid") && resource.containsKey("host.name");
+      return resource.containsKey("service.instance.id")
+          || resource.containsKey("process.pid") && resource.containsKey("host.name");
     }
   }
 

@@ -1,7 +1,5 @@
 package io.cutcheck.importer;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -12,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -59,8 +59,9 @@ final class SpanConstraints {
     if (!constraints.contradicted.isEmpty()) {
       warnings.add(
           ("%d spans start before their parent or end after their call, by over %d ms. Either"
-                  + " clocks differ, or a span was backdated or answered early. Of that order only a server's"
-                  + " start after its caller's is kept, so a held may be false. The first is %s")
+               + " clocks differ, or a span was backdated or answered early. Of that order only a"
+               + " server's start after its caller's is kept, so a held may be false. The first is"
+               + " %s")
               .formatted(
                   constraints.contradicted.size(),
                   USUAL_SKEW_MILLIS,
@@ -118,7 +119,8 @@ final class SpanConstraints {
     if (parent == null) {
       return;
     }
-    // A consumer may learn its parent from a message, and date its span back to when it began to wait.
+    // A consumer may learn its parent from a message, and date its span back to when it began to
+    // wait.
     boolean early = parent.start() - span.start() > USUAL_SKEW;
     if (early && !parent.process().equals(span.process())) {
       contradicted.add(span.id() + " on " + span.process());

@@ -188,7 +188,8 @@ class OtlpImporterTest {
 
   @Test
   void anAttributeLeavesTheImportersOwnVariablesAlone() throws Exception {
-    for (String key : List.of("service", "errors", "open_spans", "open.work", Trace.INFERRED_MESSAGES)) {
+    for (String key :
+        List.of("service", "errors", "open_spans", "open.work", Trace.INFERRED_MESSAGES)) {
       ImportResult imported = read(export("web", span("a", "", "1", 1, 2, attribute(key, 7))));
       Trace trace = ShiVizImporterTest.trace(imported);
       assertThat(trace.variables().get("attribute." + key).valueAt(0, 1)).isEqualTo(7);
@@ -240,7 +241,8 @@ class OtlpImporterTest {
   }
 
   /** The times are in milliseconds, by a fine clock. */
-  private static String timed(String id, String parent, String kind, long start, long end, String more) {
+  private static String timed(
+      String id, String parent, String kind, long start, long end, String more) {
     return span(id, parent, kind, start * 1_000_000 + 1, end * 1_000_000 + 1, more);
   }
 
