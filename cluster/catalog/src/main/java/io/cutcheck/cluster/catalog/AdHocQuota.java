@@ -32,6 +32,23 @@ public final class AdHocQuota {
     return bytes;
   }
 
+  /** The question's length in its record. */
+  public static int storedBytes(String question) {
+    return CatalogJson.toBytes(question).length - "\"\"".length();
+  }
+
+  /**
+   * Has the change fail if another takes its turn first, so that what is counted after this call
+   * still holds when the change commits.
+   */
+  public void takeTurn(RunTransaction change) throws Unavailable {
+    Znode turn =
+        znodes
+            .read(CatalogPaths.ASKED)
+            .orElseThrow(() -> new Unavailable("the catalog is not laid out"));
+    change.include(znodes.set(CatalogPaths.ASKED, null, turn.version()));
+  }
+
   static int sizeOf(String question) {
     int bytes = question.getBytes(StandardCharsets.UTF_8).length;
     return SIZES.stream().filter(size -> size >= bytes).findFirst().orElse(SIZES.getLast());

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -29,7 +30,16 @@ final class CatalogPaths {
   private static final int RUN_SHARDS = 256;
   private static final int BATCH_SHARDS = 16;
 
+  private static final Pattern INDEX =
+      Pattern.compile(
+          "(%s|%s|%s)/[^/]+|%s(/.+)?|%s/[^/]+/[^/]+".formatted(RUNS, FILED, JOBS, ASKED, BATCHES));
+
   private CatalogPaths() {}
+
+  /** Whether the znode has no data: it is read for its version, or to count its children. */
+  static boolean isIndex(String path) {
+    return INDEX.matcher(path).matches();
+  }
 
   static List<String> runShards() {
     return shards(RUNS, RUN_SHARDS);
@@ -76,8 +86,11 @@ final class CatalogPaths {
     return AdHocQuota.SIZES.stream().map(size -> ASKED + "/" + size).toList();
   }
 
-  static String asked(CheckId id, String question) {
-    return ASKED + "/" + AdHocQuota.sizeOf(question) + "/" + id;
+  /** A second entry counts what escapes add, since earlier versions look for the first by name. */
+  static List<String> asked(CheckId id, String question) {
+    int size = AdHocQuota.sizeOf(question);
+    String entry = ASKED + "/" + size + "/" + id;
+    return AdHocQuota.storedBytes(question) > size ? List.of(entry, entry + ",2") : List.of(entry);
   }
 
   static String queue(String node) {

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -23,9 +22,6 @@ import java.util.stream.IntStream;
 public final class CheckTable {
   private static final int MAX_ALARMS = 1000;
   private static final int SAMPLE = 50;
-
-  /** So many of the longest ad-hoc queries fit one answer. A larger one breaks the connection. */
-  private static final int LARGE_AT_ONCE = 100;
 
   private final Znodes znodes;
   private final Clock clock;
@@ -61,11 +57,7 @@ public final class CheckTable {
             .sorted()
             .map(n -> new CheckId(run, n))
             .toList();
-    var entries = new ArrayList<CheckEntry>();
-    for (List<CheckId> some : ids.stream().gather(Gatherers.windowFixed(LARGE_AT_ONCE)).toList()) {
-      readAll(some).forEach(entry -> entry.ifPresent(entries::add));
-    }
-    return entries;
+    return readAll(ids).stream().flatMap(Optional::stream).toList();
   }
 
   /** The suites that an even sample of these runs was asked, the most asked first. */

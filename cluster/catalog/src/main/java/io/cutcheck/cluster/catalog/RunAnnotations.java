@@ -34,6 +34,11 @@ public record RunAnnotations(
     return new RunAnnotations(all, pinned, pinChanges, leftBatches);
   }
 
+  /** What the tags take in a record. */
+  public int tagBytes() {
+    return CatalogJson.toBytes(tags).length;
+  }
+
   public RunAnnotations withPinned(boolean keep) {
     return keep == pinned ? this : new RunAnnotations(tags, keep, pinChanges + 1, leftBatches);
   }

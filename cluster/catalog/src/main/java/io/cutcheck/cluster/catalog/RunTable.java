@@ -133,7 +133,7 @@ public final class RunTable {
           operations.add(znodes.delete(CatalogPaths.job(check.id(), check.record().claim()), -1));
         }
         if (check.record().question() != null) {
-          asked.add(CatalogPaths.asked(check.id(), check.record().question()));
+          asked.addAll(CatalogPaths.asked(check.id(), check.record().question()));
         }
       }
       // A query from before the index has no entry.

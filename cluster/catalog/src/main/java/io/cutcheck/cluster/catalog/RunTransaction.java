@@ -59,7 +59,8 @@ public final class RunTransaction {
     changesChecks |= id.isSuite() || id.isAdHoc();
     operations.add(znodes.create(CatalogPaths.check(id), record));
     if (record.question() != null) {
-      operations.add(znodes.create(CatalogPaths.asked(id, record.question()), null));
+      CatalogPaths.asked(id, record.question())
+          .forEach(entry -> operations.add(znodes.create(entry, null)));
     }
     file(null, record.file());
     enqueue(id, record);
@@ -130,6 +131,10 @@ public final class RunTransaction {
     }
   }
 
+  void include(ZnodeOp operation) {
+    operations.add(operation);
+  }
+
   /** Keeps listeners from hearing of this transaction. */
   RunTransaction withoutNotice() {
     listeners = List.of();
@@ -141,12 +146,19 @@ public final class RunTransaction {
     return commitTogether(List.of(this));
   }
 
-  /** Commits the changes of several runs, all or none. */
+  /**
+   * Commits several changes in as few transactions as their size allows. Each is applied as a whole
+   * or not at all, and false means that some were not.
+   */
   public static boolean commitTogether(List<RunTransaction> changes) throws Unavailable {
-    boolean committed = apply(changes);
-    // Also after a failure, which may be a success whose reply was lost.
-    for (RunTransaction change : changes) {
-      change.notifyListeners(changes.size() == 1);
+    boolean committed = true;
+    for (List<RunTransaction> some :
+        RequestSizes.writes(changes, change -> RequestSizes.of(change.operations))) {
+      committed &= apply(some);
+      // Also after a failure, which may be a success whose reply was lost.
+      for (RunTransaction change : some) {
+        change.notifyListeners(changes.size() == 1);
+      }
     }
     return committed;
   }
@@ -162,9 +174,6 @@ public final class RunTransaction {
   }
 
   private static boolean apply(List<RunTransaction> changes) throws Unavailable {
-    if (changes.isEmpty()) {
-      return true;
-    }
     RunTransaction first = changes.getFirst();
     List<ZnodeOp> all = changes.stream().flatMap(change -> change.operations.stream()).toList();
     if (first.znodes.commit(all)) {
@@ -181,6 +190,20 @@ public final class RunTransaction {
     for (String batch : changes.stream().flatMap(c -> c.batchesUsed.stream()).distinct().toList()) {
       made |= first.batches.createIfAbsent(batch);
     }
-    return made && first.znodes.commit(all);
+    List<ZnodeOp> needed = withoutLeftEntries(first.znodes, all);
+    return (made || needed.size() < all.size()) && first.znodes.commit(needed);
+  }
+
+  /** An earlier version that deletes a run may leave the quota's entries of its queries behind. */
+  private static List<ZnodeOp> withoutLeftEntries(Znodes znodes, List<ZnodeOp> operations)
+      throws Unavailable {
+    var needed = new ArrayList<ZnodeOp>();
+    for (ZnodeOp op : operations) {
+      boolean isEntry = op.path().startsWith(CatalogPaths.ASKED + "/");
+      if (!isEntry || op.type() != ZnodeOp.Type.CREATE || znodes.read(op.path()).isEmpty()) {
+        needed.add(op);
+      }
+    }
+    return needed;
   }
 }

@@ -14,7 +14,7 @@ public interface ZnodeTree {
   /** The session's id. Within one session the tree never goes back in time. */
   long session();
 
-  /** Reads in the order given. */
+  /** Reads in the order given. Two records may be read at different times. */
   List<Optional<Znode>> read(List<String> paths) throws Unavailable;
 
   /** The children's names, in any order. A missing parent has none. */

@@ -33,6 +33,14 @@ public final class Coordination implements Membership, AutoCloseable {
 
   private static final Duration LEAVING_POLL = Duration.ofMillis(10);
   private static final int LEAVING_POLLS = 100;
+  private static final int HEADER_BYTES = 1024;
+
+  /** ZooKeeper's default, unless the operator has set it for this process as for the servers. */
+  private static final int EXTERNAL_PACKET_BYTES =
+      Integer.getInteger(ZKClientConfig.JUTE_MAXBUFFER, 1 << 20);
+
+  /** ZooKeeper can't list children by the page. Servers don't limit an answer; only clients do. */
+  private static final int LISTING_BYTES = 128 << 20;
 
   private final Optional<EmbeddedServer> server;
   private final CuratorFramework curator;
@@ -138,7 +146,9 @@ public final class Coordination implements Membership, AutoCloseable {
 
   /** The catalog's znodes, through this node's session. */
   public ZnodeTree tree() {
-    return new ZooKeeperTree(curator);
+    return new ZooKeeperTree(
+        curator,
+        (external ? EXTERNAL_PACKET_BYTES : EmbeddedServer.MAX_PACKET_BYTES) - HEADER_BYTES);
   }
 
   /** The address of this node's ZooKeeper server, unless it has none or that has been replaced. */
@@ -193,6 +203,7 @@ public final class Coordination implements Membership, AutoCloseable {
 
   private static ZKClientConfig clientConfig(CoordinationOptions options) {
     ZKClientConfig config = new ZKClientConfig();
+    config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, String.valueOf(LISTING_BYTES));
     if (options.ensembleTls()) {
       ZooKeeperTls.use(options.credentials().orElseThrow(), "zookeeper.ssl.")
           .forEach(config::setProperty);

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.catalog.RequestSizes;
 import io.cutcheck.cluster.catalog.Znode;
 import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.catalog.ZnodeTree;
@@ -9,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.apache.curator.framework.CuratorFramework;
@@ -27,13 +30,22 @@ import org.apache.zookeeper.data.Stat;
 
 /**
  * The catalog's znodes in ZooKeeper. It uses the session directly for two things that Curator
- * lacks: many reads in one request, and a deadline for a call.
+ * lacks: many reads under way at once, and a deadline for a call.
+ *
+ * @param mostRequestBytes what the servers take
  */
-record ZooKeeperTree(CuratorFramework curator) implements ZnodeTree {
+record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes) implements ZnodeTree {
   /** Long enough to ride out an election, short enough that a client soon hears 503. */
   private static final Duration DEADLINE = Duration.ofSeconds(6);
 
   private static final int READS_AT_ONCE = 200;
+  private static final int REQUESTS_AT_ONCE = 100;
+
+  /** A broken connection fails its requests much sooner. */
+  private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
+
+  /** The results are null if the request as a whole has failed. */
+  private record Answer(int code, List<OpResult> results) {}
 
   private interface SessionCall<T> {
     T on(ZooKeeper session) throws KeeperException, InterruptedException;
@@ -58,7 +70,11 @@ record ZooKeeperTree(CuratorFramework curator) implements ZnodeTree {
 
   @Override
   public List<Optional<Znode>> read(List<String> paths) throws Unavailable {
-    return many(paths.stream().map(path -> Op.getData(full(path))).toList()).stream()
+    List<List<Op>> requests =
+        RequestSizes.reads(paths).stream()
+            .map(some -> some.stream().map(path -> Op.getData(full(path))).toList())
+            .toList();
+    return pipelined(requests).stream()
         .map(
             result ->
                 result instanceof OpResult.GetDataResult found
@@ -77,6 +93,12 @@ record ZooKeeperTree(CuratorFramework curator) implements ZnodeTree {
 
   @Override
   public boolean commit(List<ZnodeOp> operations) throws Unavailable {
+    long bytes = RequestSizes.of(operations);
+    if (bytes > mostRequestBytes) {
+      throw new Unavailable(
+          "a change to %s has %d bytes, and ZooKeeper takes %d; raise jute.maxbuffer on its servers and on the nodes"
+              .formatted(operations.getLast().path(), bytes, mostRequestBytes));
+    }
     List<Op> ops = operations.stream().map(this::toOp).toList();
     return call(
         session -> {
@@ -123,9 +145,15 @@ record ZooKeeperTree(CuratorFramework curator) implements ZnodeTree {
   }
 
   private List<OpResult> many(List<Op> reads) throws Unavailable {
+    return pipelined(reads.stream().gather(Gatherers.windowFixed(READS_AT_ONCE)).toList());
+  }
+
+  /** The results of all these requests' reads. A session keeps its requests in order. */
+  private List<OpResult> pipelined(List<List<Op>> requests) throws Unavailable {
     var results = new ArrayList<OpResult>();
-    for (List<Op> some : reads.stream().gather(Gatherers.windowFixed(READS_AT_ONCE)).toList()) {
-      results.addAll(call(session -> session.multi(some)));
+    for (var some : requests.stream().gather(Gatherers.windowFixed(REQUESTS_AT_ONCE)).toList()) {
+      results.addAll(
+          call(session -> some.size() == 1 ? session.multi(some.getFirst()) : send(session, some)));
     }
     for (OpResult result : results) {
       // Only "no such znode" may pass for absence: clean-up acts on it.
@@ -133,6 +161,27 @@ record ZooKeeperTree(CuratorFramework curator) implements ZnodeTree {
           && error.getErr() != KeeperException.Code.NONODE.intValue()) {
         throw new Unavailable("the catalog refuses a read: error " + error.getErr());
       }
+    }
+    return results;
+  }
+
+  /** The answers come on the thread that calls watchers, so a watcher must not wait for them. */
+  private static List<OpResult> send(ZooKeeper session, List<List<Op>> requests)
+      throws KeeperException, InterruptedException {
+    var answers = new LinkedBlockingQueue<Answer>();
+    for (List<Op> request : requests) {
+      session.multi(request, (code, _, _, found) -> answers.add(new Answer(code, found)), null);
+    }
+    var results = new ArrayList<OpResult>();
+    for (int i = 0; i < requests.size(); i++) {
+      Answer answer = answers.poll(LONGEST_SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+      if (answer == null) {
+        throw new KeeperException.RequestTimeoutException();
+      }
+      if (answer.results() == null) {
+        throw KeeperException.create(KeeperException.Code.get(answer.code()));
+      }
+      results.addAll(answer.results());
     }
     return results;
   }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.cluster.catalog.AdHocQuota;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -43,6 +44,9 @@ public final class JobSubmitter {
 
   private static final int MOST_IN_LONG_QUESTIONS_A_RUN = 2 << 20;
 
+  /** More than the short questions take that can be under way at once. */
+  private static final int NEARLY_FULL_BYTES = 16 << 20;
+
   private final Catalog catalog;
   private final OwnerSelector owners;
   private final long querySpaceBytes;
@@ -51,8 +55,8 @@ public final class JobSubmitter {
   /** Questions that this node is adding, and that the owner's queue may not show yet. */
   private final Map<String, Integer> underWayByOwner = new ConcurrentHashMap<>();
 
-  /** The limits are read before a question is added, so only a few may be between the two. */
-  private final Semaphore longQuestions = new Semaphore(4, true);
+  /** Long questions take turns in the catalog, so a second at once would only lose its race. */
+  private final Semaphore longQuestions = new Semaphore(1, true);
 
   public JobSubmitter(Catalog catalog, OwnerSelector owners, long querySpaceBytes, Clock clock) {
     this.clock = clock;
@@ -166,28 +170,39 @@ public final class JobSubmitter {
       if (!needsJob(check)) {
         return Optional.of(id);
       }
+      RunTransaction change = catalog.change(run);
       if (check.isEmpty()) {
-        requireRoom(name, question);
+        requireRoom(change, run, question);
       }
-      if (enqueue(run, id, check, question)) {
+      if (enqueue(change, run, id, check, question)) {
         return Optional.of(id);
       }
     }
     throw Catalog.contended(name);
   }
 
-  private void requireRoom(String run, String question) throws Unavailable {
+  /** Short questions that are far from any limit don't wait for each other. */
+  private void requireRoom(RunTransaction change, RunEntry entry, String question)
+      throws Unavailable {
+    if (!isLong(question)
+        && entry.checks() < MOST_CHECKS_A_RUN / 2
+        && catalog.asked().bytes() < querySpaceBytes - NEARLY_FULL_BYTES) {
+      return;
+    }
+    catalog.asked().takeTurn(change);
+    String run = entry.name();
     if (catalog.checks().count(run) >= MOST_CHECKS_A_RUN) {
       throw new Unavailable(run + " has been asked " + MOST_CHECKS_A_RUN + " questions");
     }
     if (isLong(question)
-        && inLongQuestions(run) + question.length() > MOST_IN_LONG_QUESTIONS_A_RUN) {
+        && inLongQuestions(run) + AdHocQuota.storedBytes(question) > MOST_IN_LONG_QUESTIONS_A_RUN) {
       throw new Unavailable(run + " has been asked too many long questions; use a suite");
     }
     requireSpace(question);
   }
 
-  private boolean enqueue(RunEntry run, CheckId id, Optional<CheckEntry> check, String question)
+  private boolean enqueue(
+      RunTransaction change, RunEntry run, CheckId id, Optional<CheckEntry> check, String question)
       throws Unavailable {
     String owner = owners.usual(run);
     int underWay = underWayByOwner.merge(owner, 1, Integer::sum);
@@ -196,7 +211,7 @@ public final class JobSubmitter {
         throw new Unavailable("too many ad-hoc queries are waiting already");
       }
       var claim = new JobClaim(owner, JobOrigin.AD_HOC, 0, null);
-      return withJob(catalog.change(run), id, check, question, claim).commit();
+      return withJob(change, id, check, question, claim).commit();
     } finally {
       underWayByOwner.merge(owner, -1, Integer::sum);
     }
@@ -213,13 +228,13 @@ public final class JobSubmitter {
   }
 
   private static boolean isLong(String question) {
-    return question.getBytes(UTF_8).length > SHORT_QUESTION;
+    return AdHocQuota.storedBytes(question) > SHORT_QUESTION;
   }
 
   private long inLongQuestions(String run) throws Unavailable {
     return catalog.checks().of(run).stream()
         .flatMap(check -> Stream.ofNullable(check.record().question()))
-        .mapToLong(String::length)
+        .mapToLong(AdHocQuota::storedBytes)
         .filter(length -> length > SHORT_QUESTION)
         .sum();
   }

@@ -42,6 +42,9 @@ public record UploadRecorder(
   private static final int MOST_BATCHES_A_RUN = 100;
   private static final int MOST_TAGS_A_RUN = 100;
 
+  /** As they are stored. One transaction writes them twice. */
+  private static final int MOST_TAG_BYTES = 128 << 10;
+
   /** Records a new run, with its job claimed by this node. Empty if another upload has the name. */
   Optional<RunEntry> create(UploadRequest upload, HashedFile tar, Trace trace)
       throws RejectedRun, IOException, InterruptedException {
@@ -122,6 +125,12 @@ public record UploadRecorder(
     record = record.with(record.annotations().withTags(upload.tags()));
     if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {
       throw new Unavailable(run.name() + " has " + MOST_TAGS_A_RUN + " tags already");
+    }
+    if (record.annotations().tagBytes()
+        > Math.max(MOST_TAG_BYTES, run.record().annotations().tagBytes())) {
+      throw new Unavailable(
+          "the tags of %s would take more than %d bytes; send fewer or shorter ones"
+              .formatted(run.name(), MOST_TAG_BYTES));
     }
     if (record.batches().size() > MOST_BATCHES_A_RUN) {
       throw new Unavailable(run.name() + " is in " + MOST_BATCHES_A_RUN + " batches already");
