@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.check.CheckOptions;
+import io.cutcheck.cluster.HeapWatchdog;
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
 import io.cutcheck.cluster.catalog.WrongStore;
@@ -9,6 +10,7 @@ import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.InjectedFailure;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.ProtocolLog;
+import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
 import io.cutcheck.cluster.search.SearchSettings;
@@ -175,8 +177,11 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var node = new Node(settings())) {
+    NodeSettings settings = settings();
+    Vitals.arm();
+    try (var node = new Node(settings)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
+      HeapWatchdog.start(node::works);
       node.catchUp();
       Thread.currentThread().join();
     } catch (WrongStore e) {

@@ -220,6 +220,18 @@ class HttpApiTest {
   }
 
   @Test
+  void aBodyThatCanNeverBeReadIsTheClientsFault() throws Exception {
+    Sample.of(folder, "misasked", 6).upload(a);
+    byte[] badUtf32 = {0, 0, 0, '{', -1, -1, -1, -1};
+    for (String path : List.of("/v1/runs/misasked/queries", "/v1/runs/misasked/plans")) {
+      a.post(path, "{\"query\": \"possibly true # \\ud800\"}").is(422);
+      a.post(path, "{\"query\": \"possibly true\", \"skew\": 1e-2147483648}").is(400);
+      a.post(path, "{\"query\": \"possibly true\", \"budget\": 1e2147483647}").is(422);
+      a.send("POST", path, BodyPublishers.ofByteArray(badUtf32)).is(400);
+    }
+  }
+
+  @Test
   void defaultsAndTheOrderOfKeysMakeNoNewQuestion() throws Exception {
     Sample.of(folder, "respelled", 6).upload(a);
     String plain = placeOfQuestion("");

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster;
 
+import io.cutcheck.cluster.common.Vitals;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -33,9 +34,17 @@ final class DiskWatchdog implements AutoCloseable {
   private final Consumer<Boolean> onChange;
   private final AtomicInteger ticksSinceAnswer = new AtomicInteger();
   private final Thread prober =
-      Thread.ofPlatform().name("disk probe").daemon().unstarted(this::probe);
+      Thread.ofPlatform()
+          .name("disk probe")
+          .daemon()
+          .uncaughtExceptionHandler(Vitals::lost)
+          .unstarted(this::probe);
   private final Thread counter =
-      Thread.ofPlatform().name("disk watchdog").daemon().unstarted(this::count);
+      Thread.ofPlatform()
+          .name("disk watchdog")
+          .daemon()
+          .uncaughtExceptionHandler(Vitals::lost)
+          .unstarted(this::count);
   private volatile boolean hung;
 
   /** {@code onChange} hears whether the disk works, and must not use it. */

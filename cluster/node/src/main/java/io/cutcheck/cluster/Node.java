@@ -50,6 +50,8 @@ import io.cutcheck.trace.ZstdLibrary;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -247,6 +249,19 @@ public final class Node implements AutoCloseable {
 
   public boolean ready() {
     return obstacle().isEmpty();
+  }
+
+  /** Whether it is ready, the catalog takes its writes, and its port is served. */
+  public boolean works() throws IOException {
+    catalog.catchUp();
+    InetAddress listen = settings.place().listen();
+    InetAddress host = listen.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : listen;
+    try (var socket = new Socket(host, settings.place().url().getPort())) {
+      // The server answers this by closing, with or without TLS.
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    }
+    return ready();
   }
 
   private Optional<String> obstacle() {

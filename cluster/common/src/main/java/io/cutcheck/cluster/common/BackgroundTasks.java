@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a node's background work on virtual threads. No failure ends a repeated task, and closing
- * interrupts all tasks.
+ * interrupts all tasks. An {@link Error} in any other task is for {@link Vitals}: what that task
+ * left undone, nothing would do.
  *
  * <p>It also carries the clock and the random numbers that this work uses, so that a simulation can
  * replace all three together.
@@ -38,7 +39,7 @@ public final class BackgroundTasks implements AutoCloseable {
   public BackgroundTasks() {
     this(
         Clock.SYSTEM,
-        Thread.ofVirtual().uncaughtExceptionHandler(BackgroundTasks::logBug).factory(),
+        Thread.ofVirtual().uncaughtExceptionHandler(Vitals::uncaught).factory(),
         new Random());
   }
 
@@ -59,11 +60,12 @@ public final class BackgroundTasks implements AutoCloseable {
 
   /** Runs it now, and again after each pause. */
   public void repeat(String name, Duration pause, Task task) {
+    Duration afterFailure = AFTER_FAILURE.plus(pause);
     once(
         name,
         () -> {
           while (!threads.isShutdown()) {
-            clock.sleep(attempt(name, task) ? pause : AFTER_FAILURE.plus(pause));
+            clock.sleep(attemptRound(name, task) ? pause : afterFailure);
           }
         });
   }
@@ -74,6 +76,9 @@ public final class BackgroundTasks implements AutoCloseable {
       threads.execute(() -> attempt(name, task));
     } catch (RejectedExecutionException stopping) {
       LOG.debug("{} is not started: the node is stopping", name);
+    } catch (OutOfMemoryError e) {
+      Vitals.lost(Thread.currentThread(), e);
+      throw e;
     }
   }
 
@@ -94,16 +99,26 @@ public final class BackgroundTasks implements AutoCloseable {
       Thread.currentThread().interrupt();
     } catch (IOException e) {
       LOG.debug("{} must wait: {}", name, e.toString());
-    } catch (RuntimeException | OutOfMemoryError e) {
-      Thread thread = Thread.currentThread();
-      thread.setName(name);
-      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+    } catch (RuntimeException e) {
+      report(name, e);
     }
     return false;
   }
 
-  private static void logBug(Thread thread, Throwable failure) {
-    LOG.error("{} failed", thread.getName(), failure);
+  private static boolean attemptRound(String name, Task task) {
+    try {
+      return attempt(name, task);
+    } catch (Error e) {
+      Vitals.requireRecoverable(e);
+      report(name, new IllegalStateException("a round ended in " + e, e));
+      return false;
+    }
+  }
+
+  private static void report(String name, RuntimeException failure) {
+    Thread thread = Thread.currentThread();
+    thread.setName(name);
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
   }
 
   public boolean isClosed() {

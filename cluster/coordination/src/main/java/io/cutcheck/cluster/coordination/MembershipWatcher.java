@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.peer.Member;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,11 @@ final class MembershipWatcher implements AutoCloseable {
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicInteger changesKnown = new AtomicInteger();
   private final Thread thread =
-      Thread.ofPlatform().name("membership").daemon().unstarted(this::run);
+      Thread.ofPlatform()
+          .name("membership")
+          .daemon()
+          .uncaughtExceptionHandler(Vitals::lost)
+          .unstarted(this::run);
   private final BooleanSupplier runsServer;
   private volatile Member self;
   private volatile boolean wanted;

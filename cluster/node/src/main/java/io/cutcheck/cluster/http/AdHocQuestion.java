@@ -63,11 +63,18 @@ record AdHocQuestion(Question question, String toml) {
     }
   }
 
-  private static String toToml(Map<String, ?> keys, ClockSkew skew) throws IOException {
-    // The skew is written as a float, since TOML's integers end at 64 bits.
-    String toml =
-        TOML.writeValueAsString(Map.of("query", keys))
-            + (skew.isBounded() ? "query.skew = " + skew + "e0\n" : "");
+  private static String toToml(Map<String, ?> keys, ClockSkew skew) {
+    String toml;
+    try {
+      // The skew is written as a float, since TOML's integers end at 64 bits.
+      toml =
+          TOML.writeValueAsString(Map.of("query", keys))
+              + (skew.isBounded() ? "query.skew = " + skew + "e0\n" : "");
+    } catch (IOException | RuntimeException e) {
+      throw new HttpProblem(
+          422,
+          "the body has a value that a suite could not have: %.200s".formatted(e.getMessage()));
+    }
     if (toml.getBytes(UTF_8).length > JobSubmitter.MAX_QUESTION_BYTES) {
       throw new HttpProblem(
           413, "an ad-hoc query may have " + JobSubmitter.MAX_QUESTION_BYTES + " bytes");

@@ -12,6 +12,7 @@ import io.cutcheck.query.Report;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +33,8 @@ public record ClusterRoutes(
   public void addTo(Routes routes) {
     routes.open("/healthz", call -> call.reply(200, Map.of("status", "ok")));
     routes.open("/readyz", this::ready);
-    routes.open("/openapi.json", ClusterRoutes::describe);
+    byte[] openApi = readOpenApi();
+    routes.open("/openapi.json", call -> call.reply(200, "application/json", openApi));
     routes.get(
         "/metrics",
         call ->
@@ -53,9 +55,11 @@ public record ClusterRoutes(
     call.reply(200, Map.of("status", "ready"));
   }
 
-  private static void describe(HttpCall call) throws IOException {
+  private static byte[] readOpenApi() {
     try (InputStream in = ClusterRoutes.class.getResourceAsStream("openapi.json")) {
-      call.reply(200, "application/json", in.readAllBytes());
+      return in.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

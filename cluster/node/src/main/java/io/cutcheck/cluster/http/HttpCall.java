@@ -10,6 +10,7 @@ import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.query.Json;
 import io.cutcheck.trace.RunTags;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,6 +30,12 @@ import org.eclipse.jetty.util.Fields;
 public final class HttpCall implements PeerEndpoint.Request {
   private static final String JSON = "application/json";
   private static final double LONGEST_WAIT_SECONDS = 3600;
+  private static final int PIECE_BYTES = 8 << 10;
+
+  /** What a streamed answer is counted as: its buffers, and for JSON the value behind it. */
+  private static final int STREAM_BYTES = 96 << 10;
+
+  private static final int STREAMED_JSON_BYTES = 512 << 10;
 
   /** Writes a body that is too large to hold. */
   public interface Writer {
@@ -40,6 +47,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private final RequestBody body;
   private Map<String, String> pathValues = Map.of();
   private Fields parameters;
+  private CallerMemory.Share memory;
   private long drainBytes = 64 << 20;
 
   HttpCall(Request request, Response response) {
@@ -130,11 +138,16 @@ public final class HttpCall implements PeerEndpoint.Request {
   }
 
   public byte[] bytes(int mostBytes) throws IOException {
-    byte[] bytes = length() > mostBytes ? null : body.readNBytes(mostBytes + 1);
-    if (bytes == null || bytes.length > mostBytes) {
-      throw new HttpProblem(413, "the body is longer than " + mostBytes + " bytes");
+    var bytes = new ByteArrayOutputStream();
+    while (Math.max(length(), bytes.size()) <= mostBytes) {
+      byte[] piece = body.readNBytes(PIECE_BYTES);
+      if (piece.length == 0) {
+        return bytes.toByteArray();
+      }
+      charge(piece.length);
+      bytes.write(piece);
     }
-    return bytes;
+    throw new HttpProblem(413, "the body is longer than " + mostBytes + " bytes");
   }
 
   public String text(int mostBytes) throws IOException {
@@ -151,12 +164,15 @@ public final class HttpCall implements PeerEndpoint.Request {
   }
 
   <T> T json(ObjectReader reader, int mostBytes) throws IOException {
+    byte[] bytes = bytes(mostBytes);
+    T value;
     try {
-      return Optional.ofNullable(reader.<T>readValue(bytes(mostBytes)))
-          .orElseThrow(() -> new HttpProblem(400, "the body is null"));
-    } catch (JacksonException e) {
+      value = reader.readValue(bytes);
+    } catch (IOException | RuntimeException e) {
+      // The body is in memory, so whatever fails now is its own fault.
       throw new HttpProblem(400, "the body is not the JSON that this call takes: " + brief(e));
     }
+    return Optional.ofNullable(value).orElseThrow(() -> new HttpProblem(400, "the body is null"));
   }
 
   /**
@@ -206,12 +222,14 @@ public final class HttpCall implements PeerEndpoint.Request {
   }
 
   public void reply(int status, String mediaType, byte[] bytes) throws IOException {
+    charge(bytes.length);
     start(status, mediaType, bytes.length);
     Content.Sink.write(response, true, ByteBuffer.wrap(bytes));
   }
 
   /** For what may be too large to hold as text, such as proofs. */
   public void stream(Json value) throws IOException {
+    charge(STREAMED_JSON_BYTES);
     stream(JSON, -1, value::writeTo);
   }
 
@@ -223,6 +241,7 @@ public final class HttpCall implements PeerEndpoint.Request {
 
   /** If the writer fails the connection is cut, so that no client takes a part for the whole. */
   public void stream(String mediaType, long length, Writer writer) throws IOException {
+    charge(STREAM_BYTES);
     start(200, mediaType, length);
     OutputStream out = Content.Sink.asOutputStream(response);
     writer.write(out);
@@ -231,6 +250,17 @@ public final class HttpCall implements PeerEndpoint.Request {
 
   void bind(Map<String, String> values) {
     pathValues = values;
+  }
+
+  /** From now on the body and the answer count against this share, or against none if null. */
+  void chargeTo(CallerMemory.Share share) {
+    memory = share;
+  }
+
+  private void charge(long bytes) throws Unavailable {
+    if (memory != null) {
+      memory.take(bytes);
+    }
   }
 
   /** How much of an unwanted body to read before answering. */
@@ -274,7 +304,8 @@ public final class HttpCall implements PeerEndpoint.Request {
     return value;
   }
 
-  private static String brief(JacksonException e) {
-    return "%.200s".formatted(e.getOriginalMessage());
+  private static String brief(Exception e) {
+    return "%.200s"
+        .formatted(e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage());
   }
 }

@@ -31,6 +31,9 @@ public final class HttpServer implements AutoCloseable {
   private static final int MOST_CONNECTIONS = 16_384;
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** Eight times what one can hold, with 8 KiB of the shortest headers. */
+  private static final int HEAP_A_STRANGER = 2 << 20;
+
   private final Server server;
 
   /**
@@ -73,6 +76,8 @@ public final class HttpServer implements AutoCloseable {
     var settings = new HttpConfiguration();
     settings.setSendServerVersion(false);
     settings.setInputBufferSize(BUFFER_BYTES);
+    // Jetty would keep a table of about 100 KB for each connection that has made two requests.
+    settings.setHeaderCacheSize(0);
     var http = new HttpConnectionFactory(settings);
     ServerConnector connector;
     if (place.credentials().isPresent()) {
@@ -81,8 +86,8 @@ public final class HttpServer implements AutoCloseable {
       // All nodes show one certificate, which need not name this host.
       settings.addCustomizer(new SecureRequestCustomizer(false));
       connector =
-          new ServerConnector(
-              server, 1, 1, new SslConnectionFactory(tls, http.getProtocol()), http);
+          new GuardedConnector(
+              server, mostStrangers(), new SslConnectionFactory(tls, http.getProtocol()), http);
     } else {
       connector = new ServerConnector(server, 1, 1, http);
     }
@@ -91,6 +96,10 @@ public final class HttpServer implements AutoCloseable {
     connector.setIdleTimeout(IDLE.toMillis());
     connector.setAcceptQueueSize(1024);
     return connector;
+  }
+
+  private static int mostStrangers() {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_A_STRANGER, 64, MOST_CONNECTIONS / 4);
   }
 
   /** What Jetty refuses by itself, such as a malformed request. */

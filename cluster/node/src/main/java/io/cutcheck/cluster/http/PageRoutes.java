@@ -12,11 +12,28 @@ import io.cutcheck.view.PageAssets;
 import io.cutcheck.view.diagram.DiagramRequest;
 import io.cutcheck.view.diagram.DiagramWindow;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The web page, and the calls with which it looks into one run. */
 public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
+  /** All calls share one copy of each file, so a client that does not read holds none. */
+  private static final Map<String, PageFile> FILES = new ConcurrentHashMap<>();
+
+  private record PageFile(String mediaType, byte[] plain, byte[] gzipped) {
+    static PageFile read(String name) {
+      PageAssets.Asset file =
+          PageAssets.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
+      try {
+        return new PageFile(file.mediaType(), file.bytes(), file.gzipped());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
 
   public void addTo(Routes routes) {
     // The files are the same for everybody. All that they show is fetched with a token.
@@ -38,8 +55,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
   }
 
   private static void file(HttpCall call, String name) throws IOException {
-    PageAssets.Asset file =
-        PageAssets.file(name).orElseThrow(() -> HttpProblem.notFound("such file"));
+    PageFile file = FILES.computeIfAbsent(name, PageFile::read);
     boolean gzip = call.requestHeader("Accept-Encoding").orElse("").contains("gzip");
     if (gzip) {
       call.header("Content-Encoding", "gzip");
@@ -48,7 +64,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
         .header("Content-Security-Policy", PageAssets.POLICY)
         .header("Referrer-Policy", "no-referrer")
         .header("Cache-Control", "no-cache")
-        .reply(200, file.mediaType(), gzip ? file.gzipped() : file.bytes());
+        .reply(200, file.mediaType(), gzip ? file.gzipped() : file.plain());
   }
 
   private void diagram(HttpCall call, CheckId id) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.http.Routes.Route;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.security.Role;
@@ -20,6 +21,11 @@ import org.slf4j.LoggerFactory;
 final class RequestDispatcher extends Handler.Abstract {
   private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
   private static final int MOST_CLIENT_CALLS = 4096;
+  private static final int MOST_HEADERS = 100;
+
+  /** Checks may use three quarters of the heap. */
+  private static final long BYTES_A_ROLE = Runtime.getRuntime().maxMemory() / 16;
+
   private static final Duration WAIT_FOR_CATCH_UP = Duration.ofSeconds(3);
 
   private final Router router;
@@ -30,6 +36,10 @@ final class RequestDispatcher extends Handler.Abstract {
 
   /** Probes and peers are not counted, so that clients can't crowd them out. */
   private final Semaphore clientCalls = new Semaphore(MOST_CLIENT_CALLS);
+
+  private final CallerMemory readers = new CallerMemory(BYTES_A_ROLE);
+  private final CallerMemory writers = new CallerMemory(BYTES_A_ROLE);
+  private final CallerMemory peers = new CallerMemory(Long.MAX_VALUE);
 
   RequestDispatcher(
       Routes routes,
@@ -58,9 +68,9 @@ final class RequestDispatcher extends Handler.Abstract {
         }
         Route route = router.route(request, call);
         pattern = route.method() + " " + route.pattern();
-        authorize(route, call);
-        run(route, call);
-      } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
+        serve(request, route, call);
+      } catch (IOException | InterruptedException | RuntimeException | Error e) {
+        Vitals.requireRecoverable(e);
         if (response.isCommitted()) {
           throw new IOException("the answer broke off", e);
         }
@@ -77,9 +87,42 @@ final class RequestDispatcher extends Handler.Abstract {
     return true;
   }
 
-  private void authorize(Route route, HttpCall call) {
-    if (route.role() == null || credentials.isEmpty()) {
+  private void serve(Request request, Route route, HttpCall call)
+      throws IOException, InterruptedException {
+    if (request.getHeaders().size() > MOST_HEADERS) {
+      throw new HttpProblem(431, "a request may have " + MOST_HEADERS + " headers");
+    }
+    if (route.role() == null) {
+      // These answers are tiny, or the same bytes for everybody.
+      run(route, call);
       return;
+    }
+    Role role = authorize(route, call);
+    GuardedConnector.trust(request);
+    try (CallerMemory.Share share = memoryOf(role).share()) {
+      call.chargeTo(share);
+      run(route, call);
+    } finally {
+      call.chargeTo(null);
+      if (role == Role.READ) {
+        // That token is handed out freely, and the next request on this connection may have none.
+        GuardedConnector.distrust(request);
+      }
+    }
+  }
+
+  private CallerMemory memoryOf(Role role) {
+    return switch (role) {
+      case READ -> readers;
+      case WRITE, ADMIN -> writers;
+      case PEER -> peers;
+    };
+  }
+
+  /** The caller's role. Without credentials, it is whatever the route takes. */
+  private Role authorize(Route route, HttpCall call) {
+    if (credentials.isEmpty()) {
+      return route.role();
     }
     String[] words = call.requestHeader("Authorization").orElse("").split(" +", 2);
     Role role =
@@ -91,6 +134,7 @@ final class RequestDispatcher extends Handler.Abstract {
       throw new HttpProblem(
           403, "this token does not allow that; it takes " + Credentials.tokenName(route.role()));
     }
+    return role;
   }
 
   private void run(Route route, HttpCall call) throws IOException, InterruptedException {

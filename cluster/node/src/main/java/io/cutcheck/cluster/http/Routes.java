@@ -24,6 +24,7 @@ public final class Routes {
   private static final int LISTING_WAIT_SECONDS = 5;
 
   private final Semaphore listings = new Semaphore(16, true);
+  private final Semaphore walks = new Semaphore(8, true);
   private final List<Route> routes = new ArrayList<>();
 
   /** A GET that needs no token. */
@@ -37,16 +38,25 @@ public final class Routes {
 
   /** A GET whose answer may name a whole night's runs. Only a few are made at once. */
   public void listing(String pattern, Handler handler) {
+    fewAtOnce(listings, pattern, handler);
+  }
+
+  /** A quick GET that holds all of a run's records. It does not wait behind listings. */
+  public void walk(String pattern, Handler handler) {
+    fewAtOnce(walks, pattern, handler);
+  }
+
+  private void fewAtOnce(Semaphore places, String pattern, Handler handler) {
     get(
         pattern,
         call -> {
-          if (!listings.tryAcquire(LISTING_WAIT_SECONDS, TimeUnit.SECONDS)) {
+          if (!places.tryAcquire(LISTING_WAIT_SECONDS, TimeUnit.SECONDS)) {
             throw new Unavailable("this node is making too many listings");
           }
           try {
             handler.handle(call);
           } finally {
-            listings.release();
+            places.release();
           }
         });
   }

@@ -29,7 +29,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
 
   public void addTo(Routes routes) {
     routes.listing("/v1/runs", this::list);
-    routes.get("/v1/runs/{run}", this::describe);
+    routes.walk("/v1/runs/{run}", this::describe);
     routes.delete("/v1/runs/{run}", this::delete);
     routes.get("/v1/runs/{run}/logs", this::logs);
     routes.put("/v1/runs/{run}/pin", call -> pin(call, true));

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.InjectedFailure;
+import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.TimeLimits;
 import io.cutcheck.cluster.scheduling.WorkClass;
@@ -179,6 +180,7 @@ final class JobAttempt {
    * alone. Trouble with a disk or the network is never the question's.
    */
   private synchronized void failAt(int at, Throwable problem) {
+    Vitals.requireRecoverable(problem);
     Question question = suite.questions().get(at);
     boolean passing =
         problem instanceof UncheckedIOException || problem instanceof CancellationException;

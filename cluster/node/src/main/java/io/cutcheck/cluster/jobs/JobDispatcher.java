@@ -172,7 +172,7 @@ public final class JobDispatcher {
     QueuedJob job = queue.take(workClass);
     try {
       dispatch(job, workClass, queue.changes(workClass));
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (IOException | RuntimeException | Error e) {
       requeue(job, workClass, Duration.ofSeconds(e instanceof IOException ? 1 : 60));
       throw e;
     } finally {

@@ -35,6 +35,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class ReportReader {
   private static final Duration ASK_OWNER_EVERY = Duration.ofSeconds(1);
+  private static final int CHARACTERS_A_PLACE = 8 << 10;
   private static final JobProgress QUEUED = new JobProgress(-1, "queued");
 
   private static final Outcome ERROR_LOST =
@@ -93,13 +94,14 @@ public final class ReportReader {
   private Optional<Snapshot> read(CheckId id, Duration wait)
       throws IOException, InterruptedException {
     if (wait.isPositive()) {
-      if (!waits.tryAcquire()) {
+      int places = placesToWait(id);
+      if (!waits.tryAcquire(places)) {
         throw new Unavailable("too many calls are waiting on this node");
       }
       try {
         awaitFinal(id, clock.nanoTime() + wait.toNanos());
       } finally {
-        waits.release();
+        waits.release(places);
       }
     }
     for (int attempt = 1; ; attempt++) {
@@ -117,6 +119,13 @@ public final class ReportReader {
         }
       }
     }
+  }
+
+  /** A call holds the record while it waits, so one for a long query counts as several. */
+  private int placesToWait(CheckId id) throws Unavailable {
+    Optional<CheckEntry> check = id.isAdHoc() ? catalog.checks().read(id) : Optional.empty();
+    return 1
+        + check.map(found -> found.record().question().length() / CHARACTERS_A_PLACE).orElse(0);
   }
 
   private void awaitFinal(CheckId id, long deadline) throws Unavailable, InterruptedException {

@@ -200,7 +200,7 @@ public final class Replicator {
   private Answer answer(Member node, Hold request) {
     try {
       return new Answer(node, ask(node, request), null);
-    } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
       repairs.lacking(request.run());
       return new Answer(node, null, e);
     }

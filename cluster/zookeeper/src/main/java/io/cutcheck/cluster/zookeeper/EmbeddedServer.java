@@ -90,7 +90,7 @@ public final class EmbeddedServer implements AutoCloseable {
           boolean provenCurrent = disk.marker(options.self()).holds();
           awaitRoom(disk);
           serve(disk, awaitAdmission(() -> disk.status(Phase.WAITING), provenCurrent));
-        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+        } catch (IOException | RuntimeException e) {
           LOG.error("the ZooKeeper server stopped, and will start again: {}", e.toString());
           LOG.debug("the ZooKeeper server's failure", e);
           Thread.sleep(PAUSE_AFTER_FAILURE);

@@ -1,0 +1,79 @@
+package io.cutcheck.cluster.common;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a node's process when it has lost something without which it would stay up and be useless.
+ * The cluster bears a crash, and whatever started the node starts it again. Until it is {@linkplain
+ * #arm armed} it only logs, so that a node may run inside another program.
+ */
+public final class Vitals {
+  private static final Logger LOG = LoggerFactory.getLogger(Vitals.class);
+  private static final int INTERNAL_ERROR = 4;
+
+  // These are made in advance, since there may be no heap left when they are needed.
+  private static final Runtime RUNTIME = Runtime.getRuntime();
+  private static final OutputStream ERRORS = new FileOutputStream(FileDescriptor.err);
+  private static final byte[] LAST_WORDS =
+      "cutcheck: this node can't go on, and exits; start it again\n".getBytes(UTF_8);
+
+  private static volatile boolean armed;
+
+  private Vitals() {}
+
+  /** From now on, an {@link Error} that ends any thread ends the process too. */
+  public static void arm() {
+    armed = true;
+    // Halting takes classes that can't be loaded without heap. This loads them.
+    RUNTIME.removeShutdownHook(new Thread());
+    Thread.setDefaultUncaughtExceptionHandler(Vitals::uncaught);
+  }
+
+  /** The handler for a thread that the node can't do without, whatever has ended it. */
+  public static void lost(Thread thread, Throwable failure) {
+    try {
+      LOG.error("the node can't do without its thread {}", thread.getName(), failure);
+    } finally {
+      haltIfArmed();
+    }
+  }
+
+  /** For a failure that was caught. A class that has failed to initialise never works again. */
+  public static void requireRecoverable(Throwable failure) {
+    if (failure instanceof NoClassDefFoundError) {
+      lost(Thread.currentThread(), failure);
+    }
+  }
+
+  static void uncaught(Thread thread, Throwable failure) {
+    boolean harmless = false;
+    try {
+      LOG.error("{} failed", thread.getName(), failure);
+      harmless = failure instanceof Exception;
+    } finally {
+      if (!harmless) {
+        haltIfArmed();
+      }
+    }
+  }
+
+  /** No shutdown hook runs, since it would need what was lost. */
+  private static void haltIfArmed() {
+    if (armed) {
+      try {
+        ERRORS.write(LAST_WORDS);
+      } catch (IOException e) {
+        LOG.debug("standard error is closed", e);
+      } finally {
+        RUNTIME.halt(INTERNAL_ERROR);
+      }
+    }
+  }
+}
