@@ -43,7 +43,9 @@ class Client:
         urls = servers.split(",") if isinstance(servers, str) else servers
         self._servers = [url.strip().rstrip("/") for url in urls]
         self._current = 0
-        self._token = token or os.environ.get("CUTCHECK_TOKEN")
+        self._token = (token or os.environ.get("CUTCHECK_TOKEN", "")).strip()
+        if not (self._token.isascii() and self._token.isprintable()):  # http.client would quote it in its own error.
+            raise ValueError("a token is one line of printable ASCII")
         self._timeout = timeout
         self._ssl_context = ssl_context
 

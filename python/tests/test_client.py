@@ -66,3 +66,12 @@ def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes,
     client.check_batch("night", "more")
     assert client.check("r1", "more")["verdicts"][0]["status"] == "never_held"
     assert "r1" in json.dumps(client.batch_summary("night", "safety"))
+
+
+def test_no_error_quotes_a_token(monkeypatch):
+    monkeypatch.setenv("CUTCHECK_TOKEN", "a-secret\n")
+    with pytest.raises(TimeoutError):
+        Client("http://127.0.0.1:1", timeout=0).put_suite("s", "")
+    with pytest.raises(ValueError) as refused:
+        Client("http://127.0.0.1:1", token="a-secret\n# for CI", timeout=0).put_suite("s", "")
+    assert "a-secret" not in str(refused.value)

@@ -82,6 +82,7 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    output.voidOldFiles();
     if (threads < 1 || threads > MOST_THREADS) {
       throw new UsageError("cutcheck: --threads must be from 1 to " + MOST_THREADS);
     }
@@ -104,6 +105,6 @@ final class CheckCommand implements Callable<Integer> {
     ResultPrinter results =
         output.open(line.getOut(), line.getErr(), sources.size(), suite, limits.limits());
     batch.check(sources, results);
-    return results.finish();
+    return results.finish(_ -> {});
   }
 }

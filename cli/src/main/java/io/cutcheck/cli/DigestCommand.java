@@ -37,7 +37,9 @@ final class DigestCommand extends ClientCommand {
     }
     for (String name : suites) {
       if (newFailures.failOnNew()) {
-        exitWith(newFailures.judge(cluster, batch, name, err()));
+        var exit = new ExitTally();
+        newFailures.judge(cluster, batch, name, exit, err());
+        exitWith(exit.code());
       }
       out.println(cluster.digest(batch, name, newFailures.since()));
     }

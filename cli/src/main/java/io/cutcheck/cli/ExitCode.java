@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import java.util.stream.Stream;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
@@ -29,32 +30,26 @@ enum ExitCode {
     return compareTo(other) >= 0 ? this : other;
   }
 
-  /** If {@code strict}, a warning counts as an invalid query. */
-  static ExitCode of(RunResult result, boolean strict) {
+  static ExitCode gravest(Stream<ExitCode> codes) {
+    return codes.reduce(OK, ExitCode::and);
+  }
+
+  /** Each code that applies. If {@code strict}, a warning counts as an invalid query. */
+  static Stream<ExitCode> allOf(RunResult result, boolean strict) {
     return switch (result) {
-      case Rejection _ -> INVALID;
+      case Rejection _ -> Stream.of(INVALID);
       case Report report ->
-          report.verdicts().stream()
-              .map(verdict -> of(verdict, strict))
-              .reduce(strict && !report.warnings().isEmpty() ? INVALID : OK, ExitCode::and);
+          Stream.concat(
+              Stream.of(strict && !report.warnings().isEmpty() ? INVALID : OK),
+              report.verdicts().stream().flatMap(verdict -> allOf(verdict, strict)));
     };
   }
 
-  /** As {@link #of}, but a verdict that differs from its expect counts as one that does not. */
-  static ExitCode apartFromFailures(RunResult result, boolean strict) {
-    if (!(result instanceof Report report)) {
-      return of(result, strict);
-    }
-    boolean warned = report.verdicts().stream().anyMatch(verdict -> !verdict.warnings().isEmpty());
-    ExitCode rest =
-        of(
-            report.withVerdicts(
-                report.verdicts().stream().filter(it -> !it.isUnexpected()).toList()),
-            strict);
-    return strict && warned ? rest.and(INVALID) : rest;
+  static ExitCode of(Verdict verdict, boolean strict) {
+    return gravest(allOf(verdict, strict));
   }
 
-  static ExitCode of(Verdict verdict, boolean strict) {
+  private static Stream<ExitCode> allOf(Verdict verdict, boolean strict) {
     ExitCode code =
         switch (verdict.status()) {
           case HELD, NEVER_HELD, AVOIDABLE, MEASURED -> verdict.isUnexpected() ? UNEXPECTED : OK;
@@ -62,6 +57,6 @@ enum ExitCode {
           case INCOMPLETE, RUNNING, CANCELLED -> INCOMPLETE;
           case FAILED -> FAILED;
         };
-    return strict && !verdict.warnings().isEmpty() ? code.and(INVALID) : code;
+    return Stream.of(code, strict && !verdict.warnings().isEmpty() ? INVALID : OK);
   }
 }

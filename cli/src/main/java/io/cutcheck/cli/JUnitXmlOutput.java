@@ -28,11 +28,23 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
 
   private final Writer file;
   private final boolean strict;
+  private boolean allPassed = true;
 
   JUnitXmlOutput(Path path, boolean strict) throws IOException {
     this.file = Files.newBufferedWriter(path);
     this.strict = strict;
     file.write("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<testsuites name=\"cutcheck\">\n");
+  }
+
+  /** Leaves a file that says that no run was checked. */
+  static void writeUnchecked(Path path) throws IOException {
+    var output = new JUnitXmlOutput(path, false);
+    output.writeError("not checked", ExitCode.FAILED, "cutcheck stopped before its first run");
+    output.end(ExitCode.FAILED);
+  }
+
+  private void writeError(String message, ExitCode code, String text) throws IOException {
+    write("all runs", List.of(new Case("cutcheck", 0, code, message, List.of(text))));
   }
 
   @Override
@@ -86,6 +98,7 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
   private void write(String run, List<Case> cases) throws IOException {
     long failures = cases.stream().filter(one -> one.code() == ExitCode.UNEXPECTED).count();
     long errors = cases.stream().filter(one -> one.code() != ExitCode.OK).count() - failures;
+    allPassed &= failures + errors == 0;
     try {
       XMLStreamWriter xml = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(file);
       xml.writeStartElement("testsuite");
@@ -129,8 +142,11 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
   }
 
   @Override
-  public void finish() throws IOException {
+  public void end(ExitCode code) throws IOException {
     try (file) {
+      if (allPassed && code != ExitCode.OK) {
+        writeError("exit code " + code.number(), code, "the reason is on standard error");
+      }
       file.write("</testsuites>\n");
     }
   }

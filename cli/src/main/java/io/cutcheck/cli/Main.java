@@ -6,6 +6,7 @@ import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIS
 import io.cutcheck.query.Report;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -151,6 +152,15 @@ public final class Main {
 
   private static int refuse(ParameterException e, PrintWriter err) {
     CommandLine line = e.getCommandLine();
+    for (Object options : line.getMixins().values()) {
+      if (options instanceof ResultOptions output) {
+        try {
+          output.voidOldFiles();
+        } catch (IOException failure) {
+          FailureReporter.report(failure, err);
+        }
+      }
+    }
     if (!line.getSubcommands().isEmpty() && e.getMessage().startsWith("Missing required sub")) {
       line.usage(err);
     } else {

@@ -30,15 +30,18 @@ final class NewFailureOptions {
   }
 
   /**
-   * Names each alarming issue, and returns the exit code: 1 if there is one, and 2 or 3 if it can't
-   * be said that there is none. With no earlier batch, every failure is new.
+   * Judges the whole batch. The failures that the tally has so far give way to the alarming issues,
+   * which are named. It gains 2 or 3 if it can't be said that there is no other. With no earlier
+   * batch, every failure is new.
    */
-  ExitCode judge(ClusterClient cluster, String batch, String suite, PrintWriter err)
+  void judge(ClusterClient cluster, String batch, String suite, ExitTally exit, PrintWriter err)
       throws IOException, InterruptedException {
     JsonNode digest = cluster.groupedDigest(batch, suite, since);
-    ExitCode exit = digest.path("running").asInt() > 0 ? ExitCode.INCOMPLETE : ExitCode.OK;
+    exit.excuseFailures();
+    exit.add(digest.path("runs").asInt() > 0 ? ExitCode.OK : ExitCode.INVALID);
+    exit.add(digest.path("running").asInt() > 0 ? ExitCode.INCOMPLETE : ExitCode.OK);
     for (JsonNode notice : digest.path("notices")) {
-      exit = exit.and(codeOf(notice));
+      exit.add(codeOf(notice));
     }
     int found = 0;
     for (JsonNode row : digest.path("queries")) {
@@ -48,7 +51,7 @@ final class NewFailureOptions {
             TextFormat.printable("cutcheck: " + row.path("name").asText() + " held in no run"));
       }
       for (JsonNode group : row.path("groups")) {
-        exit = exit.and(codeOf(group));
+        exit.add(codeOf(group));
       }
     }
     for (JsonNode issue : digest.path("issues")) {
@@ -58,11 +61,11 @@ final class NewFailureOptions {
       }
     }
     if (found > 0) {
-      return exit.and(ExitCode.UNEXPECTED);
+      exit.add(ExitCode.UNEXPECTED);
+      return;
     }
-    err.println(
-        "cutcheck: no new failure" + (exit == ExitCode.OK ? "" : ", but not every run is decided"));
-    return exit;
+    boolean passes = exit.code() == ExitCode.OK;
+    err.println("cutcheck: no new failure" + (passes ? "" : ", but not every run is decided"));
   }
 
   /** A run without a verdict may hide a new failure, so it never passes. */

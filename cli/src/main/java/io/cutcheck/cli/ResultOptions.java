@@ -5,6 +5,7 @@ import io.cutcheck.trace.Limits;
 import io.cutcheck.view.SavedPage;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,16 @@ final class ResultOptions {
 
   boolean json() {
     return json;
+  }
+
+  /** Comes before anything that can fail, so that no earlier pass outlives that failure. */
+  void voidOldFiles() throws IOException {
+    if (junit != null && (Files.isRegularFile(junit) || Files.notExists(junit))) {
+      JUnitXmlOutput.writeUnchecked(junit);
+    }
+    if (html != null && Files.isRegularFile(html)) {
+      Files.writeString(html, "");
+    }
   }
 
   /** Starts printing the results of so many runs. */

@@ -29,6 +29,14 @@ final class ResultPrinter implements Batch.Listener {
     default void addCoverage(List<Coverage.Count> counts) throws IOException {}
 
     default void finish() throws IOException {}
+
+    /** Comes last, with the command's exit code. */
+    default void end(ExitCode code) throws IOException {}
+  }
+
+  /** Has the last word on the exit code, once the results are printed. */
+  interface Judge {
+    void judge(ExitTally exit) throws IOException, InterruptedException;
   }
 
   private final List<Sink> sinks;
@@ -36,9 +44,8 @@ final class ResultPrinter implements Batch.Listener {
   private final PrintWriter err;
   private final ProgressLine progress;
   private final Coverage coverage;
+  private final ExitTally exit = new ExitTally();
   private boolean judgesCoverage;
-  private ExitCode exit = ExitCode.OK;
-  private ExitCode apartFromFailures = ExitCode.OK;
 
   ResultPrinter(List<Sink> sinks, boolean strict, PrintWriter err, Suite suite, int runs) {
     this.sinks = sinks;
@@ -70,11 +77,10 @@ final class ResultPrinter implements Batch.Listener {
   }
 
   synchronized void add(RunResult result, Optional<RunSource> logs) throws IOException {
-    exit = exit.and(ExitCode.of(result, strict));
+    ExitCode.allOf(result, strict).forEach(exit::add);
     if (result instanceof Report report) {
       coverage.add(report);
     }
-    apartFromFailures = apartFromFailures.and(ExitCode.apartFromFailures(result, strict));
     progress.hide();
     for (Sink sink : sinks) {
       sink.add(result, logs);
@@ -85,6 +91,7 @@ final class ResultPrinter implements Batch.Listener {
   /** Notes a run whose verdicts are not waited for, and so bear on no exit code. */
   synchronized void addStored(RunResult result) throws IOException {
     judgesCoverage = false;
+    exit.add(ExitCode.OK);
     progress.hide();
     for (Sink sink : sinks) {
       sink.addStored(result);
@@ -94,20 +101,15 @@ final class ResultPrinter implements Batch.Listener {
 
   synchronized void addFailure(String run, Throwable failure) throws IOException {
     progress.hide();
-    exit = exit.and(FailureReporter.describe(run, failure, err));
+    exit.add(FailureReporter.describe(run, failure, err));
     for (Sink sink : sinks) {
       sink.addFailure(run, failure);
     }
     progress.advance();
   }
 
-  /** The code that the results would give if every decided verdict were as expected. */
-  synchronized ExitCode exitApartFromFailures() {
-    return apartFromFailures;
-  }
-
   /** Ends every output, and returns the exit code. */
-  synchronized int finish() throws IOException {
+  synchronized int finish(Judge judge) throws IOException, InterruptedException {
     progress.hide();
     List<Coverage.Count> counts = judgesCoverage ? coverage.counts() : List.of();
     for (Sink sink : sinks) {
@@ -117,8 +119,17 @@ final class ResultPrinter implements Batch.Listener {
       sink.finish();
     }
     if (counts.stream().anyMatch(Coverage.Count::isMissed)) {
-      exit = exit.and(ExitCode.UNEXPECTED);
+      exit.add(ExitCode.UNEXPECTED);
     }
-    return exit.number();
+    ExitCode code = ExitCode.FAILED;
+    try {
+      judge.judge(exit);
+      code = exit.code();
+    } finally {
+      for (Sink sink : sinks) {
+        sink.end(code);
+      }
+    }
+    return code.number();
   }
 }

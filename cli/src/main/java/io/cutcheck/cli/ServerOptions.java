@@ -2,9 +2,11 @@ package io.cutcheck.cli;
 
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.security.Tls;
+import io.cutcheck.cluster.security.TokenText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +15,8 @@ import picocli.CommandLine.Option;
 
 /** How a client command reaches a cluster. A token is never an argument, which others could see. */
 final class ServerOptions {
+  private static final String TOKEN_VARIABLE = "CUTCHECK_TOKEN";
+
   @Option(
       names = "--server",
       split = ",",
@@ -42,12 +46,24 @@ final class ServerOptions {
 
   ClusterClient connect(List<URI> servers, Duration patience) {
     try {
-      String token =
-          tokenFile == null ? System.getenv("CUTCHECK_TOKEN") : Files.readString(tokenFile).strip();
       return new ClusterClient(
-          servers, token, authority == null ? null : Tls.trusting(authority), patience);
+          servers, token(), authority == null ? null : Tls.trusting(authority), patience);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Null if there is none. A secret that was made from a file keeps the line's end. */
+  private String token() throws IOException {
+    String text =
+        tokenFile == null
+            ? System.getenv(TOKEN_VARIABLE)
+            : new String(Files.readAllBytes(tokenFile), StandardCharsets.UTF_8);
+    if (text != null && !TokenText.isValid(text.strip())) {
+      throw new UsageError(
+          "cutcheck: %s does not hold a token alone: %s"
+              .formatted(tokenFile == null ? TOKEN_VARIABLE : tokenFile, TokenText.RULE));
+    }
+    return text == null ? null : text.strip();
   }
 }

@@ -120,6 +120,7 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    output.voidOldFiles();
     checkUsage();
     SuiteFile asked = SuiteFile.read(suiteFile, suiteOptions.overrides());
     PrintWriter err = spec.commandLine().getErr();
@@ -195,13 +196,18 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private Queue<Item> recheck(ExecutorService readers) throws IOException, InterruptedException {
-    JsonNode names = cluster.get("/v1/batches/" + batch).path("runs");
+    JsonNode members = cluster.get("/v1/batches/" + batch);
     cluster.checkBatch(batch, suite);
     var items = new ArrayDeque<Item>();
-    for (JsonNode name : names) {
+    for (JsonNode name : members.path("runs")) {
       var stored = new NamedResult(name.asText(), new UploadResult.Stored(false));
       items.add(
           item(stored.run(), Optional.empty(), CompletableFuture.completedFuture(stored), readers));
+    }
+    for (JsonNode upload : members.path("rejected")) {
+      String run = upload.path("run").asText();
+      var rejected = new NamedResult(run, UploadResult.rejected(run, upload.path("problem")));
+      items.add(item(run, Optional.empty(), CompletableFuture.completedFuture(rejected), readers));
     }
     return items;
   }
@@ -278,14 +284,12 @@ final class SubmitCommand implements Callable<Integer> {
         results.addFailure(item.name(), e);
       }
     }
-    int exit = results.finish();
-    if (!newFailures.failOnNew() || exit != ExitCode.UNEXPECTED.number()) {
-      return exit;
-    }
-    return results
-        .exitApartFromFailures()
-        .and(newFailures.judge(cluster, batch, suite, spec.commandLine().getErr()))
-        .number();
+    return results.finish(
+        exit -> {
+          if (newFailures.failOnNew() && exit.code() != ExitCode.FAILED) {
+            newFailures.judge(cluster, batch, suite, exit, spec.commandLine().getErr());
+          }
+        });
   }
 
   private static ExecutorService pool(int threads) {

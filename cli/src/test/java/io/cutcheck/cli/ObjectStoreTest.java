@@ -221,6 +221,16 @@ class ObjectStoreTest {
           .contains("there is no tar or folder");
       assertThat(submit.apply("s3://logs/nightly/secret").err()).contains("--source-bucket");
       assertThat(submit.apply("s3://logs/*").err()).contains("--source-bucket");
+
+      Path zone = Files.createDirectories(night.resolve("zoned/zone-b"));
+      Files.writeString(zone.resolve("b.jsonl"), "{\"end\":0}\n");
+      Files.writeString(zone.resolveSibling("a.jsonl"), "{\"end\":0}\n");
+      Ran nested = submit.apply("s3://logs/night/zoned");
+      assertThat(nested.out()).contains("malformed", "zone-b/b.jsonl");
+      assertThat(reports(nested))
+          .isEqualTo(
+              reports(cutcheck("check", zone.getParent(), "--suite", tar.suite(), "--json")));
+
       cluster.api(0).put("/v1/runs/x?from=s3://logs/night/../nightly/secret", "").is(400);
     }
   }

@@ -9,8 +9,11 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The files of a folder or a tar that may matter to a run, readable in any order.
@@ -54,26 +57,54 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
     return new Archive(entries, null);
   }
 
-  /** Links to files are followed: they are on the user's own disk. */
-  static Archive ofFolder(Path folder) throws IOException, RejectedRun {
+  /** Files on this machine, by the paths that they have in the run. */
+  static Archive ofFiles(Map<String, Path> files) throws IOException {
     var entries = new ArrayList<Entry>();
-    list(folder, "", entries);
+    for (var file : files.entrySet()) {
+      Path place = file.getValue();
+      if (matters(file.getKey())) {
+        entries.add(new Entry(file.getKey(), Files.size(place), () -> Files.newInputStream(place)));
+      }
+    }
     return new Archive(entries, null);
   }
 
-  private static void list(Path folder, String prefix, List<Entry> entries)
+  /** Links are followed: they are on the user's own disk. */
+  static Archive ofFolder(Path folder) throws IOException, RejectedRun {
+    var entries = new ArrayList<Entry>();
+    // A link to the run's folder, or to one that has it, adds no log to the run.
+    var seen = new HashSet<Path>();
+    for (Path above = folder.toRealPath(); above != null; above = above.getParent()) {
+      seen.add(above);
+    }
+    list(folder, "", entries, seen);
+    return new Archive(entries, null);
+  }
+
+  private static void list(Path folder, String prefix, List<Entry> entries, Set<Path> seen)
       throws IOException, RejectedRun {
+    var subfolders = new TreeMap<String, Path>();
     try (var children = Files.newDirectoryStream(folder)) {
       for (Path child : children) {
         String path = prefix + child.getFileName();
+        boolean isFolder =
+            matters(path)
+                ? Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)
+                : Files.isDirectory(child);
         if (matters(path) && Files.isRegularFile(child)) {
           entries.add(new Entry(path, Files.size(child), () -> Files.newInputStream(child)));
-        } else if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS) && Files.isReadable(child)) {
-          list(child, path + "/", entries);
+        } else if (isFolder && Files.isReadable(child)) {
+          subfolders.put(path + "/", child);
         } else if (matters(path)) {
           entries.add(new Entry(path, 0, null));
         }
         requireFew(entries);
+      }
+    }
+    // In order, so that a folder with two names always goes by the same.
+    for (var subfolder : subfolders.entrySet()) {
+      if (seen.add(subfolder.getValue().toRealPath())) {
+        list(subfolder.getValue(), subfolder.getKey(), entries, seen);
       }
     }
   }

@@ -43,6 +43,17 @@ public final class RunSource {
                 : TarArchive.open(folderOrTar));
   }
 
+  /** A folder whose files lie elsewhere, by their paths in it. */
+  public static RunSource ofPaths(String name, Map<String, Path> pathToFile) {
+    var files = Map.copyOf(pathToFile);
+    return new RunSource(name, () -> Archive.ofFiles(files));
+  }
+
+  /** Whether a file with this path can bear on the run's report. */
+  public static boolean matters(String path) {
+    return Archive.matters(path);
+  }
+
   /** Files in memory, such as {@code "n1.jsonl"} with its text. */
   public static RunSource ofLogs(String name, Map<String, String> fileNameToText) {
     var files = new HashMap<String, byte[]>();

@@ -163,7 +163,9 @@ public final class Node implements AutoCloseable {
     new CheckRoutes(lookup, jobs.submitter(), jobs.canceller(), jobs.reports()).addTo(routes);
     new BatchRoutes(lookup, jobs.submitter(), jobs.canceller(), housekeeping).addTo(routes);
     new PageRoutes(lookup, jobs).addTo(routes);
-    var issues = new IssueService(catalog, jobs.history(), lookup::storedSuite, tasks.clock());
+    var issues =
+        new IssueService(
+            catalog, jobs.history(), lookup.versions(), lookup::storedSuite, tasks.clock());
     new IssueRoutes(lookup, issues).addTo(routes);
     new DigestRoutes(
             lookup,

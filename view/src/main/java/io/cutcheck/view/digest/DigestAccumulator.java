@@ -1,5 +1,6 @@
 package io.cutcheck.view.digest;
 
+import java.util.Set;
 import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
@@ -45,7 +46,6 @@ public final class DigestAccumulator {
   private int doubtful;
   private int passed;
   private int ungrouped;
-  private int rejected;
   private boolean isBatch = true;
 
   /** Names at most {@code mostNames} runs in each group. */
@@ -135,7 +135,6 @@ public final class DigestAccumulator {
   public void addWithout(Kind kind, String key, String run) {
     runs++;
     doubtful++;
-    rejected += kind == Kind.REJECTED ? 1 : 0;
     notice(kind, key, run);
   }
 
@@ -197,16 +196,20 @@ public final class DigestAccumulator {
 
   /** The failures, to be sorted into issues with those of other nights. */
   public NightFailures failures(String batch, String suite) {
-    var night =
-        new NightFailures(
-            batch, suite, questions.stream().map(Question::name).collect(Collectors.toSet()));
+    var night = new NightFailures(batch, suite, Set.of());
+    addFailuresTo(night, suite);
+    return night;
+  }
+
+  /** For a night whose other runs were checked against other versions. */
+  public void addFailuresTo(NightFailures night, String suite) {
+    night.continueWith(suite, questions.stream().map(Question::name).collect(Collectors.toSet()));
     failures.forEach(night::add);
     for (int index = 0; index < questions.size(); index++) {
-      if (decidedOf(index) < runs - rejected) {
-        night.addOpen(questions.get(index).name(), counts.get(index).containsKey(Status.RUNNING));
+      if (decidedOf(index) < runs) {
+        night.addOpen(questions.get(index).name());
       }
     }
-    return night;
   }
 
   /** The tracker's last night must be this batch's {@link #failures}. */

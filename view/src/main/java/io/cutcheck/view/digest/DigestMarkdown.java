@@ -62,10 +62,22 @@ record DigestMarkdown(BatchDigest digest, String site) {
     List<BatchDigest.Row> quiet =
         digest.queries().stream().filter(row -> !row.needsAttention()).toList();
     if (!quiet.isEmpty()) {
-      text.append(digest.running() > 0 ? "\n## No trouble so far\n\n" : "\n## No trouble\n\n");
+      text.append("\n## ").append(quietTitle()).append("\n\n");
       quiet.forEach(row -> text.append("- %s: %s\n".formatted(code(row.name()), counts(row))));
     }
     return text.toString();
+  }
+
+  /** A run that has no verdicts may have failed any question. */
+  private String quietTitle() {
+    int checked = digest.queries().getFirst().counts().values().stream().mapToInt(n -> n).sum();
+    if (checked == 0) {
+      return "Not checked";
+    }
+    if (checked < digest.runs()) {
+      return "No trouble in the runs that were checked";
+    }
+    return digest.running() > 0 ? "No trouble so far" : "No trouble";
   }
 
   private String issues() {

@@ -38,7 +38,7 @@ final class RunGroups {
 
   void add(Kind kind, String key, RunTraits run, List<String> leadUp) {
     Map<String, List<Member>> keys = kinds.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
-    String kept = keys.size() < MOST_KEYS || keys.containsKey(key) ? key : OTHERS;
+    String kept = keys.size() < MOST_KEYS || keys.containsKey(key) || key.equals(UNREAD) ? key : OTHERS;
     keys.computeIfAbsent(kept, _ -> new ArrayList<>()).add(new Member(run, leadUp));
   }
 
@@ -56,8 +56,11 @@ final class RunGroups {
         (kind, keys) -> {
           List<String> ranked = new ArrayList<>(keys.keySet());
           ranked.sort(Comparator.comparingInt(key -> -keys.get(key).size()));
-          List<String> listed =
+          List<String> commonest =
               ranked.stream().filter(key -> !key.equals(OTHERS)).limit(MOST_LISTED).toList();
+          // Those that are unread may be anything, so they are never among the other reasons.
+          List<String> listed =
+              ranked.stream().filter(key -> commonest.contains(key) || key.equals(UNREAD)).toList();
           for (String key : listed) {
             groups.add(
                 group(

@@ -77,14 +77,19 @@ record CommonCause(NightFailures night) {
   }
 
   private boolean covers(List<Fingerprint> causes, List<Fingerprint> effects) {
-    BitSet both = night.runsOf(effects);
-    both.and(night.runsOf(causes));
-    return both.cardinality() >= LEAST_SHARE_OF_RUNS * runs(effects);
+    return runsWithBoth(causes, effects) >= LEAST_SHARE_OF_RUNS * runs(effects);
   }
 
   private boolean isNoCoincidence(List<Fingerprint> causes, List<Fingerprint> effects) {
+    double share = (double) runs(causes) / night.runs;
     return covers(causes, effects)
-        && Math.pow((double) runs(causes) / night.runs, runs(effects)) < CHANCE;
+        && Binomial.tail(runsWithBoth(causes, effects), runs(effects), share) < CHANCE;
+  }
+
+  private int runsWithBoth(List<Fingerprint> causes, List<Fingerprint> effects) {
+    BitSet both = night.runsOf(effects);
+    both.and(night.runsOf(causes));
+    return both.cardinality();
   }
 
   private boolean isRelated(List<Fingerprint> causes, List<Fingerprint> effects, Likeness enough) {

@@ -91,32 +91,19 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
         && !tonight.isRare(now)
         && earlier.stream()
             .allMatch(night -> (long) now * night.runs > 2L * night.count(print) * tonight.runs)
-        && binomialTail(now, now + before, share) < CHANCE_OF_SURGE;
-  }
-
-  /**
-   * The chance of at least so many successes. Terms are kept as logarithms, lest they underflow.
-   */
-  private static double binomialTail(int least, int trials, double chance) {
-    double tail = 0;
-    double logTerm = trials * Math.log(chance);
-    for (int successes = trials; successes >= least; successes--) {
-      tail += Math.exp(logTerm);
-      logTerm += Math.log(successes * (1 - chance) / ((trials - successes + 1) * chance));
-    }
-    return tail;
+        && Binomial.tail(now, now + before, share) < CHANCE_OF_SURGE;
   }
 
   private Issue.Symptom symptom(Fingerprint print) {
     List<NightFailures> having = new ArrayList<>(nights);
     having.removeIf(night -> night.count(print) == 0);
+    NightFailures.Occurrences latest = having.getLast().failures.get(print);
     return new Issue.Symptom(
         print.question(),
         print.key(),
         tonight().count(print),
         having.getFirst().batch,
-        having.getLast().failures.get(print).example,
-        having.getLast().suite);
+        latest.example, latest.suite);
   }
 
   private NightFailures tonight() {

@@ -1,5 +1,6 @@
 package io.cutcheck.view.issues;
 
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,7 +16,7 @@ import java.util.stream.Collectors;
  * Sorts one suite's failures into issues, night by night, as Sentry does errors. A fingerprint
  * stays with the issue that it first joined. Those that a night has for the first time are put in
  * groups of {@linkplain CommonCause one cause}, and each group founds an issue, unless it is a rare
- * variant of a known one. The result depends only on the nights and the known issues, so every node
+ * variant of a known one. A question's first failure is never a variant. The result depends only on the nights and the known issues, so every node
  * has it.
  */
 public final class IssueTracker {
@@ -32,6 +33,9 @@ public final class IssueTracker {
   /** By an issue's id before any merge, the fingerprints that the nights so far have. */
   private final Map<String, List<Fingerprint>> members = new LinkedHashMap<>();
 
+  /** The questions that the nights so far have failed. */
+  private final Set<String> failedBefore = new HashSet<>();
+
   /** The nights are the oldest first. */
   public IssueTracker(List<KnownIssue> stored, List<NightFailures> nights) {
     this.nights = nights;
@@ -46,6 +50,7 @@ public final class IssueTracker {
         }
       }
       assign(unassigned, night);
+      failedBefore.addAll(questionsOf(night.failures.keySet()));
     }
   }
 
@@ -68,6 +73,7 @@ public final class IssueTracker {
           causes
               .explaining(group, older)
               .or(() -> withMostQuestionsOf(group, older))
+              .filter(_ -> failedBefore.containsAll(questionsOf(group)))
               .filter(
                   host ->
                       night.isRare(failed)
@@ -85,7 +91,7 @@ public final class IssueTracker {
     }
   }
 
-  /** The latest issue that has failed at least half of the group's questions. */
+  /** The latest issue that has failed over half of the group's questions. */
   private static Optional<List<Fingerprint>> withMostQuestionsOf(
       List<Fingerprint> group, List<List<Fingerprint>> issues) {
     Set<String> questions = questionsOf(group);
@@ -93,11 +99,11 @@ public final class IssueTracker {
         .filter(
             issue ->
                 2 * questionsOf(issue).stream().filter(questions::contains).count()
-                    >= questions.size())
+                    > questions.size())
         .findFirst();
   }
 
-  private static Set<String> questionsOf(List<Fingerprint> prints) {
+  private static Set<String> questionsOf(Collection<Fingerprint> prints) {
     return prints.stream().map(Fingerprint::question).collect(Collectors.toSet());
   }
 

@@ -28,10 +28,14 @@ public final class NightFailures {
     final BitSet runs = new BitSet();
     final String example;
 
+    /** The version that the example was checked against. */
+    final String suite;
+
     /** By another question and a likeness, in how many of these runs that fails too, so alike. */
     private final Map<String, int[]> alike = new HashMap<>();
 
-    Occurrences(String example) {
+    Occurrences(String example, String suite) {
+      this.suite = suite;
       this.example = example;
     }
 
@@ -46,17 +50,22 @@ public final class NightFailures {
   final Set<String> open = new HashSet<>();
 
   final String batch;
-  final String suite;
   final Set<String> asked;
+  private String suite;
   int runs;
   private int unread;
-  private boolean running;
 
   /** The suite goes by the name of the version that this batch was checked against. */
   public NightFailures(String batch, String suite, Set<String> asked) {
     this.batch = batch;
     this.suite = suite;
-    this.asked = asked;
+    this.asked = new HashSet<>(asked);
+  }
+
+  /** Says that the runs that follow were checked against another version. */
+  public void continueWith(String version, Set<String> questions) {
+    suite = version;
+    asked.addAll(questions);
   }
 
   /** Adds a run with its failures, of which a key is null if its report is not yet read. */
@@ -71,7 +80,7 @@ public final class NightFailures {
       if (failures.size() >= MOST_FINGERPRINTS && !failures.containsKey(print)) {
         print = new Fingerprint(print.question(), "other reasons");
       }
-      Occurrences found = failures.computeIfAbsent(print, _ -> new Occurrences(run));
+      Occurrences found = failures.computeIfAbsent(print, _ -> new Occurrences(run, suite));
       found.runs.set(runs);
       for (Failure other : ofRun) {
         int[] counts =
@@ -84,9 +93,13 @@ public final class NightFailures {
   }
 
   /** Notes that some run has no decided verdict on the question. */
-  public void addOpen(String question, boolean isRunning) {
+  public void addOpen(String question) {
     open.add(question);
-    running |= isRunning;
+  }
+
+  /** Notes that some run has no verdicts at all. */
+  public void leaveAllOpen() {
+    open.addAll(asked);
   }
 
   public String batch() {
@@ -98,9 +111,9 @@ public final class NightFailures {
     return unread;
   }
 
-  /** Whether nothing is running or unread. */
-  public boolean isSettled() {
-    return !running && unread == 0;
+  /** How many of the batch's runs were checked. */
+  public int runs() {
+    return runs;
   }
 
   /** Whether so many runs are too few to go by: fewer than three, unless the night is tiny. */

@@ -12,6 +12,13 @@ import { badge, bar, description, severity, kindOf } from 'page/status.js';
 const FEW_NAMES = 5;
 const MANY_NAMES = 500;
 
+/** A run that has no verdicts may have failed any question. */
+function quietTitle(row, runs, running) {
+  const checked = Object.values(row.counts).reduce((sum, count) => sum + count, 0);
+  if (checked < runs) return checked ? 'No trouble in the runs that were checked' : 'Not checked';
+  return running ? 'No trouble so far' : 'No trouble';
+}
+
 export const suiteTabs = (suites, current, target) =>
   suites.length > 1 && html('nav.tabs', { 'aria-label': 'Suites' }, suites.map((suite) =>
     html('a', { href: target(suite), 'aria-current': suite === current && 'page' }, suite)));
@@ -65,7 +72,7 @@ function overview(digest, expand) {
       html('h3', 'Whole runs'), html('ul.groups', digest.notices.map((group) =>
         groupRow(group, group.kind === 'unchecked' ? (run) => link('runs', run) : target, expand)))),
     cards(troubled.filter((row) => !fails(row))),
-    quiet.length > 0 && html('h2', running ? 'No trouble so far' : 'No trouble'),
+    quiet.length > 0 && html('h2', quietTitle(quiet[0], runs, running)),
     html('div.brief', cards(quiet)),
     html('div.heading', html('h2', 'Runs'), !saved && runFinder()),
     runChips(digest.some, target),

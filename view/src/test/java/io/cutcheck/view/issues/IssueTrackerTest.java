@@ -69,14 +69,14 @@ class IssueTrackerTest {
 
   @Test
   void aRareVariantIsNotNewButABugThatReplacesAnotherIs() {
-    night(VOTES);
+    night(VOTES, new Failing("two_leaders", "after a pause", 0, 1, 1));
     night(
         VOTES,
         new Failing("vote_once", "after a restart", 20, 22, 1),
         new Failing("two_leaders", "elected", 0, 1, 1));
     assertThat(issues())
         .singleElement()
-        .matches(issue -> !issue.alarming() && issue.symptoms().size() == 3);
+        .matches(issue -> !issue.alarming() && issue.symptoms().size() == 4);
 
     night(new Failing("vote_once", "after a timeout", 0, 3, 1));
     assertThat(issues()).extracting(Issue::state).containsExactly("new", "gone");
@@ -102,6 +102,54 @@ class IssueTrackerTest {
             new Subjects(same.processes(), otherVariable, same.sorts()));
     nights.getLast().add("one more", List.of(failure(everywhere), books));
     assertThat(issues()).extracting(Issue::state).containsExactly("new", "ongoing");
+  }
+
+  @Test
+  void aQuestionsFirstFailureIsNewThoughItsRunsAlsoFailKnownQuestions() {
+    night(VOTES, LEADERS);
+    night();
+    night(
+        new Failing("vote_once", "after a restart", 0, 2, 3),
+        new Failing("two_leaders", "after a restart", 0, 2, 3),
+        new Failing("books", "duplicate", 0, 2, 3));
+    assertThat(issues().getFirst()).matches(issue -> issue.alarming() && issue.runs() == 2);
+  }
+
+  @Test
+  void aQuestionsFirstFailureIsNewThoughAMutedIssueExplainsIt() {
+    night(VOTES);
+    night(VOTES, new Failing("two_leaders", "elected", 0, 1, 1));
+    var muted = List.of(tracker(List.of()).founded().getFirst().withMuted(true, "known"));
+    assertThat(tracker(muted).issues())
+        .filteredOn(Issue::alarming)
+        .extracting(IssueTrackerTest::questions)
+        .containsExactly("two_leaders");
+  }
+
+  @Test
+  void halfOfAGroupsQuestionsAreNotMostOfThem() {
+    night(VOTES, MONEY);
+    night(
+        new Failing("vote_once", "after a restart", 0, 2, 5),
+        new Failing("books", "after a restart", 0, 2, 5));
+    assertThat(issues().getFirst()).matches(issue -> issue.alarming() && issue.runs() == 2);
+  }
+
+  @Test
+  void aBugIsNotPutDownToAnIssueThatNearlyEveryRunHas() {
+    var noise = failure(VOTES);
+    for (int tonight = 0; tonight < 2; tonight++) {
+      var night = new NightFailures("" + tonight, "s", Set.of("vote_once", "books"));
+      for (int run = 0; run < 20_000; run++) {
+        var failures = new ArrayList<Failure>(run % 25 == 24 ? List.of() : List.of(noise));
+        if (tonight == 0 ? run == 24 : run < 150) {
+          failures.add(failure(new Failing("books", "way " + tonight, 0, 0, 3)));
+        }
+        night.add("r" + run, failures);
+      }
+      nights.add(night);
+    }
+    assertThat(issues().getFirst()).matches(issue -> issue.alarming() && issue.runs() == 150);
   }
 
   @Test
@@ -185,7 +233,7 @@ class IssueTrackerTest {
     night(VOTES);
     night(new Failing("vote_once", null, 0, 1, 1));
     assertThat(issues()).extracting(Issue::state).containsExactly("ongoing");
-    assertThat(nights.getLast().isSettled()).isFalse();
+    assertThat(nights.getLast().unread()).isOne();
   }
 
   private void night(Failing... failing) {

@@ -53,6 +53,18 @@ public final class BatchTable {
     return Optional.of(new Batch(name, created, runs, found.get(1).children()));
   }
 
+  /**
+   * Within a session, it changes whenever the batch gains or loses a run or a rejection, even if
+   * another of the same name takes its place.
+   */
+  public long membersVersion(String batch) throws Unavailable {
+    return znodes.readAll(paths(batch)).stream()
+        .flatMap(Optional::stream)
+        .mapToLong(Znode::childrenChanged)
+        .max()
+        .orElse(-1);
+  }
+
   /** The runs' names, sorted. */
   public List<String> runs(String batch) throws Unavailable {
     return znodes.children(CatalogPaths.batchShards(batch)).stream().sorted().toList();

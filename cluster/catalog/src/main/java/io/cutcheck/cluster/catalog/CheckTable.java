@@ -5,7 +5,6 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
 
 /**
  * Reads the records of checks, and keeps the alarms about them. Checks are written through a {@link
@@ -21,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class CheckTable {
   private static final int MAX_ALARMS = 1000;
-  private static final int SAMPLE = 50;
+  private static final int RUNS_AT_ONCE = 500;
 
   private final Znodes znodes;
   private final Clock clock;
@@ -60,14 +59,24 @@ public final class CheckTable {
     return readAll(ids).stream().flatMap(Optional::stream).toList();
   }
 
-  /** The suites that an even sample of these runs was asked, the most asked first. */
-  public List<String> suitesOfSome(List<String> runs) throws Unavailable {
-    int step = Math.max(1, runs.size() / SAMPLE);
-    var sample = IntStream.iterate(0, i -> i < runs.size(), i -> i + step).mapToObj(runs::get);
-    List<String> names = znodes.children(sample.map(CatalogPaths::run).toList());
-    Map<String, Integer> counts = new TreeMap<>();
-    names.stream().filter(NameRule::isValid).forEach(name -> counts.merge(name, 1, Integer::sum));
-    return counts.keySet().stream().sorted(Comparator.comparing(counts::get).reversed()).toList();
+  /** The suites that the run was asked. */
+  public List<String> suitesOf(String run) throws Unavailable {
+    return znodes.children(CatalogPaths.run(run)).stream().filter(NameRule::isValid).toList();
+  }
+
+  /** For each suite that any of these runs was asked, those that were. */
+  public Map<String, List<String>> runsBySuite(List<String> runs) throws Unavailable {
+    Map<String, List<String>> bySuite = new TreeMap<>();
+    for (List<String> some : runs.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
+      List<List<String>> checks =
+          znodes.tree().childrenOfEach(some.stream().map(CatalogPaths::run).toList());
+      for (int i = 0; i < some.size(); i++) {
+        for (String suite : checks.get(i).stream().filter(NameRule::isValid).toList()) {
+          bySuite.computeIfAbsent(suite, _ -> new ArrayList<>()).add(some.get(i));
+        }
+      }
+    }
+    return bySuite;
   }
 
   public int count(String run) throws Unavailable {

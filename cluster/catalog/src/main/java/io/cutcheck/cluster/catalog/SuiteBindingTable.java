@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +11,9 @@ import java.util.TreeMap;
 /**
  * For each batch, the version that a suite's bare name had when it was first used there. So an edit
  * in the middle of a night does not split the night between two sets of questions.
+ *
+ * <p>The exact name of a version is bound too, to itself. So the bindings also say which versions
+ * were asked of the batch, and which were only asked of another that has some of the same runs.
  *
  * <p>A name is bound before the upload that uses it is stored, and so before its batch exists.
  */
@@ -33,6 +38,17 @@ public final class SuiteBindingTable {
 
   public Optional<String> read(String batch, String suite) throws Unavailable {
     return find(batch + SEPARATOR + suite).map(Binding::stored);
+  }
+
+  /** The versions to which any of these names is bound, each with the time since when. */
+  public Map<String, Long> boundSinceMillis(String batch, List<String> suites) throws Unavailable {
+    var since = new HashMap<String, Long>();
+    znodes.readAll(suites.stream().map(suite -> path(batch + SEPARATOR + suite)).toList()).stream()
+        .flatMap(Optional::stream)
+        .forEach(
+            znode ->
+                since.merge(znode.as(Binding.class).stored(), znode.createdMillis(), Math::max));
+    return since;
   }
 
   /** Binds the name unless it is bound already. Returns the version that holds. */

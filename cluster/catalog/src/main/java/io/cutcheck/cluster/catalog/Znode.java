@@ -8,9 +8,10 @@ import java.io.UncheckedIOException;
  *
  * @param children how many it has
  * @param createdMillis the time of day, by the clock of ZooKeeper's leader
+ * @param childrenChanged the transaction that last gave it a child or took one, or else made it
  */
 public record Znode(
-    byte[] data, int version, int children, long createdMillis, long modifiedMillis) {
+    byte[] data, int version, int children, long createdMillis, long modifiedMillis, long childrenChanged) {
   <T> T as(Class<T> type) {
     try {
       return CatalogJson.MAPPER.readValue(data, type);

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.Closeable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -19,6 +20,15 @@ public interface ZnodeTree {
 
   /** The children's names, in any order. A missing parent has none. */
   List<String> children(String parent) throws Unavailable;
+
+  /** The children of each, in the order given. */
+  default List<List<String>> childrenOfEach(List<String> parents) throws Unavailable {
+    var children = new ArrayList<List<String>>();
+    for (String parent : parents) {
+      children.add(children(parent));
+    }
+    return children;
+  }
 
   /**
    * Applies all or nothing. False means that the tree was not as the operations assume, which may

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.client;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.query.Rejection;
@@ -12,6 +14,13 @@ public sealed interface UploadResult {
   static UploadResult rejected(String run, RejectedRun why) throws IOException {
     return new Rejected(
         (ObjectNode) new ObjectMapper().readTree(new Rejection(run, why.problems()).toBytes()));
+  }
+
+  /** For an earlier upload, of which a batch has kept the first problem. */
+  static UploadResult rejected(String run, JsonNode problem) {
+    ObjectNode report = JsonNodeFactory.instance.objectNode().put("run", run);
+    report.putArray("rejected").add(problem);
+    return new Rejected(report);
   }
 
   /** Acknowledged. Not {@code created} if the cluster had these logs already. */

@@ -85,10 +85,18 @@ record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes) implements 
 
   @Override
   public List<String> children(String parent) throws Unavailable {
-    return many(List.of(Op.getChildren(full(parent)))).getFirst()
-            instanceof OpResult.GetChildrenResult found
-        ? found.getChildren()
-        : List.of();
+    return names(many(List.of(Op.getChildren(full(parent)))).getFirst());
+  }
+
+  @Override
+  public List<List<String>> childrenOfEach(List<String> parents) throws Unavailable {
+    List<List<Op>> requests =
+        parents.stream().map(parent -> List.of(Op.getChildren(full(parent)))).toList();
+    return pipelined(requests).stream().map(ZooKeeperTree::names).toList();
+  }
+
+  private static List<String> names(OpResult result) {
+    return result instanceof OpResult.GetChildrenResult found ? found.getChildren() : List.of();
   }
 
   @Override
@@ -198,7 +206,12 @@ record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes) implements 
 
   private static Znode znode(byte[] data, Stat stat) {
     return new Znode(
-        data, stat.getVersion(), stat.getNumChildren(), stat.getCtime(), stat.getMtime());
+        data,
+        stat.getVersion(),
+        stat.getNumChildren(),
+        stat.getCtime(),
+        stat.getMtime(),
+        stat.getPzxid());
   }
 
   private String full(String path) {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.jobs.JobCanceller;
@@ -61,7 +62,7 @@ public record BatchRoutes(
     List<String> runs = batches().runs(batch.name());
     int limit = call.limit(Integer.MAX_VALUE);
     var suites = new ArrayList<String>();
-    for (String stored : lookup.catalog().checks().suitesOfSome(runs)) {
+    for (String stored : new BatchSuites(lookup.catalog()).all(batch.name())) {
       suites.add(lookup.versions().displayName(stored));
     }
     call.reply(

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -46,12 +47,17 @@ public record ResourceLookup(
     return version;
   }
 
-  /** The same within a batch, where a bare name keeps the version with which it was first used. */
+  /**
+   * The same within a batch, which remembers that it was asked. There a bare name keeps the version
+   * with which it was first used.
+   */
   public SuiteVersion suiteToCheck(String name, String batch) throws Unavailable {
-    if (batch == null || SuiteVersion.parse(name).isPresent()) {
+    if (batch == null) {
       return suiteToCheck(name);
     }
-    catalog.catchUp();
+    if (SuiteVersion.parse(name).isEmpty()) {
+      catalog.catchUp();
+    }
     Optional<String> bound = catalog.bindings().read(batch, name);
     String stored =
         bound.isPresent()
@@ -71,7 +77,7 @@ public record ResourceLookup(
     Optional<SuiteVersion> version =
         candidates.size() == 1
             ? Optional.of(candidates.getFirst())
-            : versions.preferred(name, catalog.checks().suitesOfSome(List.of(run)));
+            : versions.preferred(name, catalog.checks().suitesOf(run));
     return version
         .map(found -> new CheckId(run, found.storedName()))
         .orElseThrow(() -> HttpProblem.notFound("check of " + run + " against " + name));
@@ -88,7 +94,7 @@ public record ResourceLookup(
     }
     List<String> asked =
         versions.candidates(name).size() > 1
-            ? catalog.checks().suitesOfSome(catalog.batches().runs(batch))
+            ? new BatchSuites(catalog).all(batch)
             : List.of();
     Optional<SuiteVersion> meaning = versions.meaning(name);
     return storedSuite(

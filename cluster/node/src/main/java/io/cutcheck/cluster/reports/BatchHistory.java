@@ -2,41 +2,79 @@ package io.cutcheck.cluster.reports;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Expiry;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckTiming;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.view.digest.BatchResults;
 import io.cutcheck.view.issues.NightFailures;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * The results of earlier batches, for trends and for telling new failures from old ones. Counting a
- * batch reads a record for each of its runs, so the counts of a finished batch are reused until it
- * gains or loses a run, for a time in proportion to what they cost.
+ * batch reads a record for each of its runs. So counts are reused, but only while counting again
+ * would read the same: the batch has the same runs, and no check that was not final has changed.
+ * The caller has caught up with the catalog.
  */
 public final class BatchHistory {
   private static final int MOST_KEPT = 512;
-  private static final int REUSE_FACTOR = 1000;
-  private static final Duration CHEAP = Duration.ofMillis(50);
   private static final Duration LONGEST_REUSE = Duration.ofHours(2);
 
-  private record Key(Class<?> type, Batch batch, String suite) {}
+  /**
+   * A version of the suite, by which some of a night's runs count.
+   *
+   * @param askedMillis when it was asked of the batch by name, or zero
+   */
+  record NightVersion(NamedSuite suite, long askedMillis) {}
 
-  private record Counted(Object value, Duration lifetime) {}
+  private record Key(Class<?> type, String batch, List<String> versions) {}
+
+  /** Which runs the batch had. A catalog that is restored has another session. */
+  private record Members(long session, long version) {}
+
+  private record Counted(Object value, Members members, OpenChecks open) {}
 
   private interface Counting<T> {
-    T count() throws Unavailable, InterruptedException;
+    T count(OpenChecks open) throws Unavailable;
   }
 
-  /** A batch, and the stored name of the suite that it was checked against. */
-  public record CheckedBatch(Batch batch, String storedSuite) {}
+  /** The checks that were missing or not final when they were counted. */
+  private static final class OpenChecks {
+    private final List<CheckId> ids = new ArrayList<>();
+    private final List<Integer> versions = new ArrayList<>();
+    private boolean running;
+
+    BatchChecks note(BatchChecks read) {
+      for (int i = 0; i < read.runs().size(); i++) {
+        Optional<CheckEntry> check = read.checks().get(i);
+        if (check.filter(it -> it.record().isFinal()).isEmpty()) {
+          ids.add(new CheckId(read.runs().get(i), read.suite().storedName()));
+          versions.add(versionOf(check));
+          running |= check.filter(it -> !it.record().finished()).isPresent();
+        }
+      }
+      return read;
+    }
+
+    boolean areUnchanged(Catalog catalog) throws Unavailable {
+      return versions.equals(
+          catalog.checks().readAll(ids).stream().map(OpenChecks::versionOf).toList());
+    }
+
+    private static int versionOf(Optional<CheckEntry> check) {
+      return check.map(CheckEntry::version).orElse(-1);
+    }
+  }
 
   private final Catalog catalog;
   private final DigestBuilder digests;
@@ -45,7 +83,7 @@ public final class BatchHistory {
       Caffeine.newBuilder()
           .maximumSize(MOST_KEPT)
           .softValues()
-          .expireAfter(Expiry.<Key, Counted>writing((_, found) -> found.lifetime()))
+          .expireAfterWrite(LONGEST_REUSE)
           .executor(Runnable::run)
           .build();
 
@@ -55,59 +93,89 @@ public final class BatchHistory {
     this.clock = clock;
   }
 
-  /** The batch's check against this version of a suite, or else against another. */
-  public Optional<CheckedBatch> checked(Batch batch, String storedSuite) throws Unavailable {
-    List<String> asked = catalog.checks().suitesOfSome(catalog.batches().runs(batch.name()));
-    String family = SuiteVersion.ofStoredName(storedSuite).suite();
-    return Stream.concat(
-            asked.stream().filter(storedSuite::equals),
-            asked.stream().filter(name -> SuiteVersion.ofStoredName(name).suite().equals(family)))
-        .findFirst()
-        .map(stored -> new CheckedBatch(batch, stored));
-  }
-
   public BatchResults results(Batch batch, NamedSuite suite)
       throws Unavailable, InterruptedException {
     return reused(
         BatchResults.class,
         batch,
-        suite,
-        results -> results.running() == 0,
-        () ->
+        List.of(suite.displayName()),
+        _ -> true,
+        open ->
             digests
-                .accumulate(batch.name(), suite, 0, Duration.ZERO)
+                .accumulate(
+                    open.note(BatchChecks.read(catalog, batch.name(), suite)), 0, Duration.ZERO)
                 .results(batch.name(), suite.displayName()));
   }
 
-  /** Opens reports for at most {@code patience}. */
-  NightFailures failures(Batch batch, NamedSuite suite, Duration patience)
+  /**
+   * Counts each run by the first of these versions that it has. Opens reports for at most {@code
+   * patience}.
+   */
+  NightFailures failures(Batch batch, List<NightVersion> versions, Duration patience)
       throws Unavailable, InterruptedException {
     return reused(
         NightFailures.class,
         batch,
-        suite,
-        NightFailures::isSettled,
-        () ->
-            digests
-                .accumulate(batch.name(), suite, 0, patience)
-                .failures(batch.name(), suite.displayName()));
+        versions.stream().map(it -> it.suite().displayName() + " " + it.askedMillis()).toList(),
+        night -> night.unread() == 0,
+        open -> count(batch.name(), versions, patience, open));
+  }
+
+  private NightFailures count(
+      String batch, List<NightVersion> versions, Duration patience, OpenChecks open)
+      throws Unavailable {
+    long start = clock.nanoTime();
+    var night = new NightFailures(batch, versions.getFirst().suite().displayName(), Set.of());
+    List<String> left = catalog.batches().runs(batch);
+    boolean whole = catalog.batches().rejected(batch, left).isEmpty();
+    for (NightVersion version : versions) {
+      BatchChecks read = open.note(BatchChecks.read(catalog, version.suite(), left, List.of()));
+      List<CheckEntry> own = ownChecks(batch, version, read);
+      List<String> runs = own.stream().map(check -> check.id().run()).toList();
+      if (!own.isEmpty()) {
+        var part =
+            new BatchChecks(read.suite(), runs, own.stream().map(Optional::of).toList(), List.of());
+        digests
+            .accumulate(part, 0, patience.minus(clock.since(start)))
+            .addFailuresTo(night, read.suite().displayName());
+      }
+      left = left.stream().filter(Predicate.not(new HashSet<>(runs)::contains)).toList();
+    }
+    if (!whole || !left.isEmpty()) {
+      night.leaveAllOpen();
+    }
+    return night;
+  }
+
+  /** Without those that a later batch asked of a run that it shares: they were not known then. */
+  private List<CheckEntry> ownChecks(String batch, NightVersion version, BatchChecks read)
+      throws Unavailable {
+    List<CheckEntry> checks = read.checks().stream().flatMap(Optional::stream).toList();
+    List<String> runs = checks.stream().map(check -> check.id().run()).toList();
+    var later = new HashSet<String>();
+    for (var timing : CheckTiming.ofShared(catalog, batch, read.suite().storedName(), runs)) {
+      if (timing.isLater()
+          && timing.nextJoinedMillis() > Math.max(timing.joinedMillis(), version.askedMillis())) {
+        later.add(timing.run());
+      }
+    }
+    return checks.stream().filter(check -> !later.contains(check.id().run())).toList();
   }
 
   private <T> T reused(
-      Class<T> type, Batch batch, NamedSuite suite, Predicate<T> isFinished, Counting<T> counting)
+      Class<T> type, Batch batch, List<String> versions, Predicate<T> isWhole, Counting<T> counting)
       throws Unavailable, InterruptedException {
-    Key key = new Key(type, batch, suite.displayName());
-    if (counted.getIfPresent(key) instanceof Counted found) {
+    Key key = new Key(type, batch.name(), versions);
+    var members = new Members(catalog.session(), catalog.batches().membersVersion(batch.name()));
+    if (counted.getIfPresent(key) instanceof Counted found
+        && found.members().equals(members)
+        && found.open().areUnchanged(catalog)) {
       return type.cast(found.value());
     }
-    long start = clock.nanoTime();
-    T value = counting.count();
-    Duration took = clock.since(start);
-    if (isFinished.test(value) && took.compareTo(CHEAP) > 0) {
-      Duration lifetime = took.multipliedBy(REUSE_FACTOR);
-      counted.put(
-          key,
-          new Counted(value, lifetime.compareTo(LONGEST_REUSE) < 0 ? lifetime : LONGEST_REUSE));
+    var open = new OpenChecks();
+    T value = digests.inTurn(() -> counting.count(open));
+    if (isWhole.test(value) && !open.running) {
+      counted.put(key, new Counted(value, members, open));
     }
     return value;
   }

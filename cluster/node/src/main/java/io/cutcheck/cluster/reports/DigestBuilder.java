@@ -61,6 +61,11 @@ public final class DigestBuilder {
     }
   }
 
+  /** Work that reads a whole batch. */
+  interface Counting<T> {
+    T count() throws Unavailable;
+  }
+
   private record Run(String name, CheckRecord record, Keys keys) {}
 
   private final Catalog catalog;
@@ -87,40 +92,47 @@ public final class DigestBuilder {
    */
   public DigestAccumulator accumulate(String batch, NamedSuite named, int limit, Duration patience)
       throws Unavailable, InterruptedException {
+    return inTurn(() -> accumulate(BatchChecks.read(catalog, batch, named), limit, patience));
+  }
+
+  /** Counting holds a record of each run, so only a few may do it at once. */
+  <T> T inTurn(Counting<T> counting) throws Unavailable, InterruptedException {
     if (!clock.await(LONGEST_WAIT, making::tryAcquire)) {
       throw new Unavailable("this node is making too many digests");
     }
     try {
-      Suite suite = named.suite();
-      List<String> runs = catalog.batches().runs(batch);
-      List<Optional<CheckEntry>> checks =
-          catalog
-              .checks()
-              .readAll(runs.stream().map(run -> new CheckId(run, named.storedName())).toList());
-      Map<String, RunTraits> traits = limit == 0 ? Map.of() : traits(runs);
-      long deadline = clock.nanoTime() + patience.toNanos();
-      DigestAccumulator accumulator = new DigestAccumulator(suite, limit);
-      checks.stream()
-          .flatMap(Optional::stream)
-          .gather(Gatherers.mapConcurrent(OPENED_AT_ONCE, check -> read(check, suite, deadline)))
-          .forEachOrdered(
-              run ->
-                  add(
-                      run,
-                      traits.getOrDefault(run.name(), RunTraits.named(run.name())),
-                      suite,
-                      accumulator));
-      IntStream.range(0, runs.size())
-          .filter(at -> checks.get(at).isEmpty())
-          .forEach(
-              at -> accumulator.addWithout(Kind.UNCHECKED, "not asked this suite", runs.get(at)));
-      for (Rejected rejected : catalog.batches().rejected(batch, runs)) {
-        accumulator.addWithout(Kind.REJECTED, inWords(rejected), rejected.run());
-      }
-      return accumulator;
+      return counting.count();
     } finally {
       making.release();
     }
+  }
+
+  /** The caller is {@linkplain #inTurn in its turn}. */
+  DigestAccumulator accumulate(BatchChecks batch, int limit, Duration patience) throws Unavailable {
+    Suite suite = batch.suite().suite();
+    List<String> runs = batch.runs();
+    List<Optional<CheckEntry>> checks = batch.checks();
+    Map<String, RunTraits> traits = limit == 0 ? Map.of() : traits(runs);
+    long deadline = clock.nanoTime() + patience.toNanos();
+    DigestAccumulator accumulator = new DigestAccumulator(suite, limit);
+    checks.stream()
+        .flatMap(Optional::stream)
+        .gather(Gatherers.mapConcurrent(OPENED_AT_ONCE, check -> read(check, suite, deadline)))
+        .forEachOrdered(
+            run ->
+                add(
+                    run,
+                    traits.getOrDefault(run.name(), RunTraits.named(run.name())),
+                    suite,
+                    accumulator));
+    IntStream.range(0, runs.size())
+        .filter(at -> checks.get(at).isEmpty())
+        .forEach(
+            at -> accumulator.addWithout(Kind.UNCHECKED, "not asked this suite", runs.get(at)));
+    for (Rejected rejected : batch.rejected()) {
+      accumulator.addWithout(Kind.REJECTED, inWords(rejected), rejected.run());
+    }
+    return accumulator;
   }
 
   private Map<String, RunTraits> traits(List<String> runs) throws Unavailable {

@@ -1,5 +1,8 @@
 package io.cutcheck.cluster.reports;
 
+import io.cutcheck.cluster.jobs.SuiteVersionTable;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -7,7 +10,7 @@ import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteVersion;
-import io.cutcheck.cluster.reports.BatchHistory.CheckedBatch;
+import io.cutcheck.cluster.reports.BatchHistory.NightVersion;
 import io.cutcheck.view.issues.IssueTracker;
 import io.cutcheck.view.issues.KnownIssue;
 import io.cutcheck.view.issues.NightFailures;
@@ -22,7 +25,7 @@ import java.util.Optional;
  * Gives a suite's issues, from the batches that were checked against any version of it and from
  * what the catalog has stored of them. The caller has caught up with the catalog.
  */
-public record IssueService(Catalog catalog, BatchHistory history, SuiteSource suites, Clock clock) {
+public record IssueService(Catalog catalog, BatchHistory history, SuiteVersionTable versions, SuiteSource suites, Clock clock) {
   private static final int MOST_NIGHTS = 200;
 
   /** A mute and a merge are entries of their own, so that neither can undo the other. */
@@ -44,17 +47,44 @@ public record IssueService(Catalog catalog, BatchHistory history, SuiteSource su
       throws Unavailable, InterruptedException {
     long start = clock.nanoTime();
     var nights = new ArrayList<NightFailures>();
+    Stream<String> others =
+        versions.candidates(bareName(suite)).stream().map(SuiteVersion::storedName);
+    List<String> preferredFirst = Stream.concat(Stream.of(suite), others).distinct().toList();
     for (Batch batch : newestFirst) {
       if (nights.size() == MOST_NIGHTS) {
         break;
       }
-      Optional<CheckedBatch> checked = history.checked(batch, suite);
-      if (checked.isPresent()) {
-        NamedSuite version = suites.storedSuite(checked.get().storedSuite());
-        nights.addFirst(history.failures(batch, version, patience.minus(clock.since(start))));
-      }
+      night(batch, preferredFirst, () -> patience.minus(clock.since(start)))
+          .ifPresent(nights::addFirst);
     }
     return nights;
+  }
+
+  /** The runs' other checks matter only if the versions that the batch has bound leave some out. */
+  private Optional<NightFailures> night(
+      Batch batch, List<String> preferredFirst, Supplier<Duration> patience)
+      throws Unavailable, InterruptedException {
+    var asked = new BatchSuites(catalog);
+    Map<String, Long> bound = asked.bound(batch.name(), preferredFirst);
+    List<String> first = preferredFirst.stream().filter(bound::containsKey).toList();
+    Optional<NightFailures> night = failures(batch, first, bound, patience.get());
+    if (night.filter(it -> it.runs() >= batch.runs()).isPresent()) {
+      return night;
+    }
+    List<String> all = asked.ofNight(batch.name(), preferredFirst);
+    return all.equals(first) ? night : failures(batch, all, bound, patience.get());
+  }
+
+  private Optional<NightFailures> failures(
+      Batch batch, List<String> stored, Map<String, Long> bound, Duration patience)
+      throws Unavailable, InterruptedException {
+    var asked = new ArrayList<NightVersion>();
+    for (String name : stored) {
+      asked.add(new NightVersion(suites.storedSuite(name), bound.getOrDefault(name, 0L)));
+    }
+    return asked.isEmpty()
+        ? Optional.empty()
+        : Optional.of(history.failures(batch, asked, patience)).filter(night -> night.runs() > 0);
   }
 
   public IssueTracker track(String suite, List<NightFailures> nights) throws Unavailable {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -133,6 +134,19 @@ public final class S3Bucket implements Bucket {
                 .filter(name -> !name.isEmpty())
                 .limit(most)
                 .sorted()
+                .toList());
+  }
+
+  /** The paths of the wanted objects in this folder, at any depth. At most so many. */
+  List<String> paths(Predicate<String> wanted, int most) throws IOException {
+    return call(
+        "list",
+        "",
+        () ->
+            client.listObjectsV2Paginator(listing("").build()).contents().stream()
+                .map(object -> relative(object.key()))
+                .filter(wanted)
+                .limit(most)
                 .toList());
   }
 

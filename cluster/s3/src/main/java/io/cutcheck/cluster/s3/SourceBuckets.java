@@ -5,6 +5,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
@@ -14,7 +15,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -76,33 +79,38 @@ public final class SourceBuckets {
 
   private Optional<ReceivedUpload> fetchFolder(S3Location run, long mostBytes)
       throws IOException, RejectedRun {
-    List<String> names =
-        entries(run).stream()
-            .filter(name -> !name.endsWith("/") && !name.matches("\\.{1,2}"))
-            .toList();
-    if (names.isEmpty()) {
+    S3Bucket bucket = service.orElseThrow().open(run);
+    List<String> paths = bucket.paths(RunSource::matters, MOST_ENTRIES + 1);
+    if (paths.size() > MOST_ENTRIES) {
+      String message = "more than " + MOST_ENTRIES + " files";
+      throw new RejectedRun(List.of(new Problem(Problem.Code.TOO_LARGE, message, null, 0)));
+    }
+    if (paths.isEmpty() && bucket.entries(1).isEmpty()) {
       return Optional.empty();
     }
     Path folder = Files.createDirectory(scratch.newPath());
+    // A key can be any text, so it is never used as a path on this machine.
+    var files = new HashMap<String, Path>();
+    paths.forEach(path -> files.put(path, folder.resolve(Integer.toString(files.size()))));
     Path tar = scratch.newPath();
     try {
-      downloadAll(service.orElseThrow().open(run), names, folder, mostBytes);
+      downloadAll(bucket, files, mostBytes);
       try (var out = new BufferedOutputStream(Files.newOutputStream(tar))) {
-        Traces.writeTar(RunSource.of(run.name(), folder), out);
+        Traces.writeTar(RunSource.ofPaths(run.name(), files), out);
       }
       try (InputStream in = Files.newInputStream(tar)) {
         return Optional.of(scratch.upload(in, mostBytes));
       }
     } finally {
       Files.deleteIfExists(tar);
-      for (String name : names) {
-        Files.deleteIfExists(folder.resolve(name));
+      for (Path file : files.values()) {
+        Files.deleteIfExists(file);
       }
       Files.delete(folder);
     }
   }
 
-  private void downloadAll(S3Bucket bucket, List<String> names, Path folder, long mostBytes)
+  private void downloadAll(S3Bucket bucket, Map<String, Path> files, long mostBytes)
       throws IOException {
     var bytesLeft = new AtomicLong(mostBytes);
     Function<String, Path> download =
@@ -115,13 +123,13 @@ public final class SourceBuckets {
                           new Unavailable(
                               bucket.location() + "/" + name + " has just been removed"))) {
             bytesLeft.addAndGet(-log.blob().bytes());
-            return Files.move(log.file(), folder.resolve(name));
+            return Files.move(log.file(), files.get(name));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         };
     try {
-      names.stream().gather(Gatherers.mapConcurrent(DOWNLOADS_AT_ONCE, download)).toList();
+      files.keySet().stream().gather(Gatherers.mapConcurrent(DOWNLOADS_AT_ONCE, download)).toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

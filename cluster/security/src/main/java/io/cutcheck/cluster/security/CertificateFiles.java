@@ -47,6 +47,10 @@ final class CertificateFiles {
   private final Path folder;
   private Texts texts;
   private Contents contents;
+
+  /** Why the files are not in use, as it was last logged, or null. */
+  private String refusal;
+
   private long checkedAtNanos = System.nanoTime();
 
   CertificateFiles(Path folder) throws IOException {
@@ -55,19 +59,26 @@ final class CertificateFiles {
     contents = parse(texts);
   }
 
-  /** Files that are wrong, or only half replaced, leave the last good ones in force. */
+  /**
+   * Files that are wrong, or only half replaced, leave the last good ones in force. They are tried
+   * again at each look, since a certificate may only be early.
+   */
   synchronized Contents current() {
     if (System.nanoTime() - checkedAtNanos > CHECK_EVERY_NANOS) {
       checkedAtNanos = System.nanoTime();
       try {
         Texts now = read();
         if (!now.equals(texts)) {
-          texts = now;
           contents = parse(now).requireAcceptable();
+          texts = now;
           LOG.info("the certificates in {} have changed, and are in use", folder);
         }
+        refusal = null;
       } catch (IOException e) {
-        LOG.warn("the earlier certificates stay in use: {}", e.getMessage());
+        if (!String.valueOf(e.getMessage()).equals(refusal)) {
+          refusal = String.valueOf(e.getMessage());
+          LOG.warn("the earlier certificates stay in use: {}", refusal);
+        }
       }
     }
     return contents;

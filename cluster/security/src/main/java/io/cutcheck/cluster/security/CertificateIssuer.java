@@ -48,6 +48,10 @@ record CertificateIssuer(String authorityPem, String identityPem) {
   }
 
   static CertificateIssuer issue(List<String> hosts) throws IOException {
+    return issue(hosts, Instant.now().minus(VALIDITY));
+  }
+
+  static CertificateIssuer issue(List<String> hosts, Instant validFrom) throws IOException {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"));
@@ -55,11 +59,11 @@ record CertificateIssuer(String authorityPem, String identityPem) {
       KeyPair nodeKeys = generator.generateKeyPair();
       KeyPurposeId[] bothEnds = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       X509v3CertificateBuilder authority =
-          draft(AUTHORITY, authorityKeys, authorityKeys)
+          draft(AUTHORITY, authorityKeys, authorityKeys, validFrom)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       X509v3CertificateBuilder node =
-          draft(NODE, nodeKeys, authorityKeys)
+          draft(NODE, nodeKeys, authorityKeys, validFrom)
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(bothEnds))
               .addExtension(Extension.subjectAlternativeName, false, names(hosts));
@@ -71,13 +75,14 @@ record CertificateIssuer(String authorityPem, String identityPem) {
     }
   }
 
-  private static X509v3CertificateBuilder draft(X500Name subject, KeyPair keys, KeyPair signer)
+  private static X509v3CertificateBuilder draft(
+      X500Name subject, KeyPair keys, KeyPair signer, Instant validFrom)
       throws GeneralSecurityException, IOException {
     JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
     return new JcaX509v3CertificateBuilder(
             AUTHORITY,
             new BigInteger(127, new SecureRandom()),
-            Date.from(Instant.now().minus(VALIDITY)),
+            Date.from(validFrom),
             Date.from(Instant.now().plus(VALIDITY)),
             subject,
             keys.getPublic())

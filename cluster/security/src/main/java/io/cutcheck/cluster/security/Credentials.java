@@ -53,6 +53,10 @@ public final class Credentials {
       if (token.length() < TOKEN_BYTES) {
         throw new IOException(tokenFile(role) + ": a token needs " + TOKEN_BYTES + " characters");
       }
+      // A node sends only this one.
+      if (role == Role.PEER && !TokenText.isValid(token)) {
+        throw new IOException(tokenFile(role) + ": " + TokenText.RULE);
+      }
       tokens.put(role, token);
     }
   }

@@ -8,6 +8,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,35 @@ class CredentialsTest {
     Files.writeString(Credentials.create(folder, List.of()).tokenFile(Role.WRITE), "\n");
 
     assertThatThrownBy(() -> Credentials.read(folder)).hasMessageContaining("write.token");
+  }
+
+  @Test
+  void aPeerTokenThatNoHeaderCanHoldIsRefusedWithoutBeingQuoted() throws IOException {
+    Credentials made = Credentials.create(folder, List.of());
+    Files.writeString(made.tokenFile(Role.PEER), made.token(Role.PEER) + "\n# for the nodes\n");
+
+    assertThatThrownBy(() -> Credentials.read(folder))
+        .hasMessageContaining("peer.token")
+        .hasMessageNotContaining(made.token(Role.PEER));
+  }
+
+  @Test
+  void aCertificateThatComesEarlyIsUsedOnceItIsValid() throws Exception {
+    Credentials.create(folder, List.of());
+    var files = new CertificateFiles(folder);
+    var first = files.current().identity().chain();
+    Instant validFrom = Instant.now().plusSeconds(3);
+    CertificateIssuer renewed = CertificateIssuer.issue(List.of(), validFrom);
+    Files.writeString(folder.resolve("ca.pem"), renewed.authorityPem());
+    Files.writeString(folder.resolve("node.pem"), renewed.identityPem());
+
+    while (Instant.now().isBefore(validFrom)) {
+      files.current();
+      Thread.sleep(100);
+    }
+    Thread.sleep(1100); // The files are looked at once a second.
+
+    assertThat(files.current().identity().chain()).isNotEqualTo(first);
   }
 
   @Test

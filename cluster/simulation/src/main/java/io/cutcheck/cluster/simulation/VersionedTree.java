@@ -23,7 +23,7 @@ public final class VersionedTree {
   private long latest;
 
   public VersionedTree() {
-    revisions.put("", new Revision(0, new Znode(new byte[0], 0, 0, 0, 0), null));
+    revisions.put("", new Revision(0, new Znode(new byte[0], 0, 0, 0, 0, 0), null));
   }
 
   public long latest() {
@@ -54,7 +54,7 @@ public final class VersionedTree {
       }
       switch (op.type()) {
         case CREATE -> {
-          changed.put(op.path(), new Znode(op.data(), 0, 0, millis, millis));
+          changed.put(op.path(), new Znode(op.data(), 0, 0, millis, millis, latest + 1));
           changed.put(parentOf(op.path()), withMoreChildren(parent, 1));
         }
         case DELETE -> {
@@ -65,7 +65,7 @@ public final class VersionedTree {
             changed.put(
                 op.path(),
                 new Znode(
-                    op.data(), old.version() + 1, old.children(), old.createdMillis(), millis));
+                    op.data(), old.version() + 1, old.children(), old.createdMillis(), millis, old.childrenChanged()));
         case CHECK -> {}
       }
     }
@@ -98,13 +98,13 @@ public final class VersionedTree {
     return revision;
   }
 
-  private static Znode withMoreChildren(Znode znode, int more) {
+  private Znode withMoreChildren(Znode znode, int more) {
     return new Znode(
         znode.data(),
         znode.version(),
         znode.children() + more,
         znode.createdMillis(),
-        znode.modifiedMillis());
+        znode.modifiedMillis(), latest + 1);
   }
 
   private static String parentOf(String path) {

@@ -1,0 +1,176 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Nights that must not pass, on a real node. Each question is named after a variable, and fails in
+ * the runs that set it. Each test has names of its own.
+ */
+class BatchGateTest {
+  private static final String GATE = "--fail-on-new";
+
+  @TempDir private static Path folder;
+  private static TestCluster cluster;
+  private static Api api;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.up(folder.resolve("cluster"), 1);
+    api = cluster.api(0);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aKnownFailureDoesNotExcuseARunThatWasRefused() throws IOException {
+    Path suite = suite("again", "x", "y");
+    assertThat(submit(suite, "again-1", run("again-a", "x"), run("again-b"), GATE).exit()).isOne();
+    Path known = run("again-c", "x");
+    assertThat(submit(suite, "again-2", known, run("again-d"), GATE).exit()).isZero();
+
+    assertThat(submit(suite, "again-2", known, run("again-d", "y"), GATE).exit()).isEqualTo(2);
+  }
+
+  @Test
+  void aBatchWithRejectedRunsNeverPasses() throws Exception {
+    Path suite = suite("gate", "x");
+    submit(suite, "gate-1", run("gate-a", "x"));
+    Path broken = run("gate-b");
+    Files.writeString(broken.resolve("a.jsonl"), "{\"recv\":[\"never-sent\"]}\n");
+    submit(suite, "gate-2", broken);
+
+    Ran nothing = submit(suite, "gate-2");
+    assertThat(nothing.exit()).isEqualTo(2);
+    assertThat(nothing.out()).contains("gate-b", "unmatched_receive");
+    assertThat(digest("gate-2", "--suite=gate").out())
+        .contains("1 ongoing")
+        .doesNotContain("No trouble");
+
+    Path good = run("gate-c");
+    Path junit = folder.resolve("gate.xml");
+    assertThat(submit(suite, "gate-2", good).exit()).isZero();
+    assertThat(submit(suite, "gate-2").exit()).isEqualTo(2);
+    assertThat(submit(suite, "gate-2", good, GATE, "--junit", junit).exit()).isEqualTo(2);
+    assertThat(junit).content().contains("<error");
+
+    assertThat(submit(suite, "gate-2", run("gate-b"), GATE).exit()).as("mended").isZero();
+  }
+
+  @Test
+  void aSuiteThatOneRunOfManyWasAskedIsInTheDigestAndHasIssues() throws Exception {
+    var runs = new ArrayList<Object>();
+    for (int seed = 100; seed < 200; seed++) {
+      runs.add(run("many-" + seed, "y", "z"));
+    }
+    assertThat(submit(suite("many", "x"), "many-1", runs.toArray()).exit()).isZero();
+    submit(suite("few", "y"), "many-1", runs.get(1));
+    // As an older node leaves it too: nothing but the run's own check.
+    api.put("/v1/suites/single", Files.readString(suite("single", "z"))).is(201);
+    api.put("/v1/runs/many-103/checks/single", "").is(202);
+    api.get("/v1/runs/many-103/checks/single?wait=60").is(200);
+
+    assertThat(suitesOf("many-1")).containsExactly("many", "few", "single");
+    assertThat(digest("many-1", GATE).exit()).isOne();
+    assertThat(failing("few")).containsExactly("y");
+    assertThat(failing("single")).containsExactly("z");
+  }
+
+  @Test
+  void aRunThatTwoNightsShareDoesNotMakeTonightsFailureOld() throws Exception {
+    Path shared = run("shared-a", "y");
+    submit(suite("shared", "x"), "shared-1", shared, run("shared-b", "x"));
+
+    Ran tonight = submit(suite("shared", "x", "y"), "shared-2", shared, run("shared-c", "x"), GATE);
+
+    assertThat(tonight.exit()).isOne();
+    assertThat(tonight.err()).contains(": y,").doesNotContain(": x,");
+    assertThat(failing("shared")).containsExactlyInAnyOrder("x", "y");
+    assertThat(suitesOf("shared-1")).containsExactly("shared");
+    assertThat(suitesOf("shared-2")).singleElement().asString().contains("@draft-");
+  }
+
+  @Test
+  void norIfTheEarlierNightHasNoRecordOfWhatItWasAsked() throws Exception {
+    api.put("/v1/suites/bare", Files.readString(suite("bare", "x"))).is(201);
+    Path shared = run("bare-a", "y");
+    submit(suite("other", "z"), "bare-1", shared);
+    api.put("/v1/runs/bare-a/checks/bare", "").is(202);
+
+    assertThat(submit(suite("bare", "x", "y"), "bare-2", shared, GATE).exit()).isOne();
+    assertThat(suitesOf("bare-1")).containsExactlyInAnyOrder("bare", "other");
+  }
+
+  @Test
+  void norIfTheEarlierNightAskedTheSuiteOfItsOtherRunsOnly() throws Exception {
+    Path shared = run("part-a", "y");
+    Path suite = suite("part", "y");
+    submit(suite("rest", "z"), "part-1", shared);
+    submit(suite, "part-1", run("part-b"));
+
+    assertThat(submit(suite, "part-2", shared, GATE).exit()).isOne();
+  }
+
+  @Test
+  void aNightThatIsDividedBetweenTwoVersionsHasTheIssuesOfBoth() throws Exception {
+    submit(suite("divided", "x"), "divided-1", run("divided-a", "x"));
+    submit(suite("divided", "x", "y"), "divided-1", run("divided-b", "y"));
+
+    assertThat(failing("divided")).containsExactlyInAnyOrder("x", "y");
+  }
+
+  private static Path suite(String name, String... questions) throws IOException {
+    String question = "[%s]\nquery = 'possibly any(p.%1$s for p in procs)'\n";
+    return Files.writeString(
+        folder.resolve(name + ".toml"),
+        String.join("", Stream.of(questions).map(question::formatted).toList()));
+  }
+
+  private static Path run(String name, String... failing) throws IOException {
+    Path run = Files.createDirectories(folder.resolve(name));
+    var set = Api.JSON.createObjectNode().put("w", true);
+    Stream.of(failing).forEach(variable -> set.put(variable, true));
+    Files.writeString(
+        run.resolve("a.jsonl"),
+        "{\"init\":{\"x\":false,\"y\":false,\"z\":false}}\n{\"set\":%s}\n{\"end\":1}\n"
+            .formatted(set));
+    return run;
+  }
+
+  private static Ran submit(Path suite, String batch, Object... more) {
+    return ask(Stream.of("submit", "--suite", suite, "--batch", batch, "--wait"), more);
+  }
+
+  private static Ran digest(String batch, Object... more) {
+    return ask(Stream.of("digest", batch), more);
+  }
+
+  private static Ran ask(Stream<Object> words, Object... more) {
+    Stream<Object> all = Stream.concat(words, Stream.of(more));
+    return cutcheck(Stream.concat(all, Stream.of("--server", cluster.servers())).toArray());
+  }
+
+  private static List<String> suitesOf(String batch) throws Exception {
+    JsonNode suites = api.get("/v1/batches/" + batch).is(200).json().path("suites");
+    return suites.valueStream().map(JsonNode::asText).toList();
+  }
+
+  private static List<String> failing(String suite) throws Exception {
+    return api.get("/v1/suites/" + suite + "/issues").is(200).json().findValuesAsText("question");
+  }
+}

@@ -1,0 +1,134 @@
+package io.cutcheck.cluster.reports;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckTiming;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.SuiteVersion;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Says which versions of which suites a batch was checked against, by their stored names. It looks
+ * at the checks of every run, so it finds those that older nodes added, or that were asked of one
+ * run. A version that only shared runs have may be another batch's. The batch's bindings decide
+ * that or, where it has none, the {@link CheckTiming}.
+ */
+public record BatchSuites(Catalog catalog) {
+  private static final int RUNS_AT_ONCE = 200;
+
+  /** Why the batch's runs have a version, the surest first. */
+  private enum Origin {
+    BOUND,
+    /** Some run got it while it was in no later batch. */
+    OWN,
+    EARLIER_BATCH,
+    LATER_BATCH
+  }
+
+  /**
+   * @param sharers unless it is the batch's own, all the batches of the runs that have it
+   */
+  private record Found(String stored, int runs, Origin origin, Set<String> sharers) {
+    boolean isOwn() {
+      return origin == Origin.BOUND || origin == Origin.OWN;
+    }
+  }
+
+  /** The most asked first. One that may well be this batch's is included, lest it be overlooked. */
+  public List<String> all(String batch) throws Unavailable {
+    return find(batch, runsBySuite(batch)).stream()
+        .sorted(Comparator.comparingInt(found -> -found.runs()))
+        .map(Found::stored)
+        .toList();
+  }
+
+  /**
+   * The versions of one suite by which the batch counts as a night, the surest first. One that may
+   * well be a later batch's is left out, lest that batch's new failures seem old.
+   */
+  List<String> ofNight(String batch, List<String> preferredFirst) throws Unavailable {
+    Map<String, List<String>> runs = runsBySuite(batch);
+    if (preferredFirst.stream().noneMatch(runs::containsKey)) {
+      return List.of();
+    }
+    return find(batch, runs).stream()
+        .filter(it -> it.origin() != Origin.LATER_BATCH && preferredFirst.contains(it.stored()))
+        .sorted(
+            Comparator.comparing(Found::origin)
+                .thenComparingInt(it -> preferredFirst.indexOf(it.stored())))
+        .map(Found::stored)
+        .toList();
+  }
+
+  /** Those of these versions that were asked of the batch by name, each with the time. */
+  Map<String, Long> bound(String batch, Collection<String> stored) throws Unavailable {
+    List<String> names =
+        stored.stream()
+            .map(SuiteVersion::ofStoredName)
+            .flatMap(version -> Stream.of(version.suite(), version.exactName()))
+            .distinct()
+            .toList();
+    Map<String, Long> bound = catalog.bindings().boundSinceMillis(batch, names);
+    bound.keySet().retainAll(Set.copyOf(stored));
+    return bound;
+  }
+
+  private Map<String, List<String>> runsBySuite(String batch) throws Unavailable {
+    return catalog.checks().runsBySuite(catalog.batches().runs(batch));
+  }
+
+  private List<Found> find(String batch, Map<String, List<String>> runsBySuite) throws Unavailable {
+    Set<String> bound = bound(batch, runsBySuite.keySet()).keySet();
+    var all = new ArrayList<Found>();
+    for (var suite : runsBySuite.entrySet()) {
+      all.add(
+          bound.contains(suite.getKey())
+              ? new Found(suite.getKey(), suite.getValue().size(), Origin.BOUND, Set.of())
+              : byTiming(batch, suite.getKey(), suite.getValue()));
+    }
+    var kept = new ArrayList<Found>();
+    for (Found found : all) {
+      if (found.isOwn()
+          || !hasOwnVersion(all, found) && (bound.isEmpty() || !isBoundElsewhere(found))) {
+        kept.add(found);
+      }
+    }
+    return kept;
+  }
+
+  private Found byTiming(String batch, String stored, List<String> runs) throws Unavailable {
+    Origin origin = Origin.LATER_BATCH;
+    var sharers = new HashSet<String>();
+    for (List<String> some : runs.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
+      List<CheckTiming> shared = CheckTiming.ofShared(catalog, batch, stored, some);
+      if (shared.stream().filter(it -> it.isEarlier() || it.isLater()).count() < some.size()) {
+        return new Found(stored, runs.size(), Origin.OWN, Set.of());
+      }
+      origin = shared.stream().anyMatch(CheckTiming::isEarlier) ? Origin.EARLIER_BATCH : origin;
+      shared.forEach(timing -> sharers.addAll(timing.batches()));
+    }
+    return new Found(stored, runs.size(), origin, sharers);
+  }
+
+  private static boolean hasOwnVersion(List<Found> all, Found other) {
+    String suite = SuiteVersion.ofStoredName(other.stored()).suite();
+    return all.stream()
+        .anyMatch(it -> it.isOwn() && SuiteVersion.ofStoredName(it.stored()).suite().equals(suite));
+  }
+
+  private boolean isBoundElsewhere(Found found) throws Unavailable {
+    for (String other : found.sharers()) {
+      if (!bound(other, List.of(found.stored())).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
