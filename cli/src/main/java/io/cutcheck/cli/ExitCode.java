@@ -1,10 +1,10 @@
 package io.cutcheck.cli;
 
-import java.util.stream.Stream;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Verdict;
+import java.util.stream.Stream;
 
 /** The contract's exit codes. Where several apply, the one declared last wins. */
 enum ExitCode {

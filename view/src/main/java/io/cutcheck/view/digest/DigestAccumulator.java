@@ -1,6 +1,5 @@
 package io.cutcheck.view.digest;
 
-import java.util.Set;
 import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 

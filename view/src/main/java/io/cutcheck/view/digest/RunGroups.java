@@ -38,7 +38,8 @@ final class RunGroups {
 
   void add(Kind kind, String key, RunTraits run, List<String> leadUp) {
     Map<String, List<Member>> keys = kinds.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
-    String kept = keys.size() < MOST_KEYS || keys.containsKey(key) || key.equals(UNREAD) ? key : OTHERS;
+    String kept =
+        keys.size() < MOST_KEYS || keys.containsKey(key) || key.equals(UNREAD) ? key : OTHERS;
     keys.computeIfAbsent(kept, _ -> new ArrayList<>()).add(new Member(run, leadUp));
   }
 

@@ -103,7 +103,8 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
         print.key(),
         tonight().count(print),
         having.getFirst().batch,
-        latest.example, latest.suite);
+        latest.example,
+        latest.suite);
   }
 
   private NightFailures tonight() {

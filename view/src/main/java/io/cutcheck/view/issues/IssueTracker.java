@@ -1,7 +1,7 @@
 package io.cutcheck.view.issues;
 
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
  * Sorts one suite's failures into issues, night by night, as Sentry does errors. A fingerprint
  * stays with the issue that it first joined. Those that a night has for the first time are put in
  * groups of {@linkplain CommonCause one cause}, and each group founds an issue, unless it is a rare
- * variant of a known one. A question's first failure is never a variant. The result depends only on the nights and the known issues, so every node
- * has it.
+ * variant of a known one. A question's first failure is never a variant. The result depends only on
+ * the nights and the known issues, so every node has it.
  */
 public final class IssueTracker {
   /** In a large night a variant is also rare if it is under this share of its issue's runs. */

@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.catalog;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.cutcheck.cluster.common.Unavailable;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -11,7 +11,12 @@ import java.io.UncheckedIOException;
  * @param childrenChanged the transaction that last gave it a child or took one, or else made it
  */
 public record Znode(
-    byte[] data, int version, int children, long createdMillis, long modifiedMillis, long childrenChanged) {
+    byte[] data,
+    int version,
+    int children,
+    long createdMillis,
+    long modifiedMillis,
+    long childrenChanged) {
   <T> T as(Class<T> type) {
     try {
       return CatalogJson.MAPPER.readValue(data, type);

@@ -1,12 +1,12 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.jobs.PinAndDeleteService;
 import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.reports.BatchSummary;
 import io.cutcheck.cluster.reports.NamedSuite;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -9,6 +8,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.jobs.SuiteVersionTable;
+import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.reports.NamedSuite;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
@@ -93,9 +93,7 @@ public record ResourceLookup(
       return storedSuite(bound.get());
     }
     List<String> asked =
-        versions.candidates(name).size() > 1
-            ? new BatchSuites(catalog).all(batch)
-            : List.of();
+        versions.candidates(name).size() > 1 ? new BatchSuites(catalog).all(batch) : List.of();
     Optional<SuiteVersion> meaning = versions.meaning(name);
     return storedSuite(
         versions

@@ -1,8 +1,5 @@
 package io.cutcheck.cluster.reports;
 
-import io.cutcheck.cluster.jobs.SuiteVersionTable;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -10,6 +7,7 @@ import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteVersion;
+import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.reports.BatchHistory.NightVersion;
 import io.cutcheck.view.issues.IssueTracker;
 import io.cutcheck.view.issues.KnownIssue;
@@ -20,12 +18,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Gives a suite's issues, from the batches that were checked against any version of it and from
  * what the catalog has stored of them. The caller has caught up with the catalog.
  */
-public record IssueService(Catalog catalog, BatchHistory history, SuiteVersionTable versions, SuiteSource suites, Clock clock) {
+public record IssueService(
+    Catalog catalog,
+    BatchHistory history,
+    SuiteVersionTable versions,
+    SuiteSource suites,
+    Clock clock) {
   private static final int MOST_NIGHTS = 200;
 
   /** A mute and a merge are entries of their own, so that neither can undo the other. */

@@ -65,7 +65,12 @@ public final class VersionedTree {
             changed.put(
                 op.path(),
                 new Znode(
-                    op.data(), old.version() + 1, old.children(), old.createdMillis(), millis, old.childrenChanged()));
+                    op.data(),
+                    old.version() + 1,
+                    old.children(),
+                    old.createdMillis(),
+                    millis,
+                    old.childrenChanged()));
         case CHECK -> {}
       }
     }
@@ -104,7 +109,8 @@ public final class VersionedTree {
         znode.version(),
         znode.children() + more,
         znode.createdMillis(),
-        znode.modifiedMillis(), latest + 1);
+        znode.modifiedMillis(),
+        latest + 1);
   }
 
   private static String parentOf(String path) {
