@@ -107,7 +107,7 @@ public final class Checker {
   }
 
   private Verdict answer(Question question, CheckOptions options, boolean explained) {
-    Fit fit = fitter.fit(question);
+    Fit fit = fit(question, options.safePoint());
     if (fit.error().isPresent()) {
       QueryError error = fit.error().get();
       return Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
@@ -127,6 +127,22 @@ public final class Checker {
           .withStats(Map.of("reason_millis", millisSince(start)));
     }
     return verdict;
+  }
+
+  /** Has the engine settle what fitting left in doubt, with the work that any budget allows. */
+  private Fit fit(Question question, SafePoint safePoint) {
+    Fit fit = fitter.fit(question, safePoint);
+    List<String> warnings = new ArrayList<>(fit.warnings());
+    for (Fit.Doubt doubt : fit.doubts()) {
+      Decision decision =
+          detector.decide(doubt.query(), ClockSkew.UNBOUNDED, new Budget(trace, 0, safePoint), CheckOptions.DEFAULT.workers());
+      if (decision instanceof Decision.Incomplete) {
+        warnings.add(doubt.ifUndecided());
+      } else if (decision instanceof Decision.Held == doubt.warnsIfHeld()) {
+        warnings.add(doubt.warning());
+      }
+    }
+    return new Fit(fit.query(), fit.error(), warnings.stream().distinct().toList(), List.of());
   }
 
   /** A {@code definitely} that is true at the empty cut gets that cut as its witness. */
@@ -150,7 +166,7 @@ public final class Checker {
    * @throws QueryError if the query does not fit the run
    */
   public Explanation explain(Question question, SafePoint safePoint) {
-    Fit fit = fitter.fit(question);
+    Fit fit = fit(question, safePoint);
     if (fit.error().isPresent()) {
       throw fit.error().get();
     }

@@ -29,39 +29,48 @@ record EmptyReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
     return owners;
   }
 
-  /** Whether the state is only ever that of a process without this variable or map. */
-  boolean isEmpty(StateRef state, String name, ScopedName scope, List<Guard> filters) {
+  /**
+   * Whether the state is only ever that of a process without this variable or map. It is "maybe"
+   * only in a query so large that it uses up the allowance.
+   */
+  ValueBounds isEmpty(StateRef state, String name, ScopedName scope, List<Guard> filters) {
     if (schema.isDeclaredUnset(name)) {
-      return false;
+      return ValueBounds.FALSE;
     }
     BitSet owners = owners(name);
     ScopedName chooser = ScopedName.origin(state, scope).chooser();
     if (chooser == null) {
-      return IntStream.of(schema.processes(state, scope)).noneMatch(owners::get);
+      return ValueBounds.of(IntStream.of(schema.processes(state, scope)).noneMatch(owners::get));
     }
     return selectsOnlyOthers(
         chooser, name, filters, () -> owners.get(ScopedName.process(state, scope, trace)));
   }
 
   /** Whether the message is only ever one without this field. */
-  boolean isEmpty(Expr.FieldOf read, ScopedName scope, List<Guard> filters) {
+  ValueBounds isEmpty(Expr.FieldOf read, ScopedName scope, List<Guard> filters) {
     Field field = trace.fields().get(read.field());
     ScopedName message = scope.find(read.message());
-    return !schema.isDeclaredUnset(read.field())
-        && selectsOnlyOthers(message, read.field(), filters, () -> field.isOn(message.subject));
+    return schema.isDeclaredUnset(read.field()) ? ValueBounds.FALSE : selectsOnlyOthers(message, read.field(), filters, () -> field.isOn(message.subject));
   }
 
   /** Filters that select nothing at all have a warning of their own. */
-  private boolean selectsOnlyOthers(
+  private ValueBounds selectsOnlyOthers(
       ScopedName chooser, String column, List<Guard> filters, BooleanSupplier hasColumn) {
     List<Guard> own =
         filters.stream()
             .filter(part -> dependsOnlyOn(chooser, part) && !reads(part.condition(), column))
             .toList();
-    GuardSolver solver = new GuardSolver(own, schema, evaluator);
-    return !solver.maySelect(chooser, hasColumn)
-        && solver.maySelect(chooser, () -> true)
-        && !evaluator.isExhausted();
+    ValueBounds found = passesOnlyOthers(chooser, own, hasColumn);
+    // Filters on a state and on its history make pairs of states. Those on the one name never do.
+    return found.isExact()
+        ? found
+        : passesOnlyOthers(chooser, own.stream().filter(part -> part.reads().size() == 1).toList(), hasColumn);
+  }
+
+  private ValueBounds passesOnlyOthers(ScopedName chooser, List<Guard> filters, BooleanSupplier hasColumn) {
+    GuardSolver solver = new GuardSolver(filters, schema, evaluator);
+    boolean empty = !solver.maySelect(chooser, hasColumn) && solver.maySelect(chooser, () -> true);
+    return evaluator.isExhausted() ? ValueBounds.MAYBE : ValueBounds.of(empty);
   }
 
   /** A state of the name's history is of the same process, and so counts as that name. */

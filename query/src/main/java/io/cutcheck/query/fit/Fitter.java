@@ -1,5 +1,6 @@
 package io.cutcheck.query.fit;
 
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Fit;
@@ -32,11 +33,19 @@ public final class Fitter {
   }
 
   public Fit fit(Question question) {
-    return fit(question.query(), question.unset(), question.skew());
+    return fit(question, SafePoint.ON_INTERRUPT);
+  }
+
+  public Fit fit(Question question, SafePoint safePoint) {
+    return fit(question.query(), question.unset(), question.skew(), safePoint);
   }
 
   /** {@code unset} has the types of the names that the run is allowed to lack. */
   public Fit fit(Query query, Map<String, UnsetType> unset, ClockSkew skew) {
+    return fit(query, unset, skew, SafePoint.ON_INTERRUPT);
+  }
+
+  private Fit fit(Query query, Map<String, UnsetType> unset, ClockSkew skew, SafePoint safePoint) {
     RunSchema schema = new RunSchema(trace, unset);
     try {
       ValueType type = query.modality().isPeak() ? ValueType.INTEGER : ValueType.BOOLEAN;
@@ -46,10 +55,11 @@ public final class Fitter {
         throw new QueryError(fault, query.predicate().span());
       }
     } catch (QueryError e) {
-      return new Fit(query, Optional.of(query.source().locate(e)), List.of());
+      return new Fit(query, Optional.of(query.source().locate(e)), List.of(), List.of());
     }
     List<String> warnings = new ArrayList<>(SelfContradictions.in(query));
-    warnings.addAll(QueryWarnings.about(query, schema, columns));
+    var found = QueryWarnings.about(query, schema, new IntervalEvaluator(schema, columns, safePoint));
+    warnings.addAll(found.warnings());
     if (trace.events().count() == 0) {
       warnings.add("this run has no events, so only its initial state was checked");
     }
@@ -58,7 +68,7 @@ public final class Fitter {
     }
     Expr resolved = withZeros(query.predicate(), schema);
     return new Fit(
-        query.asking(query.modality(), resolved), Optional.empty(), List.copyOf(warnings));
+        query.asking(query.modality(), resolved), Optional.empty(), List.copyOf(warnings), found.doubts());
   }
 
   /** Found once. The run's timestamps must all be comparable. */
@@ -90,7 +100,7 @@ public final class Fitter {
   }
 
   /** Replaces each read of something that the run lacks by its value. */
-  private static Expr withZeros(Expr expr, RunSchema schema) {
+  static Expr withZeros(Expr expr, RunSchema schema) {
     if (!schema.isAbsent(expr)) {
       return expr.mapChildren(child -> withZeros(child, schema));
     }

@@ -36,7 +36,7 @@ final class GuardSolver {
   private final Map<ScopedName, List<Expr>> reads = new LinkedHashMap<>();
   private final List<ScopedName> open;
 
-  /** It says "maybe" once the evaluator has used up its allowance. */
+  /** Begins a search. It says "maybe" once the evaluator has used up its allowance. */
   GuardSolver(List<Guard> given, RunSchema schema, IntervalEvaluator evaluator) {
     this.schema = schema;
     this.trace = schema.trace();
@@ -52,6 +52,17 @@ final class GuardSolver {
       }
     }
     this.open = List.copyOf(reads.keySet());
+    evaluator.begin(open.stream().filter(this::hasValuesToTry).count() <= 1);
+  }
+
+  /** A name that only says whose history is meant adds no combinations to try. */
+  private boolean hasValuesToTry(ScopedName name) {
+    return !reads.get(name).isEmpty()
+        || open.stream()
+            .noneMatch(
+                other ->
+                    other.domain instanceof Domain.StateHistory history
+                        && history.state().boundName().map(source -> other.outer.find(source)).orElse(null) == name);
   }
 
   private void addReads(Guard guard) {

@@ -1,5 +1,10 @@
 package io.cutcheck.query.fit;
 
+import io.cutcheck.query.meter.SafePoint;
+import java.util.Map;
+import java.util.IdentityHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.trace.MapVariable;
@@ -13,35 +18,63 @@ import java.util.function.LongBinaryOperator;
  * value that it could have. With nothing open and no aggregate inside, that is mostly one value.
  */
 final class IntervalEvaluator {
-  /** Enough for a filter of some size over every message or event, so fitting takes linear time. */
-  private static final long TERMS_PER_ITEM = 8;
+  /** Searches through one name's values take linear time, so only a huge query uses this up. */
+  private static final long SCANNING_TERMS_PER_ITEM = 256;
+
+  /** The engine is better at combinations of several names, so that search soon leaves them to it. */
+  private static final long JOINING_TERMS_PER_ITEM = 8;
 
   private static final long TERMS_FOR_ANY_RUN = 4_000_000;
+  private static final long TERMS_FOR_ANY_SEARCH = 20_000;
+  private static final int TERMS_BETWEEN_SAFE_POINTS = 1 << 16;
+
+  private static final class Allowance {
+    private long terms;
+
+    Allowance(long termsPerItem, Trace trace) {
+      terms = TERMS_FOR_ANY_RUN + termsPerItem * ((long) trace.events().count() + trace.messages().count());
+    }
+  }
 
   private final RunSchema schema;
   private final ReadBounds reads;
-  private long termsLeft;
+  private final SafePoint safePoint;
+  private final Map<Expr.InList, LongSet> lists = new IdentityHashMap<>();
+  private final Allowance scanning;
+  private final Allowance joining;
+  private Allowance left;
 
-  IntervalEvaluator(RunSchema schema, ColumnBounds columns) {
+  IntervalEvaluator(RunSchema schema, ColumnBounds columns, SafePoint safePoint) {
     Trace trace = schema.trace();
     this.schema = schema;
     this.reads = new ReadBounds(trace, columns);
-    long items = (long) trace.events().count() + trace.messages().count();
-    this.termsLeft = TERMS_FOR_ANY_RUN + TERMS_PER_ITEM * items;
+    this.safePoint = safePoint;
+    this.scanning = new Allowance(SCANNING_TERMS_PER_ITEM, trace);
+    this.joining = new Allowance(JOINING_TERMS_PER_ITEM, trace);
+    this.left = scanning;
+  }
+
+  /** Begins a search, which may do a little work however much the earlier ones have done. */
+  void begin(boolean linear) {
+    safePoint.reach();
+    left = linear ? scanning : joining;
+    left.terms = Math.max(left.terms, TERMS_FOR_ANY_SEARCH);
   }
 
   /** Counts other work as one term. */
   void charge() {
-    termsLeft--;
+    if (--left.terms % TERMS_BETWEEN_SAFE_POINTS == 0) {
+      safePoint.reach();
+    }
   }
 
-  /** Whether it has evaluated as many terms as one query may. Searches then give up. */
+  /** Whether the present search must give up. What it then answers says nothing. */
   boolean isExhausted() {
-    return termsLeft < 0;
+    return left.terms < 0;
   }
 
   ValueBounds of(Expr expr, ScopedName scope) {
-    termsLeft--;
+    charge();
     return switch (expr) {
       case Expr.IntegerLiteral literal -> ValueBounds.of(literal.value());
       case Expr.BooleanLiteral literal -> ValueBounds.of(literal.value());
@@ -137,6 +170,10 @@ final class IntervalEvaluator {
 
   private ValueBounds member(Expr.InList membership, ScopedName scope) {
     ValueBounds value = of(membership.value(), scope);
+    if (value.isExact() && !(membership.value() instanceof Expr.KeyName)) {
+      LongSet listed = lists.computeIfAbsent(membership, this::valuesOf);
+      return ValueBounds.of(listed.contains(value.low()) != membership.negated());
+    }
     ValueBounds found = ValueBounds.FALSE;
     for (Expr literal : membership.literals()) {
       ValueBounds left =
@@ -145,6 +182,10 @@ final class IntervalEvaluator {
       found = equal.low() + equal.high() > found.low() + found.high() ? equal : found;
     }
     return found.negatedIf(membership.negated());
+  }
+
+  private LongSet valuesOf(Expr.InList membership) {
+    return LongOpenHashSet.toSet(membership.literals().stream().mapToLong(literal -> of(literal, null).low()));
   }
 
   private ValueBounds arithmetic(Expr.Arithmetic term, ScopedName scope) {

@@ -1,5 +1,6 @@
 package io.cutcheck.query.fit;
 
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
@@ -30,7 +31,7 @@ final class OverflowCheck {
   private OverflowCheck(RunSchema schema, ColumnBounds columns, long terms) {
     this.schema = schema;
     this.trace = schema.trace();
-    this.reads = new IntervalEvaluator(schema, columns);
+    this.reads = new IntervalEvaluator(schema, columns, SafePoint.ON_INTERRUPT);
     this.termsLeft = terms;
   }
 

@@ -1,5 +1,12 @@
 package io.cutcheck.query.fit;
 
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import java.util.LinkedHashMap;
+import io.cutcheck.query.Fit;
+import io.cutcheck.query.fit.UnsetReads.Reached;
+import java.util.function.UnaryOperator;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
@@ -34,6 +41,7 @@ final class QueryWarnings {
   private final OccurringStrings strings;
   private final UnsetReads unsetReads;
   private final EmptyReads emptyReads;
+  private final Doubts doubts;
   private final Set<String> found = new LinkedHashSet<>();
 
   /**
@@ -57,21 +65,30 @@ final class QueryWarnings {
     }
   }
 
-  private QueryWarnings(Query query, RunSchema schema, ColumnBounds columns) {
+  private QueryWarnings(Query query, RunSchema schema, IntervalEvaluator evaluator) {
     this.query = query;
     this.schema = schema;
     this.trace = schema.trace();
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
-    this.evaluator = new IntervalEvaluator(schema, columns);
+    this.evaluator = evaluator;
+    this.doubts = new Doubts(query, schema);
     this.strings = new OccurringStrings(schema, trace);
     this.unsetReads = new UnsetReads(schema, trace, evaluator);
     this.emptyReads = new EmptyReads(schema, trace, evaluator);
   }
 
-  static List<String> about(Query query, RunSchema schema, ColumnBounds columns) {
-    QueryWarnings warnings = new QueryWarnings(query, schema, columns);
+  static QueryWarnings about(Query query, RunSchema schema, IntervalEvaluator evaluator) {
+    QueryWarnings warnings = new QueryWarnings(query, schema, evaluator);
     warnings.visit(query.predicate(), new Position(null, List.of(), null, List.of(), false));
-    return warnings.found.stream().limit(MOST_WARNINGS).toList();
+    return warnings;
+  }
+
+  List<String> warnings() {
+    return found.stream().limit(MOST_WARNINGS).toList();
+  }
+
+  List<Fit.Doubt> doubts() {
+    return doubts.all();
   }
 
   private void visit(Expr expr, Position place) {
@@ -161,11 +178,8 @@ final class QueryWarnings {
       if (clause.filter().orElse(null) instanceof Expr condition) {
         Guard filter = new Guard(condition, true, scope);
         visit(condition, place);
-        if (!absent && !readsAbsent(filter) && !maySelect(filter)) {
-          found.add(
-              "the filter "
-                  + query.quote(condition.span())
-                  + " never selects anything in this run");
+        if (!absent && !readsAbsent(filter)) {
+          checkSelects(filter);
         }
         place = place.within(List.of(filter), false);
       }
@@ -180,17 +194,37 @@ final class QueryWarnings {
         || filter.reads().keySet().stream().anyMatch(name -> schema.isAbsent(name.domain));
   }
 
-  private boolean maySelect(Guard filter) {
+  private void checkSelects(Guard filter) {
     Domain domain = filter.scope().domain;
     boolean empty =
         domain instanceof Domain.ProcessPairs
             ? schema.processes(domain).length < 2
             : !solver(List.of()).anySubject(filter.scope(), _ -> true);
     List<Guard> parts = filter.parts();
-    // Each part alone first: one that fails spares the search through the combinations.
-    return !empty
-        && parts.stream().allMatch(part -> solver(List.of(part)).maySatisfy())
-        && (parts.size() == 1 || solver(parts).maySatisfy());
+    // The parts on each set of names first: if those fail, that spares the search through more.
+    var groups =
+        parts.stream().collect(groupingBy(part -> part.reads().keySet(), LinkedHashMap::new, toList()));
+    boolean selects =
+        !empty
+            && groups.entrySet().stream()
+                .sorted(comparingInt(group -> group.getKey().size()))
+                .allMatch(group -> solver(group.getValue()).maySatisfy())
+            && (groups.size() == 1 || solver(parts).maySatisfy());
+    String subject = "the filter " + query.quote(filter.condition().span());
+    String warning = subject + " never selects anything in this run";
+    if (!selects) {
+      found.add(warning);
+    } else if (evaluator.isExhausted()) {
+      String undecided = notWorkedOut(subject + " ever selects anything");
+      if (!doubts.add(parts, filter.scope(), false, warning, undecided)) {
+        found.add(undecided);
+      }
+    }
+  }
+
+  /** Silence would say that all is well. */
+  private static String notWorkedOut(String question) {
+    return "it is too much work to find out whether " + question + " in this run; simplify the query, or split it";
   }
 
   private void visitKey(Expr.MapRef map, Expr key, Position place) {
@@ -240,26 +274,46 @@ final class QueryWarnings {
   private void checkIsSet(Expr.VariableOf read, Position place) {
     String name = read.variable();
     ValueType type = schema.variableType(name);
-    BitSet never =
+    Reached never =
         place.compared() && type == ValueType.INTEGER
             ? unsetReads.neverSet(read, place.scope(), place.allGuards())
-            : new BitSet();
-    if (never.isEmpty()) {
+            : Reached.surely(new BitSet());
+    warnOfUnset(
+        never,
+        read,
+        place,
+        where ->
+            "%s reads as 0 for %s, where %s is never set; leave such processes out, or log it in init"
+                .formatted(query.quote(read.span()), where, Json.quote(name)));
+    if (never.processes().isEmpty() || !never.unjudged().isEmpty()) {
       checkIsHad(read.state(), name, read.span(), place);
-    } else {
-      found.add(
-          "%s reads as 0 for %s, where %s is never set; leave such processes out, or log it in init"
-              .formatted(query.quote(read.span()), some(never), Json.quote(name)));
     }
     // A log of our own format says what init leaves out: the type's zero. An import can't know.
     if (imported) {
-      BitSet late = unsetReads.setLate(read, place.scope(), place.allGuards());
       String zero = type == ValueType.STRING ? "\"\"" : type == ValueType.INTEGER ? "0" : "false";
-      if (!late.isEmpty()) {
-        found.add(
-            "%s has no value on %s until an event sets it, and reads as %s; give one with \"import ... --init %s=VALUE\""
-                .formatted(Json.quote(name), some(late), zero, name));
-      }
+      warnOfUnset(
+          unsetReads.setLate(read, place.scope(), place.allGuards()),
+          read,
+          place,
+          where ->
+              "%s has no value on %s until an event sets it, and reads as %s; give one with \"import ... --init %s=VALUE\""
+                  .formatted(Json.quote(name), where, zero, name));
+    }
+  }
+
+  private void warnOfUnset(Reached reached, Expr read, Position place, UnaryOperator<String> warning) {
+    if (reached.processes().isEmpty()) {
+      return;
+    }
+    String where = some(reached.processes());
+    if (reached.unjudged().isEmpty()) {
+      found.add(warning.apply(where));
+      return;
+    }
+    String ifHeld = warning.apply(reached.processes().cardinality() == 1 ? where : "some of " + where);
+    String undecided = notWorkedOut(query.quote(read.span()) + " is read where it has no value");
+    if (!doubts.add(reached.unjudged(), place.scope(), true, ifHeld, undecided)) {
+      found.add(undecided);
     }
   }
 
@@ -268,7 +322,7 @@ final class QueryWarnings {
   }
 
   private void checkIsHad(Expr.StateRef state, String name, Span read, Position place) {
-    if (emptyReads.isEmpty(state, name, place.scope(), place.filters())) {
+    if (isSure(emptyReads.isEmpty(state, name, place.scope(), place.filters()), read)) {
       found.add(
           "%s is read only on processes that never have %s, unlike %s%s"
               .formatted(
@@ -277,11 +331,18 @@ final class QueryWarnings {
   }
 
   private void checkIsCarried(Expr.FieldOf read, Position place) {
-    if (emptyReads.isEmpty(read, place.scope(), place.filters())) {
+    if (isSure(emptyReads.isEmpty(read, place.scope(), place.filters()), read.span())) {
       found.add(
           "%s is read only on messages that never have %s%s"
               .formatted(query.quote(read.span()), Json.quote(read.field()), IF_MEANT));
     }
+  }
+
+  private boolean isSure(ValueBounds empty, Span read) {
+    if (!empty.isExact()) {
+      found.add(notWorkedOut(query.quote(read) + " is ever read on something that has it"));
+    }
+    return empty.equals(ValueBounds.TRUE);
   }
 
   private String some(BitSet processes) {

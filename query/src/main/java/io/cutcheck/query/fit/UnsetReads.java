@@ -1,5 +1,6 @@
 package io.cutcheck.query.fit;
 
+import java.util.stream.Stream;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
@@ -15,14 +16,26 @@ import java.util.stream.IntStream;
  * and conditions around the read, which is how users leave such processes out.
  */
 record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
+  /**
+   * The processes on which the variable is read.
+   *
+   * @param unjudged empty, unless the search has given up. The read is then on those of the
+   *     processes, if any, that these guards let through
+   */
+  record Reached(BitSet processes, List<Guard> unjudged) {
+    static Reached surely(BitSet processes) {
+      return new Reached(processes, List.of());
+    }
+  }
+
   /** The processes that are read and never set the variable. */
-  BitSet neverSet(Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
+  Reached neverSet(Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
     Variable variable = trace.variables().get(read.variable());
     return readAmong(p -> variable.first(p) == variable.first(p + 1), read, scope, guards);
   }
 
   /** The processes that set the variable, but may be read before they first do. */
-  BitSet setLate(Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
+  Reached setLate(Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
     Variable variable = trace.variables().get(read.variable());
     int earliest =
         switch (read.state()) {
@@ -40,20 +53,41 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
         guards);
   }
 
-  private BitSet readAmong(
+  private Reached readAmong(
       IntPredicate lacks, Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
     BitSet lacking = new BitSet();
     IntStream.of(schema.processes(read.state(), scope)).filter(lacks).forEach(lacking::set);
     ScopedName chooser = ScopedName.origin(read.state(), scope).chooser();
     if (chooser == null || lacking.isEmpty()) {
-      return lacking;
+      return Reached.surely(lacking);
     }
     List<Guard> relevant =
         guards.stream()
             .flatMap(guard -> guard.parts().stream())
             .filter(part -> part.reads().containsKey(chooser))
             .toList();
-    GuardSolver solver = new GuardSolver(relevant, schema, evaluator);
+    // The guards on this name alone are exact, and leave fewer processes to combine with others.
+    List<Guard> own = relevant.stream().filter(part -> part.reads().size() == 1).toList();
+    BitSet reached = passing(own, lacking, read, scope);
+    if (!evaluator.isExhausted() && !reached.isEmpty() && own.size() < relevant.size()) {
+      lacking = reached;
+      reached = passing(relevant, lacking, read, scope);
+    }
+    if (!reached.isEmpty() || !evaluator.isExhausted()) {
+      return Reached.surely(reached);
+    }
+    List<Expr> names =
+        lacking.stream()
+            .<Expr>mapToObj(p -> new Expr.StringLiteral(trace.processNames().get(p), read.span()))
+            .toList();
+    var isLacking = new Expr.InList(new Expr.NameOf(read.state(), read.span()), names, false, read.span());
+    return new Reached(lacking, Stream.concat(relevant.stream(), Stream.of(new Guard(isLacking, true, scope))).toList());
+  }
+
+  private BitSet passing(List<Guard> guards, BitSet processes, Expr.VariableOf read, ScopedName scope) {
+    ScopedName chooser = ScopedName.origin(read.state(), scope).chooser();
+    GuardSolver solver = new GuardSolver(guards, schema, evaluator);
+    BitSet lacking = (BitSet) processes.clone();
     BitSet reached = new BitSet();
     solver.anySubject(
         chooser,
