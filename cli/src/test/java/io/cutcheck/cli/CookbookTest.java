@@ -1,5 +1,7 @@
 package io.cutcheck.cli;
 
+import java.util.Iterator;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.check.CheckOptions;
@@ -53,6 +55,18 @@ class CookbookTest {
       reads_go_back         | backup | "version":1 | "version":0
       """;
 
+  /** The same bugs in forms that a recipe once missed. A line may have several edits. */
+  private static final String DISGUISED_BUGS =
+      """
+      election_safety      | n3 | "role":"follower","term":0 | "role":"leader","term":1 | "set":{"term":2, | "set":{"role":"follower","term":2,
+      leader_append_only   | n2 | "set":{"applied":2, | "set":{"log_term":{"1":2},"applied":2,
+      log_matching         | n3 | "state_hash":0} | "state_hash":0,"log_term":{"2":2},"log_hash":{"2":666}} | "set":{"term":2, | "set":{"log_term":null,"log_hash":null,"term":2,
+      leader_completeness  | n3 | "commit":0 | "commit":1,"log_term":{"1":0},"log_hash":{"1":666}
+      state_machine_safety | n3 | "applied":0,"state_hash":0 | "applied":1,"state_hash":66 | "set":{"term":2, | "set":{"applied":0,"state_hash":0,"term":2,
+      atomicity            | bank-a | {"t2":"aborted"} | {"t1":null,"t2":"aborted"} | bank-b | "t2":"aborted" | "t1":"aborted","t2":"aborted"
+      commit_without_votes | bank-b | "kind":"yes","txn":"t1" | "kind":"no","txn":"t1" | bank-a | "send":[{"id":"yes1a" | "send":[{"id":"again","to":"coordinator","data":{"kind":"yes","txn":"t1"}},{"id":"yes1a" | coordinator | ["yes1a", | ["again","yes1a",
+      """;
+
   record Entry(String example, Question question) {
     @Override
     public String toString() {
@@ -93,6 +107,49 @@ class CookbookTest {
     assertThat(check(logs, recipe.question).isUnexpected()).isTrue();
   }
 
+  static Stream<String> disguisedBugs() {
+    return DISGUISED_BUGS.lines();
+  }
+
+  @ParameterizedTest
+  @MethodSource("disguisedBugs")
+  void aDisguisedBugIsFound(String line) throws Exception {
+    Iterator<String> bug = List.of(line.split(" *\\| ")).iterator();
+    Entry recipe = recipe(bug.next());
+    Map<String, String> logs = logsOf(recipe);
+    String file = null;
+    while (bug.hasNext()) {
+      String next = bug.next();
+      if (logs.containsKey(next + ".jsonl")) {
+        file = next + ".jsonl";
+      } else {
+        assertThat(logs.get(file)).contains(next);
+        logs.put(file, logs.get(file).replace(next, bug.next()));
+      }
+    }
+    assertThat(check(logs, recipe.question).isUnexpected()).isTrue();
+  }
+
+  @Test
+  void aReadIsStaleThoughItIsSentByTheEventThatHearsOfTheWrite() throws Exception {
+    String client =
+        """
+        {"ts":2,"recv":["w"],"send":[{"id":"r","to":"server","data":{"kind":"read","key":"x","request":1}}]}
+        {"ts":4,"recv":["v"]}
+        """;
+    String server =
+        """
+        {"ts":1,"send":[{"id":"w","to":"client","data":{"kind":"written","key":"x","version":1}}]}
+        {"ts":3,"recv":["r"],"send":[{"id":"v","to":"client","data":{"kind":"value","request":1,"version":0}}]}
+        """;
+    Map<String, String> logs = Map.of("client.jsonl", client, "server.jsonl", server);
+    assertThat(check(logs, recipe("stale_read").question).isUnexpected()).isTrue();
+  }
+
+  private static Entry recipe(String name) throws Exception {
+    return recipes().stream().filter(it -> it.toString().equals(name)).findAny().orElseThrow();
+  }
+
   private static Verdict check(Map<String, String> logs, Question question) throws Exception {
     Trace trace = Traces.read(RunSource.ofLogs("example", logs));
     Verdict verdict = new Checker(trace).check(question, CheckOptions.DEFAULT);
@@ -111,4 +168,5 @@ class CookbookTest {
     }
     return logs;
   }
+
 }

@@ -1,0 +1,31 @@
+# The shipped suites and the cookbook passed the bugs that they name
+
+## How it showed
+
+Runs with a forgotten commit, an outcome that changed across a crash, a stale append, a leader from `init`, or one vote counted twice passed
+with `--strict`.
+
+## Cause
+
+The queries asked about one moment where the property is about "ever", ranged over `events`, which has no initial states, or counted
+messages for senders.
+
+## Fix
+
+Every query was read against its description. These changed, in `suites/` and the cookbook alike:
+- atomicity, final outcomes, election safety, log matching, leader completeness and state machine safety range over `history`;
+- leader append-only also compares an entry's term;
+- `commit_without_votes` counts participants;
+- `stale_read` includes a read that is sent by the event that hears of the write;
+- `quorum_lost` and `majority_falls_behind_the_holder` no longer assume a number of replicas.
+
+## Test
+
+`SharedSuitesTest`, through seven new runs under `fails_on`, and `CookbookTest.aDisguisedBugIsFound` and
+`aReadIsStaleThoughItIsSentByTheEventThatHearsOfTheWrite`.
+
+## Cost
+
+On a healthy payments run of 512 processes and 2 million events, all eleven questions of the two suites are still `never_held`, confirmed in
+full, with no warning, in about the same time. With all bugs planted they took 8 s for 4 s (one run each). A copy of the old suites stays as
+it was.
