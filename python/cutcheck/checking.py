@@ -42,12 +42,13 @@ def check(run, *queries, suite=None, expect=None, params=None, only=(), strict=T
             suite = Path(scratch, "queries.toml")
             suite.write_text(_suite_text(queries, expect), encoding="utf-8")
         command = [find_program(), "check", run, "--suite", suite, *options]
-        command += [f"--param={name}={json.dumps(value, ensure_ascii=False)}" for name, value in (params or {}).items()]
-        command += [f"--only={glob}" for glob in ([only] if isinstance(only, str) else only)]
+        # The program reads its arguments as UTF-8, whatever this process's locale is.
+        command += [f"--param={name}={json.dumps(value, ensure_ascii=False)}".encode() for name, value in (params or {}).items()]
+        command += [f"--only={glob}".encode() for glob in ([only] if isinstance(only, str) else only)]
         command += ["--strict"] if strict else []
         command += ["--html", page] if page else []
         done = subprocess.run(
-            [str(word) for word in command],
+            [word if isinstance(word, bytes) else str(word) for word in command],
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             encoding="utf-8",

@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST;
 
@@ -81,6 +82,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Some languages have digits and capitals of their own, which would get into reports and names.
+    Locale.setDefault(Locale.ROOT);
     PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
     PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
     int exit = ExitCode.FAILED.number();
@@ -100,6 +103,7 @@ public final class Main {
     }
     int exit;
     try {
+      ArgumentEncoding.requireIntact(arguments);
       exit =
           commandLine(arguments)
               .setOut(out)

@@ -1,5 +1,7 @@
 package io.cutcheck.junit;
 
+import java.nio.charset.Charset;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
@@ -20,6 +22,9 @@ import org.junit.jupiter.api.extension.ExtensionConfigurationException;
 final class CheckProcess {
   /** The higher exit codes mean that the program failed, and say nothing about the run. */
   private static final int HIGHEST_VERDICT_EXIT = 3;
+
+  /** Until then the default character set was also that of arguments. */
+  private static final int FIRST_JAVA_WITH_UTF8 = 18;
 
   /** As in " ok most_credits measured 1,200 (sum)". */
   private static final Pattern PEAK = Pattern.compile("(?m)^  \\S+ +(.+?) +measured (-?[0-9,]+)");
@@ -48,6 +53,7 @@ final class CheckProcess {
     if (annotation.strict()) {
       words.add("--strict");
     }
+    words.forEach(CheckProcess::requirePassable);
     Process process =
         new ProcessBuilder(words).redirectErrorStream(true).redirectOutput(output.toFile()).start();
     int exit;
@@ -70,6 +76,18 @@ final class CheckProcess {
   /** The values of the peaks that its checks have measured, by name. */
   Map<String, String> peaks() {
     return peaks;
+  }
+
+  /** Java passes arguments in the locale's character set, with a "?" for whatever that lacks. */
+  private static void requirePassable(String word) {
+    String charset =
+        Runtime.version().feature() < FIRST_JAVA_WITH_UTF8
+            ? Charset.defaultCharset().name()
+            : System.getProperty("sun.jnu.encoding");
+    if (!UTF_8.name().equals(charset) && !US_ASCII.newEncoder().canEncode(word)) {
+      throw new ExtensionConfigurationException(
+          "can't pass " + word + " to cutcheck in the character set " + charset + "; run the tests with LC_ALL=C.UTF-8");
+    }
   }
 
   private static String findProgram() throws IOException {
