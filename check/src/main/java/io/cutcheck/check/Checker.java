@@ -135,7 +135,11 @@ public final class Checker {
     List<String> warnings = new ArrayList<>(fit.warnings());
     for (Fit.Doubt doubt : fit.doubts()) {
       Decision decision =
-          detector.decide(doubt.query(), ClockSkew.UNBOUNDED, new Budget(trace, 0, safePoint), CheckOptions.DEFAULT.workers());
+          detector.decide(
+              doubt.query(),
+              ClockSkew.UNBOUNDED,
+              new Budget(trace, 0, safePoint),
+              CheckOptions.DEFAULT.workers());
       if (decision instanceof Decision.Incomplete) {
         warnings.add(doubt.ifUndecided());
       } else if (decision instanceof Decision.Held == doubt.warnsIfHeld()) {

@@ -29,7 +29,12 @@ class LargeRunWarningsTest {
       log.append(send.formatted("commit", txn, txn == PAYMENTS / 2 ? 9 : txn % 8));
     }
     return new RandomRun(
-        "payments", Map.of("gw.jsonl", log.toString(), "shard.jsonl", "{\"init\":{\"balance\":1,\"open\":true}}\n"));
+        "payments",
+        Map.of(
+            "gw.jsonl",
+            log.toString(),
+            "shard.jsonl",
+            "{\"init\":{\"balance\":1,\"open\":true}}\n"));
   }
 
   private static List<String> warnings(String predicate) {
@@ -49,7 +54,9 @@ class LargeRunWarningsTest {
           any(sender(m).balance < 0 for m in sent for n in sent if n.txn == m.txn and n.shard > m.shard) @ reads as 0 for gw
           """)
   void aSlipIsNoticed(String predicate, String warning) {
-    assertThat(warnings(predicate.replace("JOIN", JOIN))).anyMatch(it -> it.contains(warning)).noneMatch(it -> it.contains("too much work"));
+    assertThat(warnings(predicate.replace("JOIN", JOIN)))
+        .anyMatch(it -> it.contains(warning))
+        .noneMatch(it -> it.contains("too much work"));
   }
 
   @Test
@@ -68,6 +75,9 @@ class LargeRunWarningsTest {
 
   @Test
   void whatIsNotWorkedOutIsSaid() {
-    assertThat(warnings((JOIN + " or ").repeat(17) + "false")).singleElement().asString().contains("too much work");
+    assertThat(warnings((JOIN + " or ").repeat(17) + "false"))
+        .singleElement()
+        .asString()
+        .contains("too much work");
   }
 }

@@ -13,7 +13,9 @@ final class ArgumentEncoding {
     String charset = System.getProperty("sun.jnu.encoding");
     for (String argument : arguments) {
       if (!"UTF-8".equals(charset) && argument.chars().anyMatch(c -> c > Byte.MAX_VALUE)) {
-        throw refusal(argument, "is not ASCII, and Java reads arguments as " + charset + " here; set LC_ALL=C.UTF-8");
+        throw refusal(
+            argument,
+            "is not ASCII, and Java reads arguments as " + charset + " here; set LC_ALL=C.UTF-8");
       } else if (argument.indexOf(UNDECODABLE) >= 0) {
         throw refusal(argument, "is not valid UTF-8; convert it");
       }

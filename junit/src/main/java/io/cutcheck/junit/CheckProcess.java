@@ -1,12 +1,12 @@
 package io.cutcheck.junit;
 
-import java.nio.charset.Charset;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -86,7 +86,11 @@ final class CheckProcess {
             : System.getProperty("sun.jnu.encoding");
     if (!UTF_8.name().equals(charset) && !US_ASCII.newEncoder().canEncode(word)) {
       throw new ExtensionConfigurationException(
-          "can't pass " + word + " to cutcheck in the character set " + charset + "; run the tests with LC_ALL=C.UTF-8");
+          "can't pass "
+              + word
+              + " to cutcheck in the character set "
+              + charset
+              + "; run the tests with LC_ALL=C.UTF-8");
     }
   }
 

@@ -15,7 +15,11 @@ class CheckProcessTest {
   static final class Caller {
     public static void main(String[] folder) throws Exception {
       new CheckProcess(Optional.of("true"), Path.of(folder[0], "run"))
-          .failure(Path.of("suite.toml"), List.of("--param=zone=Z\u00fcrich"), Caller.class.getAnnotation(Cutcheck.class), 1);
+          .failure(
+              Path.of("suite.toml"),
+              List.of("--param=zone=Z\u00fcrich"),
+              Caller.class.getAnnotation(Cutcheck.class),
+              1);
     }
   }
 
@@ -27,8 +31,15 @@ class CheckProcessTest {
 
   private static String outputUnder(String locale, Path folder) throws Exception {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    var command = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), Caller.class.getName(), folder.toString());
+    var command =
+        new ProcessBuilder(
+            java,
+            "-cp",
+            System.getProperty("java.class.path"),
+            Caller.class.getName(),
+            folder.toString());
     command.environment().put("LC_ALL", locale);
-    return new String(command.redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);
+    return new String(
+        command.redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);
   }
 }

@@ -13,7 +13,8 @@ import java.util.Optional;
  *     map that the run lacks, and then has no members.
  * @param doubts the warnings that only the engine can work out
  */
-public record Fit(Query query, Optional<QueryError> error, List<String> warnings, List<Doubt> doubts) {
+public record Fit(
+    Query query, Optional<QueryError> error, List<String> warnings, List<Doubt> doubts) {
   /**
    * A warning that depends on whether another query, which fits the run too, possibly holds.
    *

@@ -34,12 +34,19 @@ final class Doubts {
   }
 
   /** Returns false if there are too many. The guards are of this scope, or of those around it. */
-  boolean add(List<Guard> guards, ScopedName scope, boolean warnsIfHeld, String warning, String ifUndecided) {
+  boolean add(
+      List<Guard> guards,
+      ScopedName scope,
+      boolean warnsIfHeld,
+      String warning,
+      String ifUndecided) {
     if (doubts.size() == MOST) {
       return false;
     }
     Expr together = Fitter.withZeros(together(guards, scope), schema);
-    return doubts.add(new Fit.Doubt(query.asking(Modality.POSSIBLY, together), warnsIfHeld, warning, ifUndecided));
+    return doubts.add(
+        new Fit.Doubt(
+            query.asking(Modality.POSSIBLY, together), warnsIfHeld, warning, ifUndecided));
   }
 
   /** An aggregate for each clause, so that a name hides just what it hides in the query. */
@@ -48,7 +55,9 @@ final class Doubts {
     // As in the search, what depends on another aggregate is not judged by it.
     List<Guard> guards =
         given.stream()
-            .filter(guard -> guard.condition().descendants().noneMatch(Expr.Aggregate.class::isInstance))
+            .filter(
+                guard ->
+                    guard.condition().descendants().noneMatch(Expr.Aggregate.class::isInstance))
             .toList();
     Set<Expr.Domain> read = new HashSet<>();
     guards.forEach(guard -> guard.reads().keySet().forEach(name -> read.add(name.domain)));

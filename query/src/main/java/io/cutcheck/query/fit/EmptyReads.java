@@ -50,7 +50,9 @@ record EmptyReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
   ValueBounds isEmpty(Expr.FieldOf read, ScopedName scope, List<Guard> filters) {
     Field field = trace.fields().get(read.field());
     ScopedName message = scope.find(read.message());
-    return schema.isDeclaredUnset(read.field()) ? ValueBounds.FALSE : selectsOnlyOthers(message, read.field(), filters, () -> field.isOn(message.subject));
+    return schema.isDeclaredUnset(read.field())
+        ? ValueBounds.FALSE
+        : selectsOnlyOthers(message, read.field(), filters, () -> field.isOn(message.subject));
   }
 
   /** Filters that select nothing at all have a warning of their own. */
@@ -64,10 +66,12 @@ record EmptyReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
     // Filters on a state and on its history make pairs of states. Those on the one name never do.
     return found.isExact()
         ? found
-        : passesOnlyOthers(chooser, own.stream().filter(part -> part.reads().size() == 1).toList(), hasColumn);
+        : passesOnlyOthers(
+            chooser, own.stream().filter(part -> part.reads().size() == 1).toList(), hasColumn);
   }
 
-  private ValueBounds passesOnlyOthers(ScopedName chooser, List<Guard> filters, BooleanSupplier hasColumn) {
+  private ValueBounds passesOnlyOthers(
+      ScopedName chooser, List<Guard> filters, BooleanSupplier hasColumn) {
     GuardSolver solver = new GuardSolver(filters, schema, evaluator);
     boolean empty = !solver.maySelect(chooser, hasColumn) && solver.maySelect(chooser, () -> true);
     return evaluator.isExhausted() ? ValueBounds.MAYBE : ValueBounds.of(empty);

@@ -1,6 +1,5 @@
 package io.cutcheck.query.fit;
 
-import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Fit;
@@ -9,6 +8,7 @@ import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.SelfContradictions;
 import io.cutcheck.query.UnsetType;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
@@ -58,7 +58,8 @@ public final class Fitter {
       return new Fit(query, Optional.of(query.source().locate(e)), List.of(), List.of());
     }
     List<String> warnings = new ArrayList<>(SelfContradictions.in(query));
-    var found = QueryWarnings.about(query, schema, new IntervalEvaluator(schema, columns, safePoint));
+    var found =
+        QueryWarnings.about(query, schema, new IntervalEvaluator(schema, columns, safePoint));
     warnings.addAll(found.warnings());
     if (trace.events().count() == 0) {
       warnings.add("this run has no events, so only its initial state was checked");
@@ -68,7 +69,10 @@ public final class Fitter {
     }
     Expr resolved = withZeros(query.predicate(), schema);
     return new Fit(
-        query.asking(query.modality(), resolved), Optional.empty(), List.copyOf(warnings), found.doubts());
+        query.asking(query.modality(), resolved),
+        Optional.empty(),
+        List.copyOf(warnings),
+        found.doubts());
   }
 
   /** Found once. The run's timestamps must all be comparable. */

@@ -62,7 +62,12 @@ final class GuardSolver {
             .noneMatch(
                 other ->
                     other.domain instanceof Domain.StateHistory history
-                        && history.state().boundName().map(source -> other.outer.find(source)).orElse(null) == name);
+                        && history
+                                .state()
+                                .boundName()
+                                .map(source -> other.outer.find(source))
+                                .orElse(null)
+                            == name);
   }
 
   private void addReads(Guard guard) {

@@ -1,16 +1,16 @@
 package io.cutcheck.query.fit;
 
-import io.cutcheck.query.meter.SafePoint;
-import java.util.Map;
-import java.util.IdentityHashMap;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongBinaryOperator;
 
 /**
@@ -21,7 +21,9 @@ final class IntervalEvaluator {
   /** Searches through one name's values take linear time, so only a huge query uses this up. */
   private static final long SCANNING_TERMS_PER_ITEM = 256;
 
-  /** The engine is better at combinations of several names, so that search soon leaves them to it. */
+  /**
+   * The engine is better at combinations of several names, so that search soon leaves them to it.
+   */
   private static final long JOINING_TERMS_PER_ITEM = 8;
 
   private static final long TERMS_FOR_ANY_RUN = 4_000_000;
@@ -32,7 +34,9 @@ final class IntervalEvaluator {
     private long terms;
 
     Allowance(long termsPerItem, Trace trace) {
-      terms = TERMS_FOR_ANY_RUN + termsPerItem * ((long) trace.events().count() + trace.messages().count());
+      terms =
+          TERMS_FOR_ANY_RUN
+              + termsPerItem * ((long) trace.events().count() + trace.messages().count());
     }
   }
 
@@ -185,7 +189,8 @@ final class IntervalEvaluator {
   }
 
   private LongSet valuesOf(Expr.InList membership) {
-    return LongOpenHashSet.toSet(membership.literals().stream().mapToLong(literal -> of(literal, null).low()));
+    return LongOpenHashSet.toSet(
+        membership.literals().stream().mapToLong(literal -> of(literal, null).low()));
   }
 
   private ValueBounds arithmetic(Expr.Arithmetic term, ScopedName scope) {

@@ -1,10 +1,10 @@
 package io.cutcheck.query.fit;
 
-import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.QueryError;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;

@@ -3,25 +3,26 @@ package io.cutcheck.query.fit;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
-import java.util.LinkedHashMap;
-import io.cutcheck.query.Fit;
-import io.cutcheck.query.fit.UnsetReads.Reached;
-import java.util.function.UnaryOperator;
+
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Fit;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.SpellingHint;
+import io.cutcheck.query.fit.UnsetReads.Reached;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Finds the signs that a valid query does not say what was meant: a string, key or label that never
@@ -203,7 +204,8 @@ final class QueryWarnings {
     List<Guard> parts = filter.parts();
     // The parts on each set of names first: if those fail, that spares the search through more.
     var groups =
-        parts.stream().collect(groupingBy(part -> part.reads().keySet(), LinkedHashMap::new, toList()));
+        parts.stream()
+            .collect(groupingBy(part -> part.reads().keySet(), LinkedHashMap::new, toList()));
     boolean selects =
         !empty
             && groups.entrySet().stream()
@@ -224,7 +226,9 @@ final class QueryWarnings {
 
   /** Silence would say that all is well. */
   private static String notWorkedOut(String question) {
-    return "it is too much work to find out whether " + question + " in this run; simplify the query, or split it";
+    return "it is too much work to find out whether "
+        + question
+        + " in this run; simplify the query, or split it";
   }
 
   private void visitKey(Expr.MapRef map, Expr key, Position place) {
@@ -301,7 +305,8 @@ final class QueryWarnings {
     }
   }
 
-  private void warnOfUnset(Reached reached, Expr read, Position place, UnaryOperator<String> warning) {
+  private void warnOfUnset(
+      Reached reached, Expr read, Position place, UnaryOperator<String> warning) {
     if (reached.processes().isEmpty()) {
       return;
     }
@@ -310,7 +315,8 @@ final class QueryWarnings {
       found.add(warning.apply(where));
       return;
     }
-    String ifHeld = warning.apply(reached.processes().cardinality() == 1 ? where : "some of " + where);
+    String ifHeld =
+        warning.apply(reached.processes().cardinality() == 1 ? where : "some of " + where);
     String undecided = notWorkedOut(query.quote(read.span()) + " is read where it has no value");
     if (!doubts.add(reached.unjudged(), place.scope(), true, ifHeld, undecided)) {
       found.add(undecided);

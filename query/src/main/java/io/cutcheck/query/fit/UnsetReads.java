@@ -1,6 +1,5 @@
 package io.cutcheck.query.fit;
 
-import java.util.stream.Stream;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
@@ -10,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the processes on which a query reads a variable that has no value. It respects the filters
@@ -80,11 +80,15 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
         lacking.stream()
             .<Expr>mapToObj(p -> new Expr.StringLiteral(trace.processNames().get(p), read.span()))
             .toList();
-    var isLacking = new Expr.InList(new Expr.NameOf(read.state(), read.span()), names, false, read.span());
-    return new Reached(lacking, Stream.concat(relevant.stream(), Stream.of(new Guard(isLacking, true, scope))).toList());
+    var isLacking =
+        new Expr.InList(new Expr.NameOf(read.state(), read.span()), names, false, read.span());
+    return new Reached(
+        lacking,
+        Stream.concat(relevant.stream(), Stream.of(new Guard(isLacking, true, scope))).toList());
   }
 
-  private BitSet passing(List<Guard> guards, BitSet processes, Expr.VariableOf read, ScopedName scope) {
+  private BitSet passing(
+      List<Guard> guards, BitSet processes, Expr.VariableOf read, ScopedName scope) {
     ScopedName chooser = ScopedName.origin(read.state(), scope).chooser();
     GuardSolver solver = new GuardSolver(guards, schema, evaluator);
     BitSet lacking = (BitSet) processes.clone();
