@@ -62,6 +62,7 @@ final class JobAttempt {
   private Report header;
   private boolean news;
   private boolean wanted = true;
+  private boolean takenAway;
   private String failure;
   private boolean hasFailedBefore;
   private volatile JobProgress progress = new JobProgress(-1, "loading the run");
@@ -167,6 +168,7 @@ final class JobAttempt {
   private synchronized void decided(int at, Verdict verdict) {
     verdicts.set(at, verdict);
     news = true;
+    permit.progressSaved();
     close(at);
   }
 
@@ -215,6 +217,19 @@ final class JobAttempt {
     permit.cancel();
   }
 
+  /** Cancels it because another node has the job now. */
+  void takeAway() {
+    synchronized (this) {
+      wanted = false;
+      takenAway = true;
+    }
+    permit.takeAway();
+  }
+
+  synchronized boolean wasTakenAway() {
+    return takenAway;
+  }
+
   /** The verdicts so far, if there are new ones since this was last asked, or in any case. */
   synchronized Optional<Report> report(boolean onlyNews) {
     if (header == null || onlyNews && !news) {
@@ -250,6 +265,10 @@ final class JobAttempt {
 
   boolean isOutranked() {
     return permit.isOutranked();
+  }
+
+  QueuedJob job() {
+    return job;
   }
 
   CheckId id() {

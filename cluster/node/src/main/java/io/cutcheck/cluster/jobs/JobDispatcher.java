@@ -189,6 +189,7 @@ public final class JobDispatcher {
       return;
     }
     JobClaim claim = check.get().record().claim();
+    job.learnFrom(claim);
     if (RetryPolicy.isSetAside(claim) && !job.hasBackedOff()) {
       job.setBackedOff(true);
       requeue(job, workClass, RetryPolicy.pause(claim));
@@ -203,18 +204,38 @@ public final class JobDispatcher {
       permit.markLate();
     }
     queue.passedOn(workClass);
-    while (!permit.awaitAdmission(POLL)) {
-      if (queue.changes(workClass) != changesSeen) {
-        permit.close();
-        queue.enqueue(job, workClass);
-        return;
-      }
+    if (!awaitAdmission(job, workClass, permit, changesSeen)) {
+      queue.enqueue(job, workClass);
+      return;
     }
     job.setBackedOff(false);
     if (stopped) {
       permit.close();
     } else {
       tasks.once("a job", () -> run(job, workClass, suite, permit));
+    }
+  }
+
+  /** False, with the permit closed, once this may no longer be the right job to start. */
+  private boolean awaitAdmission(
+      QueuedJob job, WorkClass workClass, Permit permit, long changesSeen)
+      throws Unavailable, InterruptedException {
+    boolean admitted = false;
+    try {
+      for (long seen = changesSeen; !permit.awaitAdmission(POLL); ) {
+        long changes = queue.changes(workClass);
+        if (changes != seen
+            && (!queue.tookLongestWaiting(workClass) || executor.ownJob(job.id()).isEmpty())) {
+          return false;
+        }
+        seen = changes;
+      }
+      admitted = true;
+      return true;
+    } finally {
+      if (!admitted) {
+        permit.close();
+      }
     }
   }
 

@@ -153,6 +153,9 @@ public final class JobExecutor {
   /** Publishes what {@link #compute} found, which needs no permit, or else passes the job on. */
   void conclude(JobAttempt attempt, boolean computed) throws InterruptedException {
     try {
+      if (attempt.wasTakenAway()) {
+        passOnLoss(attempt);
+      }
       if (!computed || !publishResult(attempt)) {
         clock.sleep(PAUSE.multipliedBy(4));
         amendClaim(attempt, true, RetryPolicy::excused);
@@ -198,13 +201,36 @@ public final class JobExecutor {
   private void review(JobAttempt attempt) throws Unavailable {
     boolean sameRun = isOf(attempt, catalog.runs().read(attempt.id().run()));
     CheckRecord check = catalog.checks().read(attempt.id()).map(CheckEntry::record).orElse(null);
-    if (!sameRun
-        || check == null
-        || check.finished()
-        || attempt.isCancelledBy(check)
-        || attempt.isLong() && !peers.isSelf(check.claim().owner())) {
+    if (!sameRun || check == null || check.finished() || attempt.isCancelledBy(check)) {
       attempt.cancel();
+    } else if (peers.isSelf(check.claim().owner())) {
+      attempt.job().learnFrom(check.claim());
+    } else if (attempt.isLong()) {
+      attempt.takeAway();
     }
+  }
+
+  /** Tells the job's new owner what the move has cost, so that the bound on that goes with it. */
+  private void passOnLoss(JobAttempt attempt) {
+    try {
+      for (int tries = 0; tries < Catalog.ATTEMPTS; tries++) {
+        RunEntry run = catalog.runs().read(attempt.id().run());
+        CheckEntry check = catalog.checks().read(attempt.id()).orElse(null);
+        if (!isOf(attempt, run) || check == null || check.record().finished()) {
+          return;
+        }
+        JobClaim claim = withLoss(check.record().claim(), attempt);
+        if (catalog.change(run).update(check, check.record().with(claim)).commit()) {
+          return;
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("can't record what {} has lost", attempt.id(), e);
+    }
+  }
+
+  private static JobClaim withLoss(JobClaim claim, JobAttempt attempt) {
+    return claim.havingLost(attempt.job().history().lost().toSeconds());
   }
 
   /**
@@ -244,7 +270,7 @@ public final class JobExecutor {
       RunEntry run = catalog.runs().read(attempt.id().run());
       Optional<CheckEntry> check = recordOf(attempt, run);
       if (check.isPresent()) {
-        JobClaim claim = amendment.apply(check.get().record().claim());
+        JobClaim claim = withLoss(amendment.apply(check.get().record().claim()), attempt);
         String owner =
             move
                 ? owners.others(run, claim.owner()).stream().findFirst().orElse(claim.owner())

@@ -84,6 +84,14 @@ final class JobQueue {
     }
   }
 
+  /**
+   * Whether the job that was last taken is the one that has waited longest, in its turn. It gives
+   * way to no newcomer, or steady arrivals would keep it out for ever.
+   */
+  synchronized boolean tookLongestWaiting(WorkClass workClass) {
+    return ServiceHistory.isRoundRobin(lines.get(workClass).taken - 1);
+  }
+
   /** The first checks that are in line. */
   synchronized List<QueuedJob> waitingUploads() {
     return List.copyOf(lines.get(WorkClass.UPLOAD).preferred);

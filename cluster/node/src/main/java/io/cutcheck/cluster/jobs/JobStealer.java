@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.cluster.scheduling.WorkClass;
+import java.util.function.BiPredicate;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -78,6 +80,7 @@ public final class JobStealer {
   private final Peers peers;
   private final BackgroundTasks tasks;
   private final BooleanSupplier idle;
+  private final BiPredicate<WorkClass, Long> hasRoom;
   private final Function<RunEntry, List<String>> nodesFor;
   private final int cores;
   private boolean lookEverywhere = true;
@@ -85,6 +88,7 @@ public final class JobStealer {
 
   /**
    * @param idle whether this node has a core to spare, and is fit to use it
+   * @param hasRoom as {@link io.cutcheck.cluster.scheduling.Scheduler#hasRoomFor}
    * @param nodesFor as {@link io.cutcheck.cluster.store.RunStore#nodesFor}
    */
   public JobStealer(
@@ -92,12 +96,14 @@ public final class JobStealer {
       Peers peers,
       BackgroundTasks tasks,
       BooleanSupplier idle,
+      BiPredicate<WorkClass, Long> hasRoom,
       Function<RunEntry, List<String>> nodesFor,
       int cores) {
     this.catalog = catalog;
     this.peers = peers;
     this.tasks = tasks;
     this.idle = idle;
+    this.hasRoom = hasRoom;
     this.nodesFor = nodesFor;
     this.cores = cores;
     this.busyAtNanos = tasks.clock().nanoTime();
@@ -141,6 +147,7 @@ public final class JobStealer {
     List<Candidate> candidates =
         movableAmong(
             queue.stream().limit(CANDIDATES_A_CORE * cores).map(Queued::id).toList(), victim);
+    candidates = candidates.stream().filter(job -> hasRoomFor(job, false)).toList();
     if (queue.size() <= 2 && !tasks.clock().hasElapsed(IDLE_BEFORE_READING_AGAIN, busyAtNanos)) {
       candidates = candidates.stream().filter(job -> !job.wasJustUploaded()).toList();
     }
@@ -178,10 +185,18 @@ public final class JobStealer {
     if (inLine >= 0) {
       return List.of(claim(candidates.get(inLine), candidates.get(inLine).claim()));
     }
-    return paused < 0
+    return paused < 0 || !hasRoomFor(candidates.get(paused), true)
         ? List.of()
         : List.of(
             claim(candidates.get(paused), RetryPolicy.excused(candidates.get(paused).claim())));
+  }
+
+  /** A job that had to wait here too, or that put out another, would only be stolen again. */
+  private boolean hasRoomFor(Candidate job, boolean knownToBeLong) {
+    long memory = TraceLoader.memoryToCheck(job.run().record());
+    boolean mayBeLong = knownToBeLong || job.claim().lostSeconds() > 0;
+    return hasRoom.test(QueuedJob.classFor(job.origin()), memory)
+        && (!mayBeLong || hasRoom.test(WorkClass.LONG, memory));
   }
 
   /** None if the owner does not say, as one of an older version does not. */

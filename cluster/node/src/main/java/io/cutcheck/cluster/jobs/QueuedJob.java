@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -46,13 +47,16 @@ final class QueuedJob {
   private QueuedJob(CheckId id, JobOrigin origin, long nowNanos, long rankNanos) {
     this.id = id;
     this.queuedAtNanos = nowNanos;
-    this.usualClass =
-        switch (origin) {
-          case AD_HOC -> WorkClass.AD_HOC;
-          case UPLOAD -> WorkClass.UPLOAD;
-          case BACKGROUND -> WorkClass.RECHECK;
-        };
+    this.usualClass = classFor(origin);
     this.history = new ServiceHistory(rankNanos);
+  }
+
+  static WorkClass classFor(JobOrigin origin) {
+    return switch (origin) {
+      case AD_HOC -> WorkClass.AD_HOC;
+      case UPLOAD -> WorkClass.UPLOAD;
+      case BACKGROUND -> WorkClass.RECHECK;
+    };
   }
 
   /**
@@ -100,6 +104,11 @@ final class QueuedJob {
 
   ServiceHistory history() {
     return history;
+  }
+
+  /** Takes in what the job has lost on other nodes. */
+  void learnFrom(JobClaim claim) {
+    history.hasLostAtLeast(Duration.ofSeconds(claim.lostSeconds()));
   }
 
   WorkClass usualClass() {

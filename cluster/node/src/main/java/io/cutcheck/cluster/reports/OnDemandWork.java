@@ -20,13 +20,19 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Runs the computing that a read needs, such as a proof or a diagram, in the scheduler's class for
- * reads. The work stops when its client has gone, and starts again if it is preempted.
+ * reads. The work stops when its client has gone, and starts again if it is preempted, until it
+ * has lost so much that the scheduler protects it.
  */
 public record OnDemandWork(
     Scheduler scheduler, TraceLoader loader, CheckOptions usualOptions, Clock clock) {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
   private static final Duration POLL = Duration.ofMillis(200);
-  private static final int MOST_WAITING_A_CORE = 256;
+
+  /** Well below the number of waiting permits at which uploads are refused. */
+  private static final int MOST_WAITING_A_CORE = 64;
+
+  /** Each costs time in every decision of the scheduler's, however many cores there are. */
+  private static final int MOST_WAITING = 512;
 
   /** Makes something of a run's trace. It may be called again after it was stopped. */
   interface TraceReader<T> {
@@ -40,15 +46,16 @@ public record OnDemandWork(
 
   <T> T call(RunEntry run, BooleanSupplier clientGone, TraceReader<T> reader)
       throws IOException, InterruptedException {
-    if (scheduler.load().waiting() >= MOST_WAITING_A_CORE * scheduler.cores()) {
-      throw new Unavailable("this node has too much to do");
-    }
     var history = new ServiceHistory(clock.nanoTime());
     long memory = TraceLoader.memoryToCheck(run.record());
-    WorkClass workClass = WorkClass.READ;
+    int mostWaiting = Math.min(MOST_WAITING, MOST_WAITING_A_CORE * scheduler.cores());
+    Permit next =
+        scheduler
+            .requestUnlessCrowded(WorkClass.READ, history, memory, mostWaiting)
+            .orElseThrow(() -> new Unavailable("this node has too much to do"));
     int turns = 0;
     while (true) {
-      Permit permit = scheduler.request(workClass, history, memory, 0);
+      Permit permit = next;
       try (permit) {
         awaitAdmission(permit, clientGone);
         return WorkerThread.call(permit, clientGone, attempt(run, permit, turns, reader));
@@ -56,9 +63,9 @@ public record OnDemandWork(
         if (!permit.isPreempted()) {
           throw new Unavailable("the client has gone", e);
         }
-        workClass = WorkClass.LONG;
         turns += permit.hasHadItsTurn() ? 1 : 0;
       }
+      next = scheduler.request(WorkClass.LONG, history, memory, 0);
     }
   }
 

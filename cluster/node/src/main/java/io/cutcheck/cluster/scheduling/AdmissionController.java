@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.scheduling;
 
+import java.util.Map;
+import java.util.EnumMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +17,10 @@ import java.util.stream.Stream;
  * work is never too large by itself. Work that waits for memory holds back all behind it, so it is
  * not starved, unless only the end of long work could make room for it. Long work is preempted when
  * others need its memory and it has had its turn, and any check is when an acknowledgement needs
- * it.
+ * it, unless it has {@link Protection}.
+ *
+ * <p>Work that has waited beyond its patience is <em>overdue</em>. It goes first, and holds back
+ * whatever keeps taking the room that it needs.
  */
 final class AdmissionController {
   private static final int PLACES_A_CORE = 4;
@@ -24,10 +29,21 @@ final class AdmissionController {
   /** Other work is admitted as if it had arrived this much later than it did. */
   private static final long UPLOADS_HEAD_START_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A first check is slower to be overdue, since it would then hold up acknowledgements. */
+  private static final int UPLOADS_PATIENCE_FACTOR = 4;
+
+  /** So many may become long ahead of long work that is overdue. The next must get in line. */
+  private static final int MOST_OVERTAKERS = 7;
+
   private final int cores;
   private final long budget;
   private final List<Permit> permits;
   private final InteractiveBoost boost;
+
+  /** The admitted permits. They are few, so a decision looks only at these for each that waits. */
+  private final List<Permit> inside = new ArrayList<>();
+
+  private int overtakers;
 
   AdmissionController(int cores, long budget, List<Permit> permits, InteractiveBoost boost) {
     this.cores = cores;
@@ -40,31 +56,95 @@ final class AdmissionController {
     return budget - memoryOf(_ -> true);
   }
 
-  void decide() {
+  /** Spare work is left out, since it gives way to any other. */
+  boolean hasRoomFor(WorkClass workClass, long wanted) {
+    long held = memoryOf(p -> p.workClass != WorkClass.SPARE);
+    long others = held - memoryOf(p -> p.workClass == WorkClass.UPLOAD);
+    return held + wanted <= budget
+        && (workClass == WorkClass.UPLOAD
+            || fitsBeside(admitted(p -> p.workClass == workClass).toList(), wanted)
+                && (others == 0 || others + wanted <= budget / 3 * 2));
+  }
+
+  void decide(long now) {
+    inside.clear();
+    permits.stream().filter(p -> p.admitted).forEach(inside::add);
+    Map<WorkClass, Permit> overdue = overdue(now);
+    limitOvertaking(overdue.containsKey(WorkClass.LONG));
     shedLongWork();
+    List<Permit> waiting = waitingInOrder(overdue);
+    boolean onlySpareWaits = waiting.stream().allMatch(p -> p.workClass == WorkClass.SPARE);
     boolean heldBack = false;
-    List<Permit> waiting = waitingInOrder();
+    Predicate<Permit> behindOverdue = _ -> false;
     for (Permit permit : waiting) {
+      boolean isOverdue = overdue.get(permit.workClass) == permit;
       long besideLongWork = budget - memoryOf(p -> p.workClass == WorkClass.LONG);
       long wanted =
           permit.memory == Permit.ALL_MEMORY ? Math.max(besideLongWork, 1) : permit.memory;
-      if (!hasPlaceInClass(permit, wanted, waiting)) {
+      Predicate<Permit> rivals;
+      if (!hasPlaceInClass(permit, wanted, onlySpareWaits)) {
         if (permit.workClass == WorkClass.LONG) {
           preemptFor(permit, false);
         }
+        rivals = p -> p.workClass == permit.workClass && !p.acknowledges;
+      } else if (wanted > Math.max(0, budget + overdraft(permit) - memoryOf(Permit::isProtected))) {
+        // Nothing that is held back or preempted would make room.
+        rivals = p -> p.workClass == WorkClass.LONG;
       } else if (!leavesUploadsTheirShare(permit, wanted)) {
-        preemptFor(permit, false);
+        preemptFor(permit, isOverdue);
+        rivals = p -> p.workClass != WorkClass.UPLOAD;
       } else if (wanted > Math.max(0, freeMemory() + overdraft(permit))) {
         boolean blockedByLongWork = wanted > besideLongWork;
-        preemptFor(permit, blockedByLongWork && isUrgent(permit));
+        preemptFor(permit, blockedByLongWork && (isOverdue || isUrgent(permit)));
         preemptChecksFor(permit);
-        heldBack |= isUrgent(permit) || !blockedByLongWork && permit.workClass != WorkClass.SPARE;
-      } else if (!heldBack || wanted == 0) {
-        permit.memory = wanted;
-        permit.admitted = true;
-        permit.wake();
+        heldBack |=
+            !isOverdue
+                && (isUrgent(permit) || !blockedByLongWork && permit.workClass != WorkClass.SPARE);
+        boolean fitsBesideChecks = wanted <= budget - memoryOf(p -> !p.acknowledges);
+        rivals = p -> !p.acknowledges || fitsBesideChecks;
+      } else {
+        if (wanted == 0 || !heldBack && !behindOverdue.test(permit)) {
+          admit(permit, wanted, isOverdue);
+        }
+        continue;
+      }
+      if (isOverdue) {
+        behindOverdue = behindOverdue.or(rivals);
       }
     }
+  }
+
+  private void admit(Permit permit, long memory, boolean isOverdue) {
+    if (isOverdue) {
+      permit.protection.admittedWhenOverdue();
+    }
+    permit.hasLongPlace = permit.workClass == WorkClass.LONG;
+    permit.memory = memory;
+    permit.admitted = true;
+    inside.add(permit);
+    if (isOverdue && permit.hasLongPlace) {
+      overtakers = 0;
+    }
+    permit.wake();
+  }
+
+  /** Of each class, the first to have asked among those whose patience is at an end. */
+  private Map<WorkClass, Permit> overdue(long now) {
+    var first = new EnumMap<WorkClass, Permit>(WorkClass.class);
+    for (Permit permit : permits) {
+      int factor = permit.workClass == WorkClass.UPLOAD ? UPLOADS_PATIENCE_FACTOR : 1;
+      if (isWaiting(permit)
+          && !permit.acknowledges
+          && permit.workClass != WorkClass.SPARE
+          && now - permit.requestedAtNanos >= factor * permit.protection.patienceNanos()) {
+        first.putIfAbsent(permit.workClass, permit);
+      }
+    }
+    return first;
+  }
+
+  private static boolean isWaiting(Permit permit) {
+    return !permit.admitted && permit.stop == null;
   }
 
   /**
@@ -75,11 +155,13 @@ final class AdmissionController {
     return permit.acknowledges && permit.memory <= budget / 3 ? budget / OVERDRAFT_DIVISOR : 0;
   }
 
-  private List<Permit> waitingInOrder() {
+  private List<Permit> waitingInOrder(Map<WorkClass, Permit> overdue) {
     return permits.stream()
-        .filter(p -> !p.admitted && p.stop == null)
+        .filter(AdmissionController::isWaiting)
         .sorted(
-            Comparator.<Permit, Boolean>comparing(p -> !p.acknowledges)
+            Comparator.<Permit>comparingLong(
+                    p -> overdue.get(p.workClass) == p ? p.requestedAtNanos : Long.MAX_VALUE)
+                .thenComparing(p -> !p.acknowledges)
                 .thenComparing(p -> !boost.appliesTo(p.workClass))
                 .thenComparingLong(AdmissionController::rank))
         .toList();
@@ -95,14 +177,14 @@ final class AdmissionController {
     return permit.workClass == WorkClass.UPLOAD || boost.appliesTo(permit.workClass);
   }
 
-  private boolean hasPlaceInClass(Permit permit, long wanted, List<Permit> waiting) {
-    List<Permit> inside =
+  private boolean hasPlaceInClass(Permit permit, long wanted, boolean onlySpareWaits) {
+    List<Permit> sameClass =
         admitted(p -> p.workClass == permit.workClass && p.acknowledges == permit.acknowledges)
             .toList();
     return switch (permit.workClass) {
-      case UPLOAD -> inside.stream().filter(p -> !p.waitsForIo).count() < cores;
-      case SPARE -> wanted == 0 || waiting.stream().allMatch(p -> p.workClass == WorkClass.SPARE);
-      default -> fitsBeside(inside, wanted);
+      case UPLOAD -> sameClass.stream().filter(p -> !p.waitsForIo).count() < cores;
+      case SPARE -> wanted == 0 || onlySpareWaits;
+      default -> fitsBeside(sameClass, wanted);
     };
   }
 
@@ -117,19 +199,41 @@ final class AdmissionController {
     return isUrgent(permit) || wanted == 0 || others == 0 || others + wanted <= budget / 3 * 2;
   }
 
-  /** Work becomes long without asking, so there may be too much. The least favoured must leave. */
+  /** Work that becomes long passes the line of long work, which must move all the same. */
+  private void limitOvertaking(boolean longWorkIsOverdue) {
+    if (!longWorkIsOverdue) {
+      overtakers = 0;
+    }
+    for (Permit permit : inside) {
+      if (permit.workClass == WorkClass.LONG && !permit.hasLongPlace) {
+        permit.hasLongPlace = true;
+        overtakers += longWorkIsOverdue ? 1 : 0;
+        if (overtakers > MOST_OVERTAKERS && !permit.isProtected()) {
+          permit.requestStop(Permit.Stop.PREEMPTED);
+        }
+      }
+    }
+  }
+
+  /**
+   * Work becomes long without asking, so there may be too much. The least favoured must leave. What
+   * is protected stays, and others may stay beside it as long as uploads keep their third.
+   */
   private void shedLongWork() {
+    long fixed = memoryOf(p -> p.workClass == WorkClass.LONG && p.isProtected());
+    long left = fixed == 0 ? budget : budget / 3 * 2 - fixed;
     var kept = new ArrayList<Permit>();
-    admitted(p -> p.workClass == WorkClass.LONG && p.stop == null)
-        .sorted(Comparator.comparing(p -> p.history, ServiceHistory.FAVOURED))
-        .forEachOrdered(
-            permit -> {
-              if (fitsBeside(kept, permit.memory)) {
-                kept.add(permit);
-              } else {
-                permit.requestStop(Permit.Stop.PREEMPTED);
-              }
-            });
+    for (Permit permit :
+        admitted(p -> p.workClass == WorkClass.LONG && p.stop == null && !p.isProtected())
+            .sorted(Comparator.comparing(p -> p.history, ServiceHistory.FAVOURED))
+            .toList()) {
+      if (fitsBeside(kept, permit.memory) && permit.memory <= left) {
+        kept.add(permit);
+        left -= permit.memory;
+      } else {
+        permit.requestStop(Permit.Stop.PREEMPTED);
+      }
+    }
   }
 
   /** Preempts one at a time, since the first may free enough. */
@@ -144,20 +248,21 @@ final class AdmissionController {
                 admitted(
                         p ->
                             p.workClass == WorkClass.LONG
+                                && !p.isProtected()
                                 && (beforeItsTurnEnds || p.hasHadItsTurn()))
                     .max(Comparator.comparing(p -> p.history, ServiceHistory.FAVOURED)))
         .ifPresent(victim -> victim.requestStop(Permit.Stop.PREEMPTED));
   }
 
   /**
-   * An acknowledgement may wait for other acknowledgements, which are brief, but for nothing else.
-   * Checks give way for it, one at a time: the least urgent class first, and then the latest to
+   * An acknowledgement may wait for other acknowledgements, which are brief, and for protected work.
+   * Other checks give way for it, one at a time: the least urgent class first, and then the latest to
    * begin. They keep the verdicts that they have.
    */
   private void preemptChecksFor(Permit waiter) {
     long besideChecks = budget + overdraft(waiter) - memoryOf(p -> !p.acknowledges);
     if (waiter.acknowledges && waiter.memory > besideChecks && !isAnyStopping()) {
-      admitted(p -> !p.acknowledges && p.memory > 0)
+      admitted(p -> !p.acknowledges && p.memory > 0 && !p.isProtected())
           .max(
               Comparator.<Permit, WorkClass>comparing(p -> p.workClass)
                   .thenComparingLong(p -> p.requestedAtNanos))
@@ -170,10 +275,14 @@ final class AdmissionController {
   }
 
   private Stream<Permit> admitted(Predicate<Permit> which) {
-    return permits.stream().filter(p -> p.admitted).filter(which);
+    return inside.stream().filter(which);
   }
 
   private long memoryOf(Predicate<Permit> which) {
-    return admitted(which).mapToLong(p -> p.memory).sum();
+    long sum = 0;
+    for (Permit permit : inside) {
+      sum += which.test(permit) ? permit.memory : 0;
+    }
+    return sum;
   }
 }

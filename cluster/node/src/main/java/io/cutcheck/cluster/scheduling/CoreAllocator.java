@@ -53,6 +53,7 @@ final class CoreAllocator {
         (workClass, line) ->
             line.sort(
                 Comparator.<Permit, Boolean>comparing(p -> !p.acknowledges)
+                    .thenComparing(p -> !(isProtectedWorksSlice(workClass) && p.isProtected()))
                     .thenComparing(p -> p.history, order(workClass))));
     Set<Permit> chosen = choose(lines);
     for (Permit permit : permits) {
@@ -63,6 +64,11 @@ final class CoreAllocator {
       }
     }
     limitLag(lines);
+  }
+
+  /** Others may be waiting for protected work to end, so it has half of its class's time. */
+  private boolean isProtectedWorksSlice(WorkClass workClass) {
+    return usedNanos(workClass) / Scheduler.SLICE_NANOS % 2 == 0;
   }
 
   private Comparator<ServiceHistory> order(WorkClass workClass) {

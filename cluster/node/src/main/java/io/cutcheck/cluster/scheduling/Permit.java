@@ -30,6 +30,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   final Scheduler scheduler;
   final Clock clock;
   final ServiceHistory history;
+  final Protection protection;
   final long requestedAtNanos;
   final boolean acknowledges;
   volatile WorkClass workClass;
@@ -42,6 +43,8 @@ public final class Permit implements SafePoint, AutoCloseable {
   volatile Stop stop;
   boolean wantsCore;
   boolean waitsForIo;
+  boolean hasLongPlace;
+  boolean takenAway;
 
   private final long fullCost;
   private volatile double shareLeft = 1;
@@ -60,6 +63,7 @@ public final class Permit implements SafePoint, AutoCloseable {
     this.clock = clock;
     this.workClass = workClass;
     this.history = history;
+    this.protection = new Protection(history);
     this.memory = memory;
     this.fullCost = cost;
     this.acknowledges = acknowledges;
@@ -149,6 +153,25 @@ public final class Permit implements SafePoint, AutoCloseable {
     scheduler.update(() -> requestStop(Stop.CANCELLED));
   }
 
+  /** The same, for work that goes on elsewhere. What it has done here counts as lost. */
+  public void takeAway() {
+    scheduler.update(
+        () -> {
+          takenAway = true;
+          requestStop(Stop.CANCELLED);
+        });
+  }
+
+  /** The work has stored a verdict or a checkpoint, from which a later attempt would go on. */
+  public void progressSaved() {
+    protection.progressSaved();
+  }
+
+  /** Whether it has lost so much that it must be left alone for now. See {@link Protection}. */
+  boolean isProtected() {
+    return admitted && stop == null && protection.holds();
+  }
+
   public boolean isCancelled() {
     return stop == Stop.CANCELLED;
   }
@@ -167,9 +190,12 @@ public final class Permit implements SafePoint, AutoCloseable {
     return questionNanos >= limits.turn().toNanos();
   }
 
-  /** Whether this is long work, and as many others as there are cores are favoured over it. */
+  /**
+   * Whether this is long work that may be stopped, and as many others as there are cores are
+   * favoured over it.
+   */
   public boolean isOutranked() {
-    return scheduler.isOutranked(this);
+    return !isProtected() && scheduler.isOutranked(this);
   }
 
   public WorkClass workClass() {
@@ -195,7 +221,7 @@ public final class Permit implements SafePoint, AutoCloseable {
 
   private void awaitChange() throws InterruptedException {
     if (!clock.await(RECHECK, changed::tryAcquire) && scheduler.isDecisionDue()) {
-      scheduler.update(() -> {});
+      scheduler.decideIfDue();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.scheduling;
 
+import java.util.Optional;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,8 +90,16 @@ public final class Scheduler {
     return request(workClass, new ServiceHistory(clock.nanoTime()), memory, cost);
   }
 
+  /** Puts work in line, unless so much is waiting already. */
+  public synchronized Optional<Permit> requestUnlessCrowded(
+      WorkClass workClass, ServiceHistory history, long memory, int mostWaiting) {
+    return permits.stream().filter(p -> !p.admitted).count() < mostWaiting
+        ? Optional.of(request(workClass, history, memory, 0))
+        : Optional.empty();
+  }
+
   /**
-   * The same, for work that an upload's acknowledgement waits for. It has the uploads' share, and
+   * Puts work in line that an upload's acknowledgement waits for. It has the uploads' share, and
    * within that it goes before all checks, and pauses those that have begun.
    */
   public Permit requestToAcknowledge(long memory, long cost) {
@@ -124,6 +133,16 @@ public final class Scheduler {
         Math.max(0, admission.freeMemory()));
   }
 
+  /** Whether such work would be admitted at once, and would take nothing from work that is here. */
+  public synchronized boolean hasRoomFor(WorkClass workClass, long memory) {
+    return admission.hasRoomFor(workClass, Math.min(memory, memoryBytes));
+  }
+
+  /** The memory that no preemption can free at present, not even for an acknowledgement. */
+  public synchronized long protectedMemory() {
+    return permits.stream().filter(Permit::isProtected).mapToLong(p -> p.memory).sum();
+  }
+
   /** Whether any work of this class is waiting or running. */
   public synchronized boolean has(WorkClass workClass) {
     return permits.stream().anyMatch(p -> p.workClass == workClass);
@@ -131,9 +150,7 @@ public final class Scheduler {
 
   /** Whether work other than spare work has lately used a good part of the cores. */
   public synchronized boolean isBusy() {
-    if (isDecisionDue()) {
-      update(() -> {});
-    }
+    decideIfDue();
     return recentUse >= BUSY_FROM;
   }
 
@@ -159,6 +176,13 @@ public final class Scheduler {
     return clock.nanoTime() - decidedAtNanos >= SLICE_NANOS;
   }
 
+  /** Of many that find a decision due at the same moment, only the first has one made. */
+  synchronized void decideIfDue() {
+    if (isDecisionDue()) {
+      update(() -> {});
+    }
+  }
+
   /** Asks for a core, and returns whether the work may compute now. */
   synchronized boolean tryRun(Permit permit) {
     update(
@@ -173,7 +197,9 @@ public final class Scheduler {
   void remove(Permit permit) {
     update(
         () -> {
-          permits.remove(permit);
+          if (permits.remove(permit) && (permit.isPreempted() || permit.takenAway)) {
+            permit.protection.recordLoss();
+          }
           if (permit.stop == null) {
             permit.requestStop(Permit.Stop.CLOSED);
           }
@@ -187,7 +213,7 @@ public final class Scheduler {
     change.run();
 
     boost.review(permits);
-    admission.decide();
+    admission.decide(now);
     allocator.decide();
   }
 
@@ -202,6 +228,7 @@ public final class Scheduler {
         allocator.charge(permit.workClass, nanos);
         boost.charge(permit.workClass, nanos);
         permit.history.charge(nanos, now);
+        permit.protection.charge(nanos);
         permit.questionNanos = permit.questionNanos + nanos;
         if (permit.questionNanos >= permit.limits.shortPhase().toNanos()) {
           boost.penalize(permit.workClass);

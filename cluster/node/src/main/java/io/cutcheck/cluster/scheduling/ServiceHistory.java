@@ -1,11 +1,12 @@
 package io.cutcheck.cluster.scheduling;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.time.Duration;
 import java.util.Comparator;
 
 /**
- * When a piece of work was requested, and how much core time it has had. It outlives a permit, so
- * work keeps its rank when it is preempted and comes back.
+ * When a piece of work was requested, and how much core time it has had and lost. It outlives a
+ * permit, so work keeps its rank when it is preempted and comes back.
  */
 public final class ServiceHistory {
   private static final long YOUNG_NANOS = Duration.ofMinutes(1).toNanos();
@@ -34,6 +35,7 @@ public final class ServiceHistory {
   private final long requestedAtNanos;
   private volatile long servedAtNanos;
   private volatile long usedNanos;
+  private final AtomicLong lostNanos = new AtomicLong();
 
   public ServiceHistory(long requestedAtNanos) {
     this.requestedAtNanos = requestedAtNanos;
@@ -43,6 +45,20 @@ public final class ServiceHistory {
   /** Whether this turn, counted from 0, goes by {@link #LONGEST_WAITING}. */
   public static boolean isRoundRobin(long turn) {
     return turn % ROUND == ROUND - 1;
+  }
+
+  /** The core time that preemption and theft have cost it. Never zero once it has met either. */
+  public Duration lost() {
+    return Duration.ofNanos(lostNanos());
+  }
+
+  /** Takes in what it has lost, here or on other nodes. */
+  public void hasLostAtLeast(Duration time) {
+    lostNanos.accumulateAndGet(time.toNanos(), Math::max);
+  }
+
+  long lostNanos() {
+    return lostNanos.get();
   }
 
   long requestedAtNanos() {

@@ -43,9 +43,10 @@ final class SearchCheckpoints {
     return found.map(Checkpoint::state);
   }
 
-  synchronized void save(Checkpoint checkpoint) throws InterruptedException {
+  /** Whether the search is now stored at a later point than before. */
+  synchronized boolean save(Checkpoint checkpoint) throws InterruptedException {
     if (checkpoint.steps() <= savedSteps) {
-      return;
+      return false;
     }
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + checkpoint.state().length);
     bytes.putLong(checkpoint.steps()).put(checkpoint.state());
@@ -53,8 +54,10 @@ final class SearchCheckpoints {
       checkpoints.save(context.job(), context.run().record().trace(), key, bytes.array());
       savedSteps = checkpoint.steps();
       LOG.info("{} has saved a search at {} steps", context.job(), savedSteps);
+      return true;
     } catch (IOException e) {
       LOG.warn("{} can't save its search: {}", context.job(), e.getMessage());
+      return false;
     }
   }
 

@@ -159,8 +159,8 @@ final class SearchCoordinator implements WorkerSession {
 
   private void save(Optional<Checkpoint> state) throws InterruptedException {
     try {
-      if (state.isPresent()) {
-        checkpoints.save(state.get());
+      if (state.isPresent() && checkpoints.save(state.get())) {
+        context.permit().progressSaved();
       }
     } finally {
       saving.set(false);

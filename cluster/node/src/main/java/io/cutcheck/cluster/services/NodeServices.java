@@ -127,6 +127,7 @@ public record NodeServices(
             peers,
             tasks,
             () -> dispatcher.jobs() < settings.cores() && admission.isFree(),
+            scheduler::hasRoomFor,
             store::nodesFor,
             settings.cores()),
         warmUp,

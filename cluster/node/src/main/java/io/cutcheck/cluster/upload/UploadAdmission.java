@@ -32,6 +32,9 @@ public final class UploadAdmission {
    */
   private static final int HELD_A_CORE = 4;
 
+  /** Added while an upload may have to wait for protected work. As much as five full-size runs. */
+  private static final long PROTECTED_BACKLOG = 1000;
+
   private static final int LEADERS_RELUCTANCE_DIVISOR = 4;
 
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(45);
@@ -74,8 +77,9 @@ public final class UploadAdmission {
   public long backlog() {
     long cold = warm.getAsBoolean() ? 0 : COLD_BACKLOG;
     long leading = peers.leadsEnsemble() ? 1 : 0;
+    long blocked = scheduler.protectedMemory() > scheduler.memoryBytes() / 3 ? PROTECTED_BACKLOG : 0;
     return takesRuns()
-        ? cold + leading + forwardingLoad.effectiveBacklog(speed.scale(queued()))
+        ? cold + leading + blocked + forwardingLoad.effectiveBacklog(speed.scale(queued()))
         : UploadForwarder.FULL;
   }
 
@@ -96,9 +100,13 @@ public final class UploadAdmission {
    * What this node adds to its backlog when it asks whether to pass an upload on. A run that is
    * lost with ZooKeeper's leader has to wait for the election before it can start again. So the
    * leader is the last choice among idle nodes, and passes a large upload on to any other that is
-   * idle.
+   * idle. So does a node on which the upload would not fit beside protected work.
    */
   long reluctance(long estimate) {
+    long fixed = scheduler.protectedMemory();
+    if (fixed > 0 && fixed + UploadValidator.SLACK_BYTES + estimate > scheduler.memoryBytes()) {
+      return PROTECTED_BACKLOG;
+    }
     return peers.leadsEnsemble() ? cost(estimate) / LEADERS_RELUCTANCE_DIVISOR : 0;
   }
 

@@ -95,6 +95,7 @@ class JobStealerTest {
                   idle.peers(),
                   idle.tasks(),
                   () -> wanted.getAndDecrement() > 0,
+                  (_, _) -> true,
                   run -> run.record().replicas(),
                   1)
               .start();
@@ -128,6 +129,7 @@ class JobStealerTest {
                   idle.peers(),
                   idle.tasks(),
                   () -> true,
+                  (_, _) -> true,
                   run -> run.record().replicas(),
                   1)
               .start();
@@ -164,6 +166,7 @@ class JobStealerTest {
             node.peers(),
             node.tasks(),
             () -> jobs.get() == 0,
+            (_, _) -> true,
             run -> run.record().replicas(),
             1)
         .start();

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.scheduling;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CancellationException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.simulation.SimulatedCluster;
@@ -247,6 +249,90 @@ class SchedulerTest {
 
           assertThat(forgetful.await()).isLessThan(Duration.ofMinutes(10));
           assertThat(endless.done()).isGreaterThan(Duration.ofSeconds(30));
+        });
+  }
+
+  @Test
+  void workWithoutCheckpointsEndsAndLosesLittleWhateverKeepsArriving() {
+    SimulatedCluster.playMany(
+        150,
+        cluster -> {
+          RandomGenerator random = cluster.random();
+          var node = new TestNode(cluster, 1 + random.nextInt(3));
+          var kinds =
+              List.of(WorkClass.UPLOAD, WorkClass.AD_HOC, WorkClass.READ, WorkClass.RECHECK);
+          Duration needed = Duration.ofSeconds(random.nextInt(5, 50));
+          var forgetful =
+              new SimulatedWork(
+                  cluster,
+                  node.scheduler(),
+                  kinds.get(random.nextInt(kinds.size())),
+                  random.nextInt(20, 101),
+                  needed,
+                  false);
+          long gapMillis = random.nextLong(500, 8000);
+          long largest = random.nextLong(20, 101);
+          var arrivals =
+              cluster
+                  .clients()
+                  .submit(
+                      () -> {
+                        while (true) {
+                          node.sleep(gapMillis);
+                          int kind = random.nextInt(kinds.size() + 1);
+                          long memory = random.nextLong(1, largest);
+                          Permit permit =
+                              kind == kinds.size()
+                                  ? node.scheduler().requestToAcknowledge(memory, 1)
+                                  : node.scheduler().request(kinds.get(kind), memory, 1);
+                          cluster.clients().once("a visitor", () -> visit(node, permit));
+                        }
+                      });
+
+          forgetful.await();
+          arrivals.cancel(true);
+          assertThat(forgetful.lost())
+              .isLessThan(needed.multipliedBy(3).dividedBy(2).plusSeconds(15));
+        });
+  }
+
+  /** Work of 3 s that is long after one, and whose client does not come back. */
+  private static void visit(TestNode node, Permit permit) throws InterruptedException {
+    try (permit) {
+      if (permit.awaitAdmission(Duration.ofSeconds(20))) {
+        if (!permit.acknowledges) {
+          permit.beginQuestion(permit.workClass(), TimeLimits.forQuestion(WorkClass.AD_HOC, 0, 0));
+        }
+        for (int step = 0; step < 60; step++) {
+          permit.reach();
+          node.sleep(50);
+        }
+      }
+    } catch (CancellationException e) {
+      assertThat(permit.isPreempted() || Thread.currentThread().isInterrupted()).isTrue();
+    }
+  }
+
+  @Test
+  void workWithCheckpointsHoldsUpAnAcknowledgementOnlyBriefly() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          var history = new ServiceHistory(0);
+          history.hasLostAtLeast(Duration.ofHours(1));
+          try (Permit search = node.scheduler().request(WorkClass.LONG, history, 90, 1);
+              Permit _ = node.scheduler().requestToAcknowledge(90, 1)) {
+            search.reach();
+            node.sleep(5000);
+            search.reach();
+            search.progressSaved();
+            node.sleep(4000);
+            search.reach();
+            node.sleep(1500);
+            assertThatThrownBy(search::reach).hasMessage("preempted");
+          }
+          assertThat(history.lost()).hasHours(1);
         });
   }
 

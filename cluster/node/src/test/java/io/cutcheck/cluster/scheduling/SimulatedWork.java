@@ -24,6 +24,7 @@ final class SimulatedWork {
   private Duration took;
   private Permit permit;
   private Duration done = Duration.ZERO;
+  private Duration lost = Duration.ZERO;
   private boolean cancelled;
   private int preemptions;
 
@@ -52,6 +53,7 @@ final class SimulatedWork {
     for (int turns = 0; !attempt(TimeLimits.forQuestion(usual, 2_000_000, turns)); ) {
       assertThat(++preemptions).as("preemptions of %s work of %d", usual, memory).isLessThan(100);
       turns += permit.hasHadItsTurn() ? 1 : 0;
+      lost = keepsProgress ? lost : lost.plus(done);
       done = keepsProgress ? done : Duration.ZERO;
       permit = scheduler.request(permit.workClass(), history, memory, 1);
     }
@@ -95,6 +97,10 @@ final class SimulatedWork {
 
   Duration done() {
     return done;
+  }
+
+  Duration lost() {
+    return lost;
   }
 
   long memoryHeld() {

@@ -1,5 +1,8 @@
 package io.cutcheck.cluster.services;
 
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.services.SimulatedWorker.Machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Configuration;
@@ -59,6 +62,7 @@ final class SimulatedNight implements AutoCloseable {
   private final SimulatedCluster cluster;
   private final Clock clock;
   private final Times times;
+  private final Machine machine;
   private final FileSystem disks = Jimfs.newFileSystem(Configuration.unix());
   private final SortedMap<String, SimulatedWorker> workers = new TreeMap<>();
   private final Map<String, Double> slowness = new TreeMap<>();
@@ -69,7 +73,13 @@ final class SimulatedNight implements AutoCloseable {
   /** Starts warm nodes, named n0, n1 and so on. */
   SimulatedNight(SimulatedCluster cluster, int nodes, Times times, int questions)
       throws IOException, InterruptedException, RejectedRun {
+    this(cluster, nodes, Machine.USUAL, times, questions);
+  }
+
+  SimulatedNight(SimulatedCluster cluster, int nodes, Machine machine, Times times, int questions)
+      throws IOException, InterruptedException, RejectedRun {
     this.cluster = cluster;
+    this.machine = machine;
     this.clock = cluster.clock();
     this.times = times;
     this.tar = sampleRun();
@@ -112,6 +122,7 @@ final class SimulatedNight implements AutoCloseable {
         new SimulatedWorker(
             node,
             new SimulatedProcessor(node, times, slowness.get(id)),
+            machine,
             disks.getPath("/" + id),
             (long) (REPAIR_RATE * tar.length));
     workers.put(id, worker);
@@ -142,6 +153,31 @@ final class SimulatedNight implements AutoCloseable {
         done.get();
       }
     }
+  }
+
+  /** Sends one node a run that is not checked, in the background. It may be refused. */
+  Future<Void> storeOn(String id, String run) {
+    return worker(id).node().tasks().submit(() -> worker(id).upload(run, null, tar, COPYING));
+  }
+
+  /** Gives a node the check of a stored run. */
+  CheckId assign(String run, JobClaim claim) throws IOException {
+    var id = new CheckId(run, SUITE);
+    catalog().catchUp();
+    catalog().change(catalog().runs().read(run)).add(id, CheckRecord.pending(null, claim)).commit();
+    return id;
+  }
+
+  /** Whether all these checks end within the time. */
+  boolean endWithin(Duration limit, List<CheckId> ids) throws IOException, InterruptedException {
+    for (long start = clock.nanoTime(); !clock.hasElapsed(limit, start); ) {
+      clock.sleep(Duration.ofSeconds(1));
+      if (catalog().checks().readAll(ids).stream()
+          .allMatch(check -> check.orElseThrow().record().finished())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Uploads a run at every such interval, in the background, until the result is cancelled. */

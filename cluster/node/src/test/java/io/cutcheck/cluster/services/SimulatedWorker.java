@@ -20,11 +20,14 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 
-/** One process of a one-core node in the simulated cluster: all of it but the HTTP server. */
+/** One process of a node in the simulated cluster: all of it but the HTTP server. */
 final class SimulatedWorker {
-  private static final long MEMORY_BYTES = 1L << 30;
   private static final StoreSettings STORE =
       new StoreSettings(3, Duration.ofDays(14), Duration.ofSeconds(10), 0);
+
+  record Machine(int cores, long memoryBytes) {
+    static final Machine USUAL = new Machine(1, 1L << 30);
+  }
 
   private final SimulatedNode node;
   private final SimulatedProcessor processor;
@@ -33,7 +36,7 @@ final class SimulatedWorker {
   private boolean ready;
 
   SimulatedWorker(
-      SimulatedNode node, SimulatedProcessor processor, Path disk, long repairBytesASecond)
+      SimulatedNode node, SimulatedProcessor processor, Machine machine, Path disk, long repairBytesASecond)
       throws IOException {
     this.node = node;
     this.processor = processor;
@@ -41,7 +44,7 @@ final class SimulatedWorker {
     services =
         NodeServices.create(
             new CheckingSettings(
-                1, MEMORY_BYTES, 0, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT),
+                machine.cores(), machine.memoryBytes(), 0, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT),
             new SearchSettings(Duration.ofSeconds(5), Optional.empty()),
             processor,
             node.catalog(),

@@ -1,0 +1,193 @@
+package io.cutcheck.cluster.services;
+
+import java.util.ArrayDeque;
+import static io.cutcheck.cluster.catalog.JobOrigin.BACKGROUND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.services.SimulatedProcessor.Times;
+import io.cutcheck.cluster.services.SimulatedWorker.Machine;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/**
+ * Work that has no checkpoints ends whatever keeps arriving, and loses less than 15 s and one and a
+ * half times what it needs, on all nodes together.
+ */
+@Isolated
+class EveryJobEndsTest {
+  private static final Times LONG = new Times(Duration.ofMillis(100), Duration.ofSeconds(40));
+
+  /** A job takes 65 s on the slowest core, and may lose 15 s and 1.5 times that. */
+  private static final Duration MOST_WORK_A_JOB = Duration.ofSeconds(65 + 15 + 98);
+
+  /** Any check counts for 24 MiB, and any upload for 32. */
+  private static final Machine FOR_ONE_CHECK = new Machine(1, 50 << 20);
+
+  private static final Machine FOR_ONE_LONG_CHECK = new Machine(2, 140 << 20);
+
+  private interface Scenario {
+    void play(SimulatedCluster cluster, SimulatedNight night) throws Exception;
+  }
+
+  @Test
+  void aLongCheckEndsThoughEveryUploadWantsItsMemory() {
+    play(
+        3,
+        FOR_ONE_CHECK,
+        (cluster, night) -> {
+          night.store(1);
+          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+          List<Future<Void>> uploads = keepUploading(cluster, night);
+
+          assertThat(night.endWithin(MOST_WORK_A_JOB.multipliedBy(2), List.of(job))).isTrue();
+          assertThat(workDone(cluster, night)).isLessThan(MOST_WORK_A_JOB);
+          assertThat(uploads.subList(0, uploads.size() - 5))
+              .as("uploads, which are passed on meanwhile")
+              .allMatch(upload -> upload.state() == Future.State.SUCCESS);
+        });
+  }
+
+  @Test
+  void soDoesAProof() {
+    play(
+        3,
+        FOR_ONE_CHECK,
+        (cluster, night) -> {
+          night.store(1);
+          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+          assertThat(night.endWithin(MOST_WORK_A_JOB, List.of(job))).isTrue();
+          Duration before = workDone(cluster, night);
+
+          keepUploading(cluster, night);
+          SimulatedWorker reader = night.worker("n0");
+          var proved =
+              reader
+                  .node()
+                  .tasks()
+                  .submit(
+                      () ->
+                          reader
+                              .services()
+                              .reports()
+                              .awaitWithProofs(job, Duration.ZERO, () -> false));
+          for (int i = 0; i < 2 * MOST_WORK_A_JOB.toSeconds() && !proved.isDone(); i++) {
+            cluster.clock().sleep(Duration.ofSeconds(1));
+          }
+          assertThat(proved.state()).isEqualTo(Future.State.SUCCESS);
+          assertThat(workDone(cluster, night).minus(before))
+              .isBetween(Duration.ofSeconds(30), MOST_WORK_A_JOB);
+        });
+  }
+
+  @Test
+  void longJobsAreNotStolenInCircles() {
+    play(
+        2,
+        FOR_ONE_LONG_CHECK,
+        (cluster, night) -> {
+          night.store(3);
+          var jobs = new ArrayList<CheckId>();
+          for (int i = 0; i < 3; i++) {
+            jobs.add(night.assign("stored-" + i, new JobClaim("n" + i % 2, BACKGROUND, 0, null)));
+          }
+          assertThat(night.endWithin(MOST_WORK_A_JOB.multipliedBy(2), jobs)).isTrue();
+          assertThat(workDone(cluster, night)).isLessThan(MOST_WORK_A_JOB.multipliedBy(2));
+        });
+  }
+
+  @Test
+  void theBoundMovesWithAJobThatIsTakenAwayAgainAndAgain() {
+    play(
+        3,
+        FOR_ONE_CHECK,
+        (cluster, night) -> {
+          night.store(1);
+          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+          var catalog = night.catalog();
+          for (String next : List.of("n1", "n2")) {
+            cluster.clock().sleep(Duration.ofSeconds(12));
+            catalog.catchUp();
+            var check = catalog.checks().read(job).orElseThrow();
+            catalog
+                .change(catalog.runs().read(job.run()))
+                .update(check, check.record().with(check.record().claim().movedTo(next)))
+                .commit();
+          }
+          cluster.clock().sleep(Duration.ofSeconds(8));
+          catalog.catchUp();
+          assertThat(catalog.checks().read(job).orElseThrow().record().claim().lostSeconds())
+              .isBetween(20L, 32L);
+          assertThat(night.worker("n2").services().scheduler().protectedMemory()).isPositive();
+        });
+  }
+
+  @Test
+  void aLongJobEndsThoughNewerOnesKeepComingAndGoing() {
+    play(
+        2,
+        FOR_ONE_LONG_CHECK,
+        (cluster, night) -> {
+          int arrivals = 60;
+          night.store(arrivals);
+          CheckId first = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+          var newer = new ArrayDeque<CheckId>();
+          boolean ended = false;
+          for (int i = 1; i < arrivals && !ended; i++) {
+            ended = night.endWithin(Duration.ofSeconds(7), List.of(first));
+            newer.add(night.assign("stored-" + i, new JobClaim("n" + i % 2, BACKGROUND, 0, null)));
+            if (newer.size() > 4) {
+              night.worker("n0").services().canceller().cancel(List.of(newer.remove()));
+            }
+          }
+          assertThat(ended).isTrue();
+        });
+  }
+
+  /** Every node gets one every few seconds, far more often than a job could end. */
+  private static List<Future<Void>> keepUploading(SimulatedCluster cluster, SimulatedNight night) {
+    var uploads = new ArrayList<Future<Void>>();
+    Duration interval = Duration.ofMillis(cluster.random().nextLong(2000, 5000));
+    cluster
+        .clients()
+        .submit(
+            () -> {
+              while (true) {
+                for (SimulatedNode node : cluster.nodes()) {
+                  cluster.clock().sleep(interval);
+                  uploads.add(night.storeOn(node.id(), "small-" + uploads.size()));
+                }
+              }
+            });
+    return uploads;
+  }
+
+  /** The core time of all work but the uploads, on all nodes. */
+  private static Duration workDone(SimulatedCluster cluster, SimulatedNight night) {
+    Duration sum = Duration.ZERO;
+    for (SimulatedNode node : cluster.nodes()) {
+      for (WorkClass kind : List.of(WorkClass.RECHECK, WorkClass.READ, WorkClass.LONG)) {
+        sum = sum.plus(night.worker(node.id()).services().scheduler().timeUsedBy(kind));
+      }
+    }
+    return sum;
+  }
+
+  private static void play(int nodes, Machine machine, Scenario scenario) {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          try (var night = new SimulatedNight(cluster, nodes, machine, LONG, 1)) {
+            scenario.play(cluster, night);
+          }
+        });
+  }
+}
