@@ -32,7 +32,7 @@ final class AdmissionController {
   /** A first check is slower to be overdue, since it would then hold up acknowledgements. */
   private static final int UPLOADS_PATIENCE_FACTOR = 4;
 
-  /** So many may become long ahead of long work that is overdue. The next must get in line. */
+  /** So many may become long ahead of long work that has waited. The next must get in line. */
   private static final int MOST_OVERTAKERS = 7;
 
   private final int cores;
@@ -70,7 +70,7 @@ final class AdmissionController {
     inside.clear();
     permits.stream().filter(p -> p.admitted).forEach(inside::add);
     Map<WorkClass, Permit> overdue = overdue(now);
-    limitOvertaking(overdue.containsKey(WorkClass.LONG));
+    limitOvertaking(now);
     shedLongWork();
     List<Permit> waiting = waitingInOrder(overdue);
     boolean onlySpareWaits = waiting.stream().allMatch(p -> p.workClass == WorkClass.SPARE);
@@ -109,7 +109,8 @@ final class AdmissionController {
         continue;
       }
       if (isOverdue) {
-        behindOverdue = behindOverdue.or(rivals);
+        // Work that is on its way out must not open the door to others for that moment.
+        behindOverdue = behindOverdue.or(isAnyStopping() ? p -> !p.acknowledges : rivals);
       }
     }
   }
@@ -122,7 +123,7 @@ final class AdmissionController {
     permit.memory = memory;
     permit.admitted = true;
     inside.add(permit);
-    if (isOverdue && permit.hasLongPlace) {
+    if (permit.hasLongPlace) {
       overtakers = 0;
     }
     permit.wake();
@@ -200,14 +201,21 @@ final class AdmissionController {
   }
 
   /** Work that becomes long passes the line of long work, which must move all the same. */
-  private void limitOvertaking(boolean longWorkIsOverdue) {
-    if (!longWorkIsOverdue) {
+  private void limitOvertaking(long now) {
+    boolean lineIsStuck =
+        permits.stream()
+            .anyMatch(
+                p ->
+                    isWaiting(p)
+                        && p.workClass == WorkClass.LONG
+                        && now - p.requestedAtNanos >= Protection.LEAST_PATIENCE_NANOS);
+    if (!lineIsStuck) {
       overtakers = 0;
     }
     for (Permit permit : inside) {
       if (permit.workClass == WorkClass.LONG && !permit.hasLongPlace) {
         permit.hasLongPlace = true;
-        overtakers += longWorkIsOverdue ? 1 : 0;
+        overtakers += lineIsStuck ? 1 : 0;
         if (overtakers > MOST_OVERTAKERS && !permit.isProtected()) {
           permit.requestStop(Permit.Stop.PREEMPTED);
         }

@@ -20,7 +20,7 @@ final class Protection {
   /** An attempt that is stopped before it has had a core must count too. */
   private static final long LEAST_LOSS_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
+  static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** It waits four times as long as it will be protected, which leaves others four fifths. */
   private static final int PATIENCE_IN_LOSSES = 8;

@@ -136,7 +136,7 @@ class EveryJobEndsTest {
         2,
         FOR_ONE_LONG_CHECK,
         (cluster, night) -> {
-          int arrivals = 60;
+          int arrivals = 120;
           night.store(arrivals);
           CheckId first = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
           var newer = new ArrayDeque<CheckId>();
