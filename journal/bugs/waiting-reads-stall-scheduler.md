@@ -1,0 +1,22 @@
+# waiting-reads-stall-scheduler
+
+## How it showed
+
+Beside 3,800 waiting reads with proofs, a node acknowledged no upload, also after their clients had gone.
+
+## Cause
+
+Each decision of the scheduler looked at all permits for each that waited, and every waiter asked for a decision of its own. Reads could also fill the line beyond the length at which uploads are refused.
+
+## Fix
+
+A decision looks only at the admitted permits for each that waits. Whether one is due is tested again under the lock. Reads may fill the line to 64 a core
+and 512 in all, which is half of what refuses uploads at most, and they are counted and put in line in one step.
+
+## Test
+
+`OnDemandWorkTest.waitingReadsAreRefusedLongBeforeUploadsWouldBe`. No test of ours measures how long a decision takes.
+
+## Cost
+
+Reads get 503 from 64 waiting a core, or 512, and did from 256 a core.
