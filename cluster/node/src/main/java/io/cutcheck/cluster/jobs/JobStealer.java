@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.scheduling.WorkClass;
-import java.util.function.BiPredicate;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -16,6 +14,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobExecutor.Activity;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.scheduling.WorkClass;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.scheduling.ServiceHistory;

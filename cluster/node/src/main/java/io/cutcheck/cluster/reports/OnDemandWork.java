@@ -20,8 +20,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Runs the computing that a read needs, such as a proof or a diagram, in the scheduler's class for
- * reads. The work stops when its client has gone, and starts again if it is preempted, until it
- * has lost so much that the scheduler protects it.
+ * reads. The work stops when its client has gone, and starts again if it is preempted, until it has
+ * lost so much that the scheduler protects it.
  */
 public record OnDemandWork(
     Scheduler scheduler, TraceLoader loader, CheckOptions usualOptions, Clock clock) {

@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.scheduling;
 
-import java.util.Map;
-import java.util.EnumMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -263,9 +263,9 @@ final class AdmissionController {
   }
 
   /**
-   * An acknowledgement may wait for other acknowledgements, which are brief, and for protected work.
-   * Other checks give way for it, one at a time: the least urgent class first, and then the latest to
-   * begin. They keep the verdicts that they have.
+   * An acknowledgement may wait for other acknowledgements, which are brief, and for protected
+   * work. Other checks give way for it, one at a time: the least urgent class first, and then the
+   * latest to begin. They keep the verdicts that they have.
    */
   private void preemptChecksFor(Permit waiter) {
     long besideChecks = budget + overdraft(waiter) - memoryOf(p -> !p.acknowledges);

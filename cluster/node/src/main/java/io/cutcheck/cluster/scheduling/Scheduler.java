@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.scheduling;
 
-import java.util.Optional;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Hands out this node's {@link Permit}s. At every change, and at least once a time slice, it

@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.scheduling;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * When a piece of work was requested, and how much core time it has had and lost. It outlives a

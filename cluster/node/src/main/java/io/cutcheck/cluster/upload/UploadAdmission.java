@@ -77,7 +77,8 @@ public final class UploadAdmission {
   public long backlog() {
     long cold = warm.getAsBoolean() ? 0 : COLD_BACKLOG;
     long leading = peers.leadsEnsemble() ? 1 : 0;
-    long blocked = scheduler.protectedMemory() > scheduler.memoryBytes() / 3 ? PROTECTED_BACKLOG : 0;
+    long blocked =
+        scheduler.protectedMemory() > scheduler.memoryBytes() / 3 ? PROTECTED_BACKLOG : 0;
     return takesRuns()
         ? cold + leading + blocked + forwardingLoad.effectiveBacklog(speed.scale(queued()))
         : UploadForwarder.FULL;

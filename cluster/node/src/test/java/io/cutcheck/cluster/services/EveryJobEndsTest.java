@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.services;
 
-import java.util.ArrayDeque;
 import static io.cutcheck.cluster.catalog.JobOrigin.BACKGROUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import io.cutcheck.cluster.services.SimulatedWorker.Machine;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;

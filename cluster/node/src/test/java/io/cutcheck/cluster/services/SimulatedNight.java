@@ -1,16 +1,16 @@
 package io.cutcheck.cluster.services;
 
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.services.SimulatedWorker.Machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
+import io.cutcheck.cluster.services.SimulatedWorker.Machine;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.query.Report;

@@ -36,7 +36,11 @@ final class SimulatedWorker {
   private boolean ready;
 
   SimulatedWorker(
-      SimulatedNode node, SimulatedProcessor processor, Machine machine, Path disk, long repairBytesASecond)
+      SimulatedNode node,
+      SimulatedProcessor processor,
+      Machine machine,
+      Path disk,
+      long repairBytesASecond)
       throws IOException {
     this.node = node;
     this.processor = processor;
@@ -44,7 +48,12 @@ final class SimulatedWorker {
     services =
         NodeServices.create(
             new CheckingSettings(
-                machine.cores(), machine.memoryBytes(), 0, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT),
+                machine.cores(),
+                machine.memoryBytes(),
+                0,
+                Long.MAX_VALUE,
+                Limits.DEFAULT,
+                CheckOptions.DEFAULT),
             new SearchSettings(Duration.ofSeconds(5), Optional.empty()),
             processor,
             node.catalog(),
