@@ -32,13 +32,20 @@ final class RebuildCommand implements Callable<Integer> {
       description = "Also restore from this file of `cutcheck cluster backup`.")
   private Optional<Path> backup = Optional.empty();
 
+  @Option(
+      names = "--force",
+      description =
+          "Open the cluster even if something can't be read, or the bucket lacks the cluster's"
+              + " mark. What is missing is then 404.")
+  private boolean force;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ClusterClient cluster = servers.connect(servers.urls(), Duration.ofMinutes(1))) {
       if (backup.isPresent()) {
         CatalogBackup.open(backup.get());
       }
-      JsonNode report = cluster.rebuild(backup);
+      JsonNode report = cluster.rebuild(backup, force);
       spec.commandLine()
           .getOut()
           .printf(

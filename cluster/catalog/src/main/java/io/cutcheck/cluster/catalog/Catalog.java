@@ -102,6 +102,18 @@ public final class Catalog {
     }
   }
 
+  /** The name of an object that the cluster's bucket has, and no other bucket of that name. */
+  public Optional<String> bucketMark() throws Unavailable {
+    return znodes.read(CatalogPaths.BUCKET_MARK).map(znode -> znode.as(String.class));
+  }
+
+  /** Records it, unless there is one and it is not to be replaced. */
+  public void markBucket(String mark, boolean replace) throws Unavailable {
+    if (!znodes.commit(znodes.create(CatalogPaths.BUCKET_MARK, mark)) && replace) {
+      znodes.commit(znodes.set(CatalogPaths.BUCKET_MARK, mark, -1));
+    }
+  }
+
   /** Deletes the run with all its records. Returns it as it was, or empty if there was none. */
   public Optional<RunEntry> deleteRun(String name) throws Unavailable {
     RunEntry deleted = null;

@@ -46,7 +46,8 @@ public final class CatalogArchive {
     }
     return again.exists()
         ? Optional.of(
-            new RunManifest(name, again.record(), checks, suites, deleted, entries.size()))
+            new RunManifest(
+                name, again.record(), checks, suites, deleted, entries.size(), catalog.id()))
         : Optional.empty();
   }
 
@@ -88,10 +89,7 @@ public final class CatalogArchive {
         if (!known.contains(upload.run())) {
           catalog
               .batches()
-              .reject(
-                  batch.getKey(),
-                  new BatchTable.Rejected(
-                      upload.run(), upload.problem(), Math.min(now, upload.clock())));
+              .reject(batch.getKey(), new BatchTable.Rejected(upload.run(), upload.problem(), now));
         }
       }
     }
@@ -119,9 +117,12 @@ public final class CatalogArchive {
    */
   public Optional<RunTransaction> restoreSome(
       RunEntry run, RunManifest manifest, Set<String> skipped, String owner) throws Unavailable {
-    // The clock of a restored catalog is behind. Retention starts again from there at the latest.
-    long clock = Math.min(catalog.clock().now(), manifest.record().clock());
+    // The manifest may have read another clock than this one, so retention starts anew.
+    long clock = catalog.clock().now();
     RunRecord record = run.exists() ? run.record() : manifest.record().withClock(clock);
+    if (run.exists() && lacksRenewal(record, manifest)) {
+      record = record.renewed(clock, null);
+    }
     for (String batch : manifest.record().batches()) {
       record = record.hasJoined(batch) ? record : record.renewed(clock, batch);
     }
@@ -150,6 +151,33 @@ public final class CatalogArchive {
       }
     }
     return grows || !lacking.isEmpty() ? Optional.of(change) : Optional.empty();
+  }
+
+  /** An older manifest does not say whose clock it has read, so any other reading may be later. */
+  private boolean lacksRenewal(RunRecord known, RunManifest saved) throws Unavailable {
+    return saved.catalog() == null
+        ? saved.record().clock() != known.clock()
+        : saved.record().clock() > known.clock() || !saved.catalog().equals(catalog.id());
+  }
+
+  /**
+   * Starts the run's retention anew if the manifest may know of an acknowledgement that is lost.
+   */
+  public void restoreRenewal(RunManifest saved) throws Unavailable {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      catalog.catchUp();
+      RunEntry run = catalog.runs().read(saved.run());
+      if (!run.exists()
+          || !lacksRenewal(run.record(), saved)
+          || catalog
+              .change(run)
+              .put(run.record().renewed(catalog.clock().now(), null))
+              .withoutNotice()
+              .commit()) {
+        return;
+      }
+    }
+    throw Catalog.contended(saved.run());
   }
 
   private static boolean isBehind(CheckEntry known, CheckRecord saved) {

@@ -22,6 +22,7 @@ final class CatalogPaths {
   static final String ID = "/id";
   static final String DRAINING = "/draining";
   static final String STORE = "/store";
+  static final String BUCKET_MARK = "/bucket-mark";
   static final String TOMBSTONES = "/deleted";
   static final String ANNOTATIONS = "/annotations";
   static final String ISSUES = "/issues";

@@ -43,15 +43,31 @@ public record RunAnnotations(
     return keep == pinned ? this : new RunAnnotations(tags, keep, pinChanges + 1, leftBatches);
   }
 
+  /**
+   * The same, but also later than a copy that has counted so many changes. A catalog that went back
+   * in time has lost count.
+   */
+  public RunAnnotations withPinned(boolean keep, int changesElsewhere) {
+    return changesElsewhere > pinChanges
+        ? new RunAnnotations(tags, keep, changesElsewhere + 1, leftBatches)
+        : withPinned(keep);
+  }
+
   /** With the tags that only a saved copy has, and its pin if that is the later. */
   RunAnnotations restoredFrom(RunAnnotations saved) {
-    RunAnnotations later = saved.pinChanges > pinChanges ? saved : this;
+    RunAnnotations later = saved.hasLaterPinThan(this) ? saved : this;
     return new RunAnnotations(
         saved.withTags(tags).tags, later.pinned, later.pinChanges, leftBatches);
   }
 
   boolean isCoveredBy(RunAnnotations other) {
-    return pinChanges <= other.pinChanges && other.tags.keySet().containsAll(tags.keySet());
+    return !hasLaterPinThan(other) && other.tags.keySet().containsAll(tags.keySet());
+  }
+
+  /** If the counts can't tell, the pin wins. */
+  private boolean hasLaterPinThan(RunAnnotations other) {
+    return pinChanges > other.pinChanges
+        || pinChanges == other.pinChanges && pinned && !other.pinned;
   }
 
   RunAnnotations leaving(String batch) {

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.NameRule;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  * @param deletedBefore the nonces of earlier runs of this name, so that a stale copy of one of
  *     those can't take this one's place in a rebuild
  * @param entries how many checks and checkpoints the catalog had for the run
+ * @param catalog the id of the catalog whose clock the record has read; null in older manifests
  */
 public record RunManifest(
     String run,
@@ -24,29 +26,34 @@ public record RunManifest(
     SortedMap<String, CheckRecord> checks,
     SortedMap<String, String> suites,
     List<Long> deletedBefore,
-    int entries) {
+    int entries,
+    String catalog) {
   public RunManifest {
     NameRule.require(run);
   }
 
   /** The manifest of a run that has no checks. */
   public static RunManifest of(String run, RunRecord record) {
-    return new RunManifest(run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0);
+    return new RunManifest(run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null);
   }
 
   public RunManifest withReplicas(List<String> nodes) {
-    return new RunManifest(run, record.withReplicas(nodes), checks, suites, deletedBefore, entries);
+    return new RunManifest(
+        run, record.withReplicas(nodes), checks, suites, deletedBefore, entries, catalog);
   }
 
   /**
-   * The same run with its suites' checks still to be done, and with no ad-hoc queries, whose names
-   * vouch for their texts. A check that was cancelled stays so.
+   * What a backup may say of the run: that it has this record, and that these suites are still to
+   * be checked. A check that was cancelled stays so. There are no ad-hoc queries, whose names vouch
+   * for their texts, and no deletions.
    */
-  public RunManifest withoutVerdicts() {
+  RunManifest hearsay(RunRecord believed, Set<String> believedSuites) {
     var open = new TreeMap<>(checks);
-    open.keySet().removeIf(name -> !NameRule.isValid(name) || !suites.containsKey(name));
+    var texts = new TreeMap<>(suites);
+    open.keySet().retainAll(believedSuites);
+    texts.keySet().retainAll(open.keySet());
     open.replaceAll((_, check) -> check.withoutVerdicts());
-    return new RunManifest(run, record, open, suites, deletedBefore, entries);
+    return new RunManifest(run, believed, open, texts, List.of(), entries, null);
   }
 
   /** The trace, and then the reports. */
@@ -68,9 +75,25 @@ public record RunManifest(
         && checks.keySet().stream().allMatch(name -> hasAsMuch(other, name));
   }
 
+  /**
+   * Whether it may know of a later acknowledgement of the same logs than the other does. Readings
+   * of two catalogs' clocks can't be compared, so then it may.
+   */
+  public boolean mayBeRenewedSince(RunManifest other) {
+    return record.trace().equals(other.record.trace())
+        && (record.clock() > other.record.clock()
+            || catalog != null && other.catalog != null && !catalog.equals(other.catalog));
+  }
+
+  /** Whether nothing is forgotten if the other takes its place. */
+  public boolean isSupersededBy(RunManifest other) {
+    return isCoveredBy(other) && !mayBeRenewedSince(other);
+  }
+
   /** Whether it is up to date, as far as the run's entry alone can tell. */
-  public boolean isCurrent(RunEntry entry) {
-    return record.equals(entry.record())
+  public boolean isCurrent(RunEntry entry, String catalogId) {
+    return (catalog == null || catalog.equals(catalogId))
+        && record.equals(entry.record())
         && entries == entry.checks()
         && checks.values().stream()
             .allMatch(

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * For each batch, the version that a suite's bare name had when it was first used there. So an edit
@@ -110,6 +111,11 @@ public final class SuiteBindingTable {
 
   private List<String> keys() throws Unavailable {
     return znodes.children(CatalogPaths.BINDINGS);
+  }
+
+  /** The name that an exported key binds. */
+  static Optional<String> suiteOf(String key) {
+    return Stream.of(key.split(SEPARATOR, 2)).skip(1).findFirst();
   }
 
   private static String batchOf(String key) {

@@ -222,10 +222,13 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** Restores what the catalog lacks from the stored files, and from a backup if one is given. */
-  public ObjectNode rebuild(Optional<Path> backup) throws IOException, InterruptedException {
+  public ObjectNode rebuild(Optional<Path> backup, boolean force)
+      throws IOException, InterruptedException {
     return json(
         servers.send(
-            "POST", "/admin/rebuild", backup.isPresent() ? ofFile(backup.get()) : noBody()));
+            "POST",
+            "/admin/rebuild" + (force ? "?force=true" : ""),
+            backup.isPresent() ? ofFile(backup.get()) : noBody()));
   }
 
   /** Starts moving all runs off these nodes. */

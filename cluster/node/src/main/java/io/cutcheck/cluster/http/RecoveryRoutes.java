@@ -30,7 +30,7 @@ public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, Scratc
           body.blob().bytes() == 0
               ? Optional.empty()
               : Optional.of(CatalogBackup.open(body.file()));
-      call.reply(200, rebuilder.rebuild(backup));
+      call.reply(200, rebuilder.rebuild(backup, call.flag("force")));
     } catch (CatalogBackup.Damaged e) {
       throw new HttpProblem(422, e.getMessage());
     } catch (ForeignCatalog e) {

@@ -31,13 +31,18 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   }
 
   /** False if there is no such run. */
-  public boolean setPinned(String name, boolean pinned) throws Unavailable {
+  public boolean setPinned(String name, boolean pinned) throws IOException {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
       if (!run.exists()
           || catalog
               .change(run)
-              .put(run.record().with(run.record().annotations().withPinned(pinned)))
+              .put(
+                  run.record()
+                      .with(
+                          run.record()
+                              .annotations()
+                              .withPinned(pinned, store.knowledgeOf(run).pinChanges())))
               .commit()) {
         return run.exists();
       }

@@ -14,14 +14,19 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -34,6 +39,11 @@ public final class S3Bucket implements Bucket {
 
   private interface Request<T> {
     T send() throws IOException;
+  }
+
+  /** Takes a page of a listing, and says whether it wants the next. */
+  private interface PageReader {
+    boolean read(ListObjectsV2Response page) throws IOException;
   }
 
   private final S3Client client;
@@ -102,16 +112,14 @@ public final class S3Bucket implements Bucket {
 
   @Override
   public void list(String prefix, ObjectVisitor visitor) throws IOException {
-    call(
-        "list",
-        prefix,
-        () -> {
-          for (S3Object object :
-              client.listObjectsV2Paginator(listing(prefix).build()).contents()) {
+    readPages(
+        listing(prefix).build(),
+        page -> {
+          for (S3Object object : page.contents()) {
             visitor.visit(
                 new ObjectInfo(relative(object.key()), object.size(), object.lastModified()));
           }
-          return null;
+          return true;
         });
   }
 
@@ -120,21 +128,52 @@ public final class S3Bucket implements Bucket {
    * end. At most so many.
    */
   public List<String> entries(int most) throws IOException {
-    return call(
-        "list",
-        "",
-        () ->
-            client.listObjectsV2Paginator(listing("").delimiter("/").build()).stream()
-                .flatMap(
-                    page ->
-                        Stream.concat(
-                            page.contents().stream().map(S3Object::key),
-                            page.commonPrefixes().stream().map(common -> common.prefix())))
-                .map(this::relative)
-                .filter(name -> !name.isEmpty())
-                .limit(most)
-                .sorted()
-                .toList());
+    var names = new TreeSet<String>();
+    readPages(
+        listing("").delimiter("/").build(),
+        page -> {
+          keys(page).map(this::relative).filter(name -> !name.isEmpty()).forEach(names::add);
+          return names.size() < most;
+        });
+    return names.stream().limit(most).toList();
+  }
+
+  private void readPages(ListObjectsV2Request first, PageReader reader) throws IOException {
+    String prefix = relative(first.prefix());
+    var tokens = new HashSet<String>();
+    var previous = Set.<String>of();
+    for (ListObjectsV2Request next = first; ; ) {
+      ListObjectsV2Request request = next;
+      ListObjectsV2Response page = call("list", prefix, () -> client.listObjectsV2(request));
+      if (!answers(page, request)
+          || keys(page).anyMatch(previous::contains)
+          || page.isTruncated() && !tokens.add(page.nextContinuationToken())) {
+        throw new Unavailable(
+            "can't list %s/%s: the answer is no listing, or that of something else"
+                .formatted(folder, prefix));
+      }
+      if (!reader.read(page) || !page.isTruncated()) {
+        return;
+      }
+      previous = keys(page).collect(Collectors.toSet());
+      next = first.toBuilder().continuationToken(page.nextContinuationToken()).build();
+    }
+  }
+
+  /** A listing has no checksum, and the SDK makes an empty one of any other body, or of none. */
+  private static boolean answers(ListObjectsV2Response page, ListObjectsV2Request request) {
+    return page.isTruncated() != null
+        && (!page.isTruncated() || page.nextContinuationToken() != null)
+        && (page.prefix() == null || page.prefix().equals(request.prefix()))
+        && keys(page).allMatch(key -> key != null && key.startsWith(request.prefix()))
+        && page.contents().stream()
+            .allMatch(object -> object.size() != null && object.lastModified() != null);
+  }
+
+  private static Stream<String> keys(ListObjectsV2Response page) {
+    return Stream.concat(
+        page.contents().stream().map(S3Object::key),
+        page.commonPrefixes().stream().map(common -> common.prefix()));
   }
 
   /** The paths of the wanted objects in this folder, at any depth. At most so many. */

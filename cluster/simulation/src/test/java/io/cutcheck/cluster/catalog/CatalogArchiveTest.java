@@ -33,7 +33,10 @@ class CatalogArchiveTest {
 
     restore(empty, manifest());
 
-    assertThat(empty.archive().manifest("run")).contains(manifest());
+    assertThat(empty.archive().manifest("run").orElseThrow())
+        .usingRecursiveComparison()
+        .ignoringFields("catalog")
+        .isEqualTo(manifest());
     assertThat(empty.batches().runs("night")).containsExactly("run");
     assertThat(empty.queues().of("n9")).extracting(QueueTable.Queued::id).containsExactly(CHECK);
   }

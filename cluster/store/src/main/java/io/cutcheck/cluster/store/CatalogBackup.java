@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.cutcheck.cluster.catalog.BackupFilter;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
@@ -91,15 +92,9 @@ public final class CatalogBackup {
     return shared;
   }
 
-  /**
-   * Without verdicts. The checksums show damage but not editing, and nothing in a record proves
-   * that the report which it names answers its question. So those are decided again.
-   */
+  /** The checksums show damage but not editing, so these go through a {@link BackupFilter}. */
   Stream<RunManifest> manifests() throws IOException {
-    return lines(file)
-        .map(Line::manifest)
-        .filter(Objects::nonNull)
-        .map(RunManifest::withoutVerdicts);
+    return lines(file).map(Line::manifest).filter(Objects::nonNull);
   }
 
   private static Stream<Line> lines(Path file) throws IOException {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.BackupFilter;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
@@ -24,6 +25,10 @@ public final class CatalogRebuilder {
   private static final Duration LONGEST_STEP = Duration.ofHours(6);
   private static final int NODES_AT_ONCE = 32;
   private static final int RUNS_AT_ONCE = 8;
+
+  private static final String UNFINISHED =
+      "the rebuild is not finished, so nodes that await it stay closed. If what has failed is lost"
+          + " for good, add --force";
 
   private enum Step {
     MANIFESTS_IN_USE,
@@ -54,29 +59,51 @@ public final class CatalogRebuilder {
     return PeerEndpoint.post(PATH, call -> takeStep(call.json(Step.class, 100)));
   }
 
-  /** The backup, if there is one, supplies what no manifest has. */
-  public RebuildReport rebuild(Optional<CatalogBackup> backup)
+  /**
+   * The backup, if there is one, supplies what no manifest has. If something can't be read, no
+   * weaker evidence takes its place, and nodes that await the rebuild go on waiting.
+   *
+   * @param force to finish all the same
+   */
+  public RebuildReport rebuild(Optional<CatalogBackup> backup, boolean force)
       throws IOException, InterruptedException {
     catalog.open();
-    source.beginRebuild();
+    source.beginRebuild(force);
     List<Member> nodes = source.isShared() ? List.of(peers.self()) : peers.all();
     RebuildReport report =
         onEach(nodes, Step.MANIFESTS_IN_USE).plus(onEach(nodes, Step.MANIFESTS_SET_ASIDE));
-    if (backup.isPresent()) {
-      try (Stream<RunManifest> manifests = backup.get().manifests()) {
-        report =
-            report.plus(
-                all(
-                    manifests,
-                    RUNS_AT_ONCE,
-                    manifest -> attempt(manifest.run(), () -> importer.fromManifest(manifest))));
-      }
-      catalog.archive().restore(backup.get().sharedRecords());
+    if (backup.isPresent() && (force || report.failures() == 0)) {
+      report = report.plus(fromBackup(backup.get()));
     }
-    return report
-        .plus(onEach(nodes, Step.LOGS_ALONE))
-        .plus(onEach(nodes, Step.RENEW_MANIFESTS))
-        .plus(onEach(nodes, Step.FINISH));
+    for (Step step : List.of(Step.LOGS_ALONE, Step.RENEW_MANIFESTS, Step.FINISH)) {
+      if (!force && report.failures() > 0) {
+        return RebuildReport.problem(UNFINISHED).plus(report);
+      }
+      report = report.plus(onEach(nodes, step));
+    }
+    return report;
+  }
+
+  private RebuildReport fromBackup(CatalogBackup backup) throws IOException {
+    var filter = new BackupFilter(catalog);
+    RebuildReport report;
+    try (Stream<RunManifest> manifests = backup.manifests()) {
+      report =
+          all(
+              manifests,
+              RUNS_AT_ONCE,
+              saved ->
+                  attempt(
+                      saved.run(),
+                      () ->
+                          filter.believed(saved).orElse(null) instanceof RunManifest manifest
+                              ? importer.fromManifest(manifest)
+                              : RebuildReport.NOTHING));
+    }
+    catalog.archive().restore(filter.believed(backup.sharedRecords()));
+    return filter.withheld().stream()
+        .map(RebuildReport::problem)
+        .reduce(report, RebuildReport::plus);
   }
 
   private RebuildReport onEach(List<Member> nodes, Step step) {
@@ -95,17 +122,28 @@ public final class CatalogRebuilder {
   private RebuildReport takeStep(Step step) throws IOException {
     catalog.catchUp();
     if (step == Step.FINISH) {
-      if (source.sharedRecords().orElse(null) instanceof SharedRecords shared) {
-        catalog.archive().restore(shared);
-      }
+      RebuildReport report = restoreShared(); // Once more, for batches that have appeared since.
       source.finishRebuild();
-      return RebuildReport.NOTHING;
+      return report;
     }
     // Reading logs takes memory, so those go one at a time.
-    return all(
-        source.runs().stream(),
-        step == Step.LOGS_ALONE ? 1 : RUNS_AT_ONCE,
-        run -> attempt(run, () -> importRun(run, step)));
+    RebuildReport report =
+        all(
+            source.runs().stream(),
+            step == Step.LOGS_ALONE ? 1 : RUNS_AT_ONCE,
+            run -> attempt(run, () -> importRun(run, step)));
+    return step == Step.MANIFESTS_SET_ASIDE ? report.plus(restoreShared()) : report;
+  }
+
+  private RebuildReport restoreShared() {
+    return attempt(
+        "the shared records of " + peers.self().id(),
+        () -> {
+          if (source.sharedRecords().orElse(null) instanceof SharedRecords shared) {
+            catalog.archive().restore(shared);
+          }
+          return RebuildReport.NOTHING;
+        });
   }
 
   private RebuildReport importRun(String run, Step step) throws IOException, InterruptedException {
@@ -134,10 +172,10 @@ public final class CatalogRebuilder {
     try {
       return work.run();
     } catch (IOException e) {
-      return RebuildReport.problem(subject + " failed, so rebuild again: " + e.getMessage());
+      return RebuildReport.failure(subject, e.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      return RebuildReport.problem("the rebuild was interrupted");
+      return RebuildReport.failure(subject, "it was interrupted");
     }
   }
 }

@@ -31,7 +31,7 @@ record DiskRebuildSource(
   }
 
   @Override
-  public void beginRebuild() {
+  public void beginRebuild(boolean force) {
     // A data folder is locked, so nobody else uses these files.
   }
 
@@ -69,7 +69,8 @@ record DiskRebuildSource(
   }
 
   @Override
-  public Optional<List<String>> secure(RunManifest manifest) throws InterruptedException {
+  public Optional<List<String>> secure(RunManifest manifest)
+      throws IOException, InterruptedException {
     List<String> nodes =
         Stream.concat(Stream.of(peers.self().id()), manifest.record().replicas().stream())
             .distinct()
@@ -77,7 +78,11 @@ record DiskRebuildSource(
     var request = new Hold(manifest.run(), manifest.files(), nodes, false);
     try {
       replicator.hold(request);
-    } catch (IOException nobodyHasIt) {
+    } catch (IOException e) {
+      Blob trace = manifest.record().trace();
+      if (disk.replicas().sound(manifest.run(), trace).isPresent()) {
+        throw e; // The run is here, so it must not pass for one that nobody has.
+      }
       return Optional.empty();
     }
     // The other replicas take the files back from where they have set them aside, or fetch them.
@@ -87,11 +92,7 @@ record DiskRebuildSource(
 
   @Override
   public void renewManifest(String run) throws IOException {
-    // A manifest beside other logs of that name would pass them off as superseded files.
-    if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest current
-        && disk.replicas().files(run).contains(current.record().trace())) {
-      disk.manifests().replaceIfCovered(current);
-    }
+    collector.renewManifest(run);
   }
 
   @Override
@@ -101,8 +102,10 @@ record DiskRebuildSource(
 
   @Override
   public void finishRebuild() throws IOException {
-    if (disk.replicas().catalogId().orElse(null) instanceof String id && !catalog.succeeds(id)) {
-      catalog.addPredecessor(id);
+    for (String id : disk.replicas().catalogIds()) {
+      if (!catalog.succeeds(id)) {
+        catalog.addPredecessor(id);
+      }
     }
     disk.replicas().bindTo(catalog);
     collector.sweepSetAside(retention);

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * read it after has moved the stamp, or finds the file gone and sends it again.
  *
  * <p>It does not take the catalog's silence for a deletion, since the catalog may have gone back in
- * time. Files are destroyed only if the catalog has a tombstone for them, or has all that their
- * manifest has. Any others go to the {@link SetAsideFolder} first.
+ * time. Files are destroyed only if the {@link DisposalRule} lets their manifest go. Any others go
+ * to the {@link SetAsideFolder} first.
  */
 final class GarbageCollector {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -35,6 +35,7 @@ final class GarbageCollector {
   private final LocalReplicas replicas;
   private final ManifestFolder manifests;
   private final SetAsideFolder setAside;
+  private final DisposalRule rule;
   private final String self;
 
   GarbageCollector(Catalog catalog, NodeDisk disk, String self) {
@@ -42,6 +43,7 @@ final class GarbageCollector {
     this.replicas = disk.replicas();
     this.manifests = disk.manifests();
     this.setAside = disk.setAside();
+    this.rule = new DisposalRule(catalog);
     this.self = self;
   }
 
@@ -72,7 +74,7 @@ final class GarbageCollector {
       catalog.runs().raiseFence(run);
       // In this order, a catalog that goes back between the two reads is noticed by the second.
       Set<Blob> needed = needed(run, othersHoldIt);
-      Optional<RunManifest> current = catalog.archive().manifest(run);
+      Optional<RunManifest> current = rule.current(run, manifests.read(run).stream().toList());
       requireOwnCatalog();
       setAsideWhatTheCatalogLacks(run, current);
       if (current.isPresent() && !needed.isEmpty()) {
@@ -84,6 +86,36 @@ final class GarbageCollector {
     } finally {
       lock.unlock();
     }
+  }
+
+  /**
+   * Brings the run's manifest up to date if that forgets nothing, also before the disk is bound.
+   */
+  void renewManifest(String run) throws IOException {
+    ReentrantLock lock = manifests.lock(run);
+    lock.lock();
+    try {
+      List<RunManifest> local = manifests.read(run).stream().toList();
+      // A manifest beside other logs of that name would pass them off as superseded files.
+      if (rule.current(run, local).orElse(null) instanceof RunManifest current
+          && replicas.files(run).contains(current.record().trace())
+          && !local.contains(current)
+          && local.stream().allMatch(manifest -> manifest.isCoveredBy(current))) {
+        manifests.write(current);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** What this node's manifests of the run know, in use or set aside. */
+  StoredKnowledge knowledgeOf(String run) throws IOException {
+    var stored = new ArrayList<RunManifest>();
+    // In this order, one that is being set aside is not missed.
+    manifests.read(run).ifPresent(stored::add);
+    stored.addAll(setAside.manifests(run));
+    catalog.catchUp();
+    return rule.knowledge(run, stored);
   }
 
   /** Lets go of what was set aside, once it is deleted, back in the catalog, or past retention. */
@@ -101,9 +133,9 @@ final class GarbageCollector {
 
   private void sweepSetAside(String run, RetentionPolicy retention) throws IOException {
     long now = catalog.clock().now();
-    Optional<RunManifest> current = catalog.archive().manifest(run);
-    requireOwnCatalog();
     List<RunManifest> aside = setAside.manifests(run);
+    Optional<RunManifest> current = rule.current(run, aside);
+    requireOwnCatalog();
     boolean traceIsKnown =
         current.isPresent() && setAside.files(run).containsKey(current.get().record().trace());
     boolean isKnown =
@@ -113,9 +145,7 @@ final class GarbageCollector {
     Optional<RunManifest> stored = isKnown && takeBack(current.get()) ? current : Optional.empty();
     var kept = new ArrayList<RunManifest>();
     for (RunManifest manifest : aside) {
-      if (stored.filter(manifest::isCoveredBy).isEmpty()
-          && !catalog.tombstones().contains(manifest)
-          && !retention.isDue(manifest.record(), now)) {
+      if (!rule.isObsolete(manifest, stored) && !rule.hasWaitedOut(manifest, retention)) {
         kept.add(manifest);
       }
     }
@@ -141,8 +171,7 @@ final class GarbageCollector {
     Optional<RunManifest> local = manifests.read(run);
     Set<Blob> files = replicas.files(run);
     if (local.isPresent()) {
-      if (current.filter(local.get()::isCoveredBy).isEmpty()
-          && !catalog.tombstones().contains(local.get())) {
+      if (!rule.isObsolete(local.get(), current)) {
         setAside.add(local.get());
         LOG.warn(
             "the catalog lacks records of {} that this node has, as after a restore. The files are"
@@ -159,7 +188,7 @@ final class GarbageCollector {
   }
 
   private void requireOwnCatalog() throws IOException {
-    if (!replicas.catalogId().equals(Optional.of(catalog.id()))) {
+    if (!replicas.belongsTo(catalog)) {
       throw new Unavailable("the catalog is not the one that these files belong to");
     }
   }

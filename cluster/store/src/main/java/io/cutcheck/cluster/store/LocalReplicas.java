@@ -66,22 +66,29 @@ public final class LocalReplicas {
   }
 
   /**
-   * The id of the catalog that these files belong to. It is a file's name, which no torn write
-   * harms.
+   * The ids of the catalogs that these files belong to: one, unless a saved folder was copied into
+   * this one. Each is a file's name, which no torn write harms.
    */
-  Optional<String> catalogId() throws IOException {
+  List<String> catalogIds() throws IOException {
     return list(root).stream()
         .map(file -> file.getFileName().toString())
         .filter(name -> name.startsWith(CATALOG_MARK))
         .map(name -> name.substring(CATALOG_MARK.length()))
-        .findFirst();
+        .toList();
+  }
+
+  boolean belongsTo(Catalog catalog) throws IOException {
+    return catalogIds().equals(List.of(catalog.id()));
   }
 
   /** Ties the files to the catalog, unless they belong to one that it does not succeed. */
   void bindTo(Catalog catalog) throws IOException {
     String id = catalog.id();
-    Optional<String> bound = catalogId();
-    if (bound.isPresent() && !byRun.isEmpty() && !catalog.succeeds(bound.get())) {
+    boolean foreign = false;
+    for (String bound : catalogIds()) {
+      foreign |= !catalog.succeeds(bound);
+    }
+    if (foreign && !byRun.isEmpty()) {
       throw new ForeignCatalog(
           root
               + " holds "
@@ -95,12 +102,15 @@ public final class LocalReplicas {
   }
 
   private synchronized void mark(String id) throws IOException {
-    Path mark = root.resolve(CATALOG_MARK + id);
-    Optional<String> bound = catalogId();
-    if (bound.isEmpty()) {
-      Files.createFile(mark);
-    } else {
-      Files.move(root.resolve(CATALOG_MARK + bound.get()), mark);
+    List<String> bound = catalogIds();
+    if (!bound.contains(id)) {
+      Files.createFile(root.resolve(CATALOG_MARK + id));
+      sync(root);
+    }
+    for (String other : bound) {
+      if (!other.equals(id)) {
+        Files.delete(root.resolve(CATALOG_MARK + other));
+      }
     }
     sync(root);
   }

@@ -49,7 +49,7 @@ final class ManifestFolder {
     lock.lock();
     try {
       Optional<RunManifest> local = read(manifest.run());
-      if (local.isPresent() && !local.get().isCoveredBy(manifest)) {
+      if (local.isPresent() && !local.get().isSupersededBy(manifest)) {
         return false;
       }
       if (!local.equals(Optional.of(manifest))) {

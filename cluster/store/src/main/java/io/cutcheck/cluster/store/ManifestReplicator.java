@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ManifestReplicator implements ManifestUpdater.Destination {
   static final String PATH = "/peer/manifests";
+  static final String KNOWLEDGE_PATH = "/peer/knowledge/";
   static final String SHARED_PATH = "/peer/shared-records";
   private static final int MOST_PEERS_ASKED = 5;
 
@@ -98,6 +100,32 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     }
   }
 
+  /** What the manifests on this node and on the run's live replicas know. */
+  StoredKnowledge knowledgeOf(RunEntry run) throws IOException {
+    StoredKnowledge all = ownKnowledgeOf(run.name());
+    for (Member replica : peers.live(run.record().replicas())) {
+      if (!peers.isSelf(replica.id())) {
+        all = all.and(knowledgeOf(run.name(), replica));
+      }
+    }
+    return all;
+  }
+
+  private StoredKnowledge knowledgeOf(String run, Member replica) {
+    try {
+      // A silent replica must not hold up a scan once for each run.
+      return peers.trusts(replica.id())
+          ? peers.post(replica, KNOWLEDGE_PATH + run, "", StoredKnowledge.class, Peers.POLL_TIMEOUT)
+          : StoredKnowledge.UNREAD;
+    } catch (IOException silentOrOlder) {
+      return StoredKnowledge.UNREAD;
+    }
+  }
+
+  StoredKnowledge ownKnowledgeOf(String run) throws IOException {
+    return collector.knowledgeOf(run);
+  }
+
   /** Brings this node's manifest of the run up to date. */
   void refresh(String run) throws IOException {
     if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest manifest) {
@@ -112,7 +140,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
 
   /** False if this node's files belong to another catalog. */
   private boolean store(SharedRecords shared) throws IOException {
-    boolean ours = disk.replicas().catalogId().equals(Optional.of(catalog.id()));
+    boolean ours = disk.replicas().belongsTo(catalog);
     if (ours) {
       sharedLock.lock();
       try {

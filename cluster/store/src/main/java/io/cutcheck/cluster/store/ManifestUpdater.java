@@ -41,14 +41,25 @@ public final class ManifestUpdater implements CatalogListener {
   private final BlockingQueue<String> queue = new LinkedBlockingQueue<>();
   private final Semaphore sharedChanges = new Semaphore(0);
 
-  public ManifestUpdater(Catalog catalog, Destination destination, BackgroundTasks tasks) {
+  private ManifestUpdater(Catalog catalog, Destination destination, BackgroundTasks tasks) {
     this.catalog = catalog;
     this.destination = destination;
     this.tasks = tasks;
   }
 
+  /**
+   * One that hears of every write from now on. Peers pass uploads to a member that has not started
+   * yet, and those must not be acknowledged without their manifests.
+   */
+  public static ManifestUpdater listening(
+      Catalog catalog, Destination destination, BackgroundTasks tasks) {
+    var updater = new ManifestUpdater(catalog, destination, tasks);
+    catalog.addListener(updater);
+    return updater;
+  }
+
+  /** Starts the writes for which nobody waits. */
   public void start() {
-    catalog.addListener(this);
     for (int i = 0; i < WRITERS; i++) {
       tasks.repeat("manifests", Duration.ZERO, this::writeNext);
     }

@@ -14,9 +14,10 @@ public interface RebuildSource {
   /**
    * Makes sure that no other cluster goes on using the files. Called on the leading node only.
    *
+   * @param force whether to take a bucket for the cluster's though it lacks the cluster's mark
    * @throws ForeignCatalog if one is using them now
    */
-  void beginRebuild() throws IOException, InterruptedException;
+  void beginRebuild(boolean force) throws IOException, InterruptedException;
 
   /** The name of every run that has a file here, whether in use or set aside. */
   List<String> runs() throws IOException;

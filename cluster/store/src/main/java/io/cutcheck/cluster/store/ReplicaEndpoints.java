@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  * upgrade, so none may change.
  */
 record ReplicaEndpoints(
+    Catalog catalog,
     LocalReplicas disk,
     Replicator replicator,
     ManifestReplicator manifests,
@@ -38,6 +40,9 @@ record ReplicaEndpoints(
             ManifestReplicator.PATH,
             call -> manifests.accept(call.json(RunManifest.class, MOST_MANIFEST_BYTES))),
         PeerEndpoint.post(ManifestReplicator.SHARED_PATH, _ -> manifests.refreshShared()),
+        PeerEndpoint.post(
+            ManifestReplicator.KNOWLEDGE_PATH + "{run}",
+            call -> manifests.ownKnowledgeOf(call.name("run"))),
         PeerEndpoint.post("/peer/census", this::countFiles),
         PeerEndpoint.post("/peer/review/{run}", this::review),
         PeerEndpoint.post("/peer/scrub/{run}", this::scrub));
@@ -67,7 +72,9 @@ record ReplicaEndpoints(
         .toArray();
   }
 
-  private Void review(Request call) {
+  private Void review(Request call) throws Unavailable {
+    // By a stale read, a deleted run would wait for a throttled repair before it is removed.
+    catalog.catchUp();
     repairs.schedule(call.name("run"), Duration.ZERO);
     return null;
   }

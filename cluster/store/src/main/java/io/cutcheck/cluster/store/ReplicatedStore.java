@@ -42,6 +42,7 @@ public final class ReplicatedStore implements RunStore {
   private final LocalReplicas disk;
   private final GarbageCollector collector;
   private final ManifestReplicator manifests;
+  private final ManifestUpdater updater;
   private final BackgroundTasks tasks;
   private final Clock clock;
   private final RepairQueue repairs;
@@ -66,6 +67,7 @@ public final class ReplicatedStore implements RunStore {
     disk = folders.replicas();
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     manifests = new ManifestReplicator(catalog, peers, folders, collector, tasks);
+    updater = ManifestUpdater.listening(catalog, manifests, tasks);
     copies = new ReplicaFetcher(folders, scratch, peers, throttle, clock);
     replicator = new Replicator(peers, copies, repairs, settings.copies(), tasks);
     repair = new ReplicaRepair(catalog, peers, replicator, repairs, settings.repairAfter());
@@ -85,7 +87,7 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public void start() {
-    new ManifestUpdater(catalog, manifests, tasks).start();
+    updater.start();
     new StoreMaintenance(
             catalog, peers, folders, manifests, repairs, repair, collector, retention, settings,
             tasks)
@@ -221,6 +223,11 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public StoredKnowledge knowledgeOf(RunEntry run) throws IOException {
+    return manifests.knowledgeOf(run);
+  }
+
+  @Override
   public void collectGarbage(RunEntry run) {
     for (Member replica : peers.live(run.record().replicas())) {
       peers.tell(replica, "/peer/review/" + run.name());
@@ -293,7 +300,7 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return new ReplicaEndpoints(disk, replicator, manifests, repairs, throttle).all();
+    return new ReplicaEndpoints(catalog, disk, replicator, manifests, repairs, throttle).all();
   }
 
   @Override

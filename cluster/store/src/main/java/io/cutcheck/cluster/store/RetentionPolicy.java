@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,24 +67,26 @@ public final class RetentionPolicy {
     return !run.annotations().pinned() && isOver(run.clock(), now);
   }
 
-  /** Whether the run has been due for another retention time. */
-  public boolean isLongOverdue(RunRecord run, long now) {
-    return isDue(run, now - keep.toMillis());
-  }
-
   /** Whether the retention time has passed since that reading of the cluster's clock. */
   public boolean isOver(long since, long now) {
     return since < cutoff(now, 1);
   }
 
-  /** Deletes the run if its time is up. One with an unfinished check gets as long again. */
-  public boolean expire(RunEntry run, long now) throws Unavailable {
+  /**
+   * Deletes the run if its time is up, and the catalog has lost no pin or acknowledgement of it.
+   * One with an unfinished check gets as long again.
+   */
+  public boolean expire(RunEntry run, long now, StoredKnowledge.Source store) throws IOException {
     long clock = run.record().clock();
     if (!isDue(run.record(), now)) {
       return false;
     }
     if (clock >= cutoff(now, 2)
         && catalog.checks().of(run.name()).stream().anyMatch(c -> !c.record().finished())) {
+      return false;
+    }
+    // The caller may have read its clock in a catalog that has been replaced since.
+    if (store.knowledgeOf(run).mayExceedCatalog() || !isDue(run.record(), catalog.clock().now())) {
       return false;
     }
     boolean deleted = catalog.runs().delete(run);

@@ -76,7 +76,7 @@ public final class RunImporter {
       if (change.isEmpty() || !change.get().commit()) {
         failures++;
       } else if (done.equals(RebuildReport.NOTHING)) {
-        done = new RebuildReport(run.exists() ? 0 : 1, run.exists() ? 1 : 0, 0, List.of());
+        done = RebuildReport.of(run.exists() ? 0 : 1, run.exists() ? 1 : 0, 0);
       }
     }
     throw Catalog.contended(name);
@@ -89,6 +89,6 @@ public final class RunImporter {
     }
     Optional<RunManifest> found = source.inspectUndescribed(run, inspector);
     int added = found.isPresent() ? fromManifest(found.get()).runs() : 0;
-    return new RebuildReport(added, 0, added, List.of());
+    return RebuildReport.of(added, 0, added);
   }
 }

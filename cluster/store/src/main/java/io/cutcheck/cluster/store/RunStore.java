@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
  * transaction made from that entry. In that order, clean-up can never remove a file that a record
  * names. If the commit fails, all three steps are repeated.
  */
-public interface RunStore {
+public interface RunStore extends StoredKnowledge.Source {
   /** Makes something of a local copy of a file, which may be gone once this returns. */
   interface CopyReader<T> {
     T read(Path file) throws IOException;

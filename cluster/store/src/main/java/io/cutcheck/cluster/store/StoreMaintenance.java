@@ -134,11 +134,12 @@ final class StoreMaintenance {
    */
   private void scan() throws IOException, InterruptedException {
     List<String> names = disk.runs();
+    String catalogId = catalog.id();
     long now = catalog.clock().now();
     var audit = new FileCountAudit(peers, repairs, tasks.clock());
     var stale = new ArrayList<String>();
     for (RunEntry run : catalog.runs().readAll(names)) {
-      if (!run.exists() || retention.expire(run, now)) {
+      if (!run.exists() || retention.expire(run, now, manifests::knowledgeOf)) {
         repairs.schedule(run.name(), Duration.ZERO);
         continue;
       }
@@ -146,7 +147,7 @@ final class StoreMaintenance {
       Optional<RunManifest> manifest = manifestFolder.read(run.name());
       if (manifest.isEmpty()) {
         manifests.refresh(run.name());
-      } else if (!manifest.get().isCurrent(run)) {
+      } else if (!manifest.get().isCurrent(run, catalogId)) {
         stale.add(run.name());
       }
       repairs.sharedWith(run.name(), record.replicas());

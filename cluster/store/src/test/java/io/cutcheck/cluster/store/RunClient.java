@@ -71,10 +71,19 @@ final class RunClient {
     logs = tar;
   }
 
+  /** The same logs once more, which starts the retention anew. */
+  void uploadAgain() throws InterruptedException {
+    persist(uploadOf(logs));
+  }
+
   /** One attempt, on any node. Returns whether it was acknowledged. */
   boolean tryUpload() throws InterruptedException {
+    return tryUploadOn(stores.anyNode());
+  }
+
+  boolean tryUploadOn(SimulatedNode node) throws InterruptedException {
     byte[] tar = anyLogs();
-    if (attempt(stores.anyNode(), uploadOf(tar))) {
+    if (attempt(node, uploadOf(tar))) {
       logs = tar;
     }
     return isStored();
@@ -139,11 +148,16 @@ final class RunClient {
 
   void pin(boolean pinned) throws InterruptedException {
     persist(
-        (node, _) -> {
+        (node, store) -> {
           RunEntry run = node.catalog().runs().read(name);
           return node.catalog()
               .change(run)
-              .put(run.record().with(run.record().annotations().withPinned(pinned)))
+              .put(
+                  run.record()
+                      .with(
+                          run.record()
+                              .annotations()
+                              .withPinned(pinned, store.knowledgeOf(run).pinChanges())))
               .commit();
         });
   }

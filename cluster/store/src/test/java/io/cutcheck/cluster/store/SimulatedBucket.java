@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * A bucket in memory. Requests take time, and in an outage they fail, land late or return wrong
@@ -23,9 +24,16 @@ import java.util.TreeMap;
 final class SimulatedBucket {
   private record Stored(byte[] bytes, Instant modified) {}
 
+  /** Sees each request first. It may delay it, fail it, or keep its effect for later. */
+  interface Gateway {
+    void pass(String verb, String key, Runnable effect) throws IOException, InterruptedException;
+  }
+
   private final SimulatedCluster cluster;
   private final NavigableMap<String, Stored> objects = new TreeMap<>();
   private boolean faulty;
+  private Gateway gateway = (_, _, _) -> {};
+  private UnaryOperator<String> listedInstead = prefix -> prefix;
 
   SimulatedBucket(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -33,6 +41,15 @@ final class SimulatedBucket {
 
   void setFaulty(boolean faulty) {
     this.faulty = faulty;
+  }
+
+  void setGateway(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  /** A listing gets the answer for the prefix that this makes of its own. */
+  void mixUpListings(UnaryOperator<String> listedInstead) {
+    this.listedInstead = listedInstead;
   }
 
   /** What the keys of the run's objects begin with: a hash, or "manifest". */
@@ -58,17 +75,18 @@ final class SimulatedBucket {
 
       @Override
       public void put(String key, byte[] bytes) throws IOException {
-        write(node, () -> objects.put(key, new Stored(bytes, cluster.clock().now())));
+        write(node, "PUT", key, () -> objects.put(key, new Stored(bytes, cluster.clock().now())));
       }
 
       @Override
       public void delete(String key) throws IOException {
-        write(node, () -> objects.remove(key));
+        write(node, "DELETE", key, () -> objects.remove(key));
       }
 
       @Override
       public <T> Optional<T> get(String key, ObjectReader<T> reader) throws IOException {
         travel(node);
+        pass("GET", key, () -> {});
         if (!objects.containsKey(key)) {
           return Optional.empty();
         }
@@ -78,8 +96,10 @@ final class SimulatedBucket {
       }
 
       @Override
-      public void list(String prefix, ObjectVisitor visitor) throws IOException {
+      public void list(String asked, ObjectVisitor visitor) throws IOException {
         travel(node);
+        pass("LIST", asked, () -> {});
+        String prefix = listedInstead.apply(asked);
         for (var object : new TreeMap<>(objects.subMap(prefix, prefix + "~")).entrySet()) {
           visitor.visit(
               new ObjectInfo(
@@ -89,8 +109,19 @@ final class SimulatedBucket {
     };
   }
 
-  private void write(SimulatedNode node, Runnable effect) throws IOException {
+  private void pass(String verb, String key, Runnable effect) throws IOException {
+    try {
+      gateway.pass(verb, key, effect);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the request was interrupted", e);
+    }
+  }
+
+  private void write(SimulatedNode node, String verb, String key, Runnable effect)
+      throws IOException {
     travel(node);
+    pass(verb, key, effect);
     if (fails()) {
       cluster
           .clients()

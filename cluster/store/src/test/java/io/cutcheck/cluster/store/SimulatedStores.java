@@ -59,6 +59,15 @@ final class SimulatedStores implements AutoCloseable {
 
   /** Starts or restarts the node's store, in the order in which a real node does. */
   void start(String id) throws IOException, InterruptedException {
+    start(id, bucket, true);
+  }
+
+  /**
+   * @param bucket the one that this node reaches
+   * @param finishes false if the node is to get stuck between binding its store and starting it
+   */
+  void start(String id, SimulatedBucket bucket, boolean finishes)
+      throws IOException, InterruptedException {
     SimulatedNode node = cluster.start(id, "");
     RunStore store =
         bucket != null
@@ -87,7 +96,7 @@ final class SimulatedStores implements AutoCloseable {
               if (!Objects.equals(boundInSession.get(node), session) || !store.isBound()) {
                 node.catalog().open();
                 store.bind();
-                if (boundInSession.put(node, session) == null) {
+                if (boundInSession.put(node, session) == null && finishes) {
                   store.start();
                 }
               }
@@ -126,8 +135,12 @@ final class SimulatedStores implements AutoCloseable {
   }
 
   RebuildReport rebuild(Optional<CatalogBackup> backup) throws IOException, InterruptedException {
-    SimulatedNode node = anyNode();
-    return node.call(() -> rebuilders.get(node.id()).rebuild(backup));
+    return rebuild(anyNode(), backup, false);
+  }
+
+  RebuildReport rebuild(SimulatedNode node, Optional<CatalogBackup> backup, boolean force)
+      throws IOException, InterruptedException {
+    return node.call(() -> rebuilders.get(node.id()).rebuild(backup, force));
   }
 
   /** The names of the files in the run's folder on that node's disk. */
@@ -135,6 +148,10 @@ final class SimulatedStores implements AutoCloseable {
     return DurableFiles.list(folders.get(node.id()).resolve("store/runs/" + run)).stream()
         .map(file -> file.getFileName().toString())
         .toList();
+  }
+
+  Path folderOf(SimulatedNode node) {
+    return folders.get(node.id()).resolve("store");
   }
 
   void damage(SimulatedNode node, String run) throws IOException {

@@ -4,14 +4,18 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.store.DisposalRule;
 import io.cutcheck.cluster.store.RetentionPolicy;
+import io.cutcheck.cluster.store.StoredKnowledge;
 import io.cutcheck.cluster.store.bucket.BucketLayout.RunObject;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Collectors;
 
 /**
@@ -21,30 +25,38 @@ import java.util.stream.Collectors;
  * listing. Whoever wrote a listed object had read the fence before, so its commit is either in
  * those records or fails. Whoever writes later uses a new key.
  *
- * <p>As on disks, the catalog's silence is no deletion. A manifest that the catalog does not cover
- * keeps its files, until there is a tombstone for it or it is long past retention.
+ * <p>As on disks, the catalog's silence is no deletion. A manifest keeps its files until the {@link
+ * DisposalRule} lets it go. Manifests are deleted before files, so that no rebuild adopts a file
+ * whose deletion is still on its way.
  */
 record BucketCollector(
-    Catalog catalog, BucketLayout layout, BucketOwnership ownership, RetentionPolicy retention) {
+    Catalog catalog,
+    BucketLayout layout,
+    BucketOwnership ownership,
+    RetentionPolicy retention,
+    DisposalRule rule) {
   /** Returns whether it left files of an acknowledged run that the catalog lacks. */
   boolean collect(String name) throws IOException {
     List<RunObject> listed = layout.objectsOf(name);
     catalog.runs().raiseFence(name);
     RunEntry run = catalog.runs().read(name);
     var needed = new HashSet<>(run.exists() ? catalog.runs().files(run) : List.<Blob>of());
-    Optional<RunManifest> current = catalog.archive().manifest(name);
-    long now = catalog.clock().now();
-
+    SortedMap<String, RunManifest> stored = layout.manifestsOf(name);
+    Optional<RunManifest> current = rule.current(name, stored.values());
+    current.ifPresent(manifest -> needed.addAll(manifest.files())); // A rebuild may have added it.
     boolean setAside = false;
     var obsolete = new ArrayList<String>();
-    for (var entry : layout.manifestsOf(name).entrySet()) {
+    for (var entry : stored.entrySet()) {
       RunManifest manifest = entry.getValue();
-      if (current.filter(manifest::isCoveredBy).isPresent()
-          || catalog.tombstones().contains(manifest)
-          || retention.isLongOverdue(manifest.record(), now)) {
+      if (rule.isObsolete(manifest, current)) {
+        obsolete.add(entry.getKey());
+        continue;
+      }
+      // A rebuild may be adopting it just now, so its files wait for the next sweep in any case.
+      needed.addAll(manifest.files());
+      if (rule.hasWaitedOut(manifest, retention)) {
         obsolete.add(entry.getKey());
       } else {
-        needed.addAll(manifest.files());
         setAside = true;
       }
     }
@@ -54,30 +66,40 @@ record BucketCollector(
       // other's.
       layout.putManifest(current.get());
     }
-
-    Set<String> hashes = needed.stream().map(Blob::hash).collect(Collectors.toSet());
-    for (RunObject object : listed) {
-      if (!object.isManifest() && !hashes.contains(object.content())) {
-        layout.bucket().delete(object.key());
-      }
-    }
     for (String key : obsolete) {
       layout.bucket().delete(key);
+    }
+    // If the two listings differ, a manifest has not been judged, and may need any of the files.
+    if (listed.stream()
+        .allMatch(object -> !object.isManifest() || stored.containsKey(object.key()))) {
+      Set<String> hashes = needed.stream().map(Blob::hash).collect(Collectors.toSet());
+      for (RunObject object : listed) {
+        if (!object.isManifest() && !hashes.contains(object.content())) {
+          layout.bucket().delete(object.key());
+        }
+      }
     }
     return setAside;
   }
 
   /**
-   * Deletes the earlier manifests that this one covers. Two nodes that do so at once leave the
-   * later.
+   * Deletes the manifests that have less than this one, which is stored. Equal ones are left to the
+   * sweep: no clock can say which is the later, and two nodes might delete each other's.
    */
-  void pruneBefore(String key, RunManifest latest) throws IOException {
+  void pruneBelow(RunManifest latest) throws IOException {
     var manifests = layout.manifestsOf(latest.run());
     ownership.require();
     for (var entry : manifests.entrySet()) {
-      if (entry.getKey().compareTo(key) < 0 && entry.getValue().isCoveredBy(latest)) {
+      if (entry.getValue().isSupersededBy(latest) && !latest.isCoveredBy(entry.getValue())) {
         layout.bucket().delete(entry.getKey());
       }
     }
+  }
+
+  StoredKnowledge knowledgeOf(RunEntry run) throws IOException {
+    Collection<RunManifest> stored = layout.manifestsOf(run.name()).values();
+    catalog.catchUp();
+    // Every acknowledged run has one, so the listing may be wrong.
+    return stored.isEmpty() ? StoredKnowledge.UNREAD : rule.knowledge(run.name(), stored);
   }
 }

@@ -27,6 +27,8 @@ import java.util.regex.Pattern;
  * shared-records                  suites and rejected uploads
  * issues/HASH                     one change that a person has made to an issue
  * catalog                         the id of the catalog that all this belongs to
+ * owners/NUMBER-NAME              each name that was ever written there, in order
+ * marks/RANDOM                    tells this bucket from one of its name at another service
  * heartbeats/CATALOG              the latest sign of life from that catalog's cluster
  * </pre>
  *
@@ -38,7 +40,11 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
   static final String ISSUES = "issues/";
   static final String CATALOG = "catalog";
 
-  private static final String RUNS = "runs/";
+  static final String OWNERS = "owners/";
+  static final String MARKS = "marks/";
+  static final String HEARTBEATS = "heartbeats/";
+  static final String RUNS = "runs/";
+  private static final int LISTINGS = 4;
   private static final String MANIFEST = "manifest";
   private static final Pattern KEY =
       Pattern.compile(
@@ -77,7 +83,7 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
   }
 
   static String heartbeatOf(String catalog) {
-    return "heartbeats/" + catalog;
+    return HEARTBEATS + catalog;
   }
 
   String newKey(String run, Blob file) {
@@ -101,15 +107,24 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
 
   /**
    * By key, the newest first. A manifest that can't be read is an error, since it may be the only
-   * sign that its files were acknowledged.
+   * sign that its files were acknowledged. One that is listed and not found may have been replaced,
+   * so they are listed again.
    */
   SortedMap<String, RunManifest> manifestsOf(String run) throws IOException {
-    var manifests = new TreeMap<String, RunManifest>(Comparator.reverseOrder());
-    for (RunObject object : list(folder(run) + MANIFEST)) {
-      read(object.key(), RunManifest.class)
-          .ifPresent(manifest -> manifests.put(object.key(), manifest));
+    for (int attempt = 0; attempt < LISTINGS; attempt++) {
+      var manifests = new TreeMap<String, RunManifest>(Comparator.reverseOrder());
+      List<RunObject> listed = list(folder(run) + MANIFEST);
+      for (RunObject object : listed) {
+        read(object.key(), RunManifest.class)
+            .filter(manifest -> run.equals(manifest.run()))
+            .ifPresent(manifest -> manifests.put(object.key(), manifest));
+      }
+      if (manifests.size() == listed.size()) {
+        return manifests;
+      }
     }
-    return manifests;
+    throw new Unavailable(
+        bucket.location() + " lists manifests of " + run + " that it does not have");
   }
 
   <T> Optional<T> read(String key, Class<T> type) throws IOException {
@@ -140,7 +155,16 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
   }
 
   private List<RunObject> list(String prefix) throws IOException {
-    return bucket.list(prefix).stream().map(BucketLayout::parse).flatMap(Optional::stream).toList();
+    return checkedList(prefix).stream().map(BucketLayout::parse).flatMap(Optional::stream).toList();
+  }
+
+  /** Fails if the answer was meant for another question. */
+  List<ObjectInfo> checkedList(String prefix) throws IOException {
+    List<ObjectInfo> listed = bucket.list(prefix);
+    if (!listed.stream().allMatch(object -> object.key().startsWith(prefix))) {
+      throw new Unavailable(bucket.location() + " has listed keys that are not under " + prefix);
+    }
+    return listed;
   }
 
   /** Objects that somebody else has put there are left alone. */

@@ -10,11 +10,13 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.DisposalRule;
 import io.cutcheck.cluster.store.DrainWatcher;
 import io.cutcheck.cluster.store.ManifestUpdater;
 import io.cutcheck.cluster.store.RebuildSource;
 import io.cutcheck.cluster.store.RecordCodec;
 import io.cutcheck.cluster.store.RetentionPolicy;
+import io.cutcheck.cluster.store.StoredKnowledge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -45,6 +47,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final BackgroundTasks tasks;
   private final RetentionPolicy retention;
   private final BucketCollector collector;
+  private final ManifestUpdater updater;
   private final BucketSweeper sweeper;
   private final Duration sweepEvery;
   private final BlockingQueue<BackgroundTasks.Task> hints = new LinkedBlockingQueue<>(MOST_HINTS);
@@ -64,13 +67,15 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     this.reader = reader;
     this.tasks = layout.tasks();
     retention = new RetentionPolicy(catalog, keep);
-    collector = new BucketCollector(catalog, layout, ownership, retention);
+    collector =
+        new BucketCollector(catalog, layout, ownership, retention, new DisposalRule(catalog));
+    updater = ManifestUpdater.listening(catalog, this, tasks);
     sweeper = new BucketSweeper(collector);
     sweepEvery = Collections.min(List.of(SWEEP_EVERY, keep.dividedBy(4)));
   }
 
   void start() {
-    new ManifestUpdater(catalog, this, tasks).start();
+    updater.start();
     new DrainWatcher(catalog, peers, _ -> {}).start(tasks);
     retention.startClock(peers, tasks);
     tasks.repeat("clean-up", Duration.ZERO, () -> hints.take().run());
@@ -92,12 +97,15 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
         catalog,
         layout,
         ownership,
-        retention,
         () -> peers.coordinators().forEach(node -> peers.tell(node, SWEEP_PATH)));
   }
 
   BucketSweeper.Findings findings() {
     return sweeper.findings();
+  }
+
+  StoredKnowledge knowledgeOf(RunEntry run) throws IOException {
+    return collector.knowledgeOf(run);
   }
 
   void collectSoon(String run) {
@@ -125,14 +133,14 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   @Override
   public void write(RunManifest manifest) throws IOException {
     ownership.requireLastKnown();
-    String key = layout.putManifest(manifest);
+    layout.putManifest(manifest);
     ownership.require(); // An acknowledgement waits for this.
     boolean first =
         manifest.record().batches().size() <= 1
             && manifest.checks().size() <= 1
             && manifest.files().size() == 1;
     if (!first) {
-      hints.offer(() -> collector.pruneBefore(key, manifest));
+      hints.offer(() -> collector.pruneBelow(manifest));
     }
   }
 

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.store.bucket.HeartbeatMonitor.Observation;
 import io.cutcheck.cluster.store.bucket.HeartbeatMonitor.Pulse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,8 @@ final class BucketOwnership {
   private final BucketLayout layout;
   private final BackgroundTasks tasks;
   private final HeartbeatMonitor monitor;
+  private final OwnerName name;
+  private final BucketMark mark;
   private final String location;
 
   /** The catalog's id when it was last read, so that the heartbeat outlasts ZooKeeper's outages. */
@@ -56,6 +59,8 @@ final class BucketOwnership {
     this.layout = layout;
     tasks = layout.tasks();
     monitor = new HeartbeatMonitor(layout);
+    name = new OwnerName(layout);
+    mark = new BucketMark(catalog, layout);
     location = layout.bucket().location();
   }
 
@@ -70,10 +75,18 @@ final class BucketOwnership {
    */
   void bind() throws IOException {
     String id = readCatalogId();
-    if (layout.read(BucketLayout.CATALOG, String.class).isEmpty()) {
-      nameOwner(id);
+    Optional<String> written = name.written();
+    Optional<String> claimed = name.resolve(written, id);
+    String owner = claimed.orElse(id);
+    if (!owner.equals(id)) {
+      owned = false;
     }
-    String owner = readOwner(id);
+    try {
+      mark.check(claimed.isEmpty());
+    } catch (ForeignCatalog e) {
+      owned = false;
+      throw e;
+    }
     if (owner.equals(id + REBUILDING)) {
       throw new ForeignCatalog(
           "the catalog is being rebuilt from "
@@ -84,13 +97,19 @@ final class BucketOwnership {
       displaced = layout.read(BucketLayout.heartbeatOf(id), Heartbeat.class).isPresent();
       throw refusal(monitor.look(withoutRebuilding(owner)).pulse());
     }
+    mark.set(false);
+    if (!written.equals(Optional.of(id))) {
+      nameOwner(id);
+    }
+    owned = true;
     displaced = false;
   }
 
   /** Asks the bucket. Call it after writing what is to be acknowledged, and before deleting. */
   void require() throws IOException {
     String id = readCatalogId();
-    if (!readOwner(id).equals(id)) {
+    if (!mark.isFound() || !readOwner(id).equals(id)) {
+      owned = false;
       throw new Unavailable(location + " belongs to another catalog than this cluster's");
     }
   }
@@ -122,22 +141,33 @@ final class BucketOwnership {
    *
    * @throws ForeignCatalog if it is alive
    */
-  void beginRebuild() throws IOException, InterruptedException {
+  void beginRebuild(boolean force) throws IOException, InterruptedException {
     String id = readCatalogId();
-    String owner = withoutRebuilding(layout.read(BucketLayout.CATALOG, String.class).orElse(id));
+    Optional<String> claimed = name.resolve(name.written(), id);
+    if (!force) {
+      mark.check(claimed.isEmpty());
+    }
+    String owner = withoutRebuilding(claimed.orElse(id));
     if (!owner.equals(id)) {
       awaitSilence(owner);
       LOG.warn("{} is taken over from the catalog {}, whose cluster is silent", location, owner);
+    }
+    mark.set(force && !mark.isPresent());
+    // A takeover that was cut short may have claimed the name, and not written it.
+    if (!owner.equals(id) || claimed.equals(Optional.of(id + REBUILDING))) {
       nameOwner(id + REBUILDING);
     }
   }
 
   void finishRebuild() throws IOException {
     String id = readCatalogId();
-    if (!withoutRebuilding(layout.read(BucketLayout.CATALOG, String.class).orElse(id)).equals(id)) {
+    String owner = name.resolve(name.written(), id).orElse(id);
+    if (!withoutRebuilding(owner).equals(id)) {
       throw refusal(Pulse.BEATING);
     }
-    nameOwner(id);
+    if (!owner.equals(id)) {
+      nameOwner(id);
+    }
     bind();
   }
 
@@ -182,14 +212,23 @@ final class BucketOwnership {
 
   /** With a first heartbeat, by which this cluster can tell later that the bucket was its own. */
   private void nameOwner(String owner) throws IOException {
-    layout.bucket().put(BucketLayout.CATALOG, RecordCodec.encode(owner));
+    name.claim(owner);
     beat(withoutRebuilding(owner));
   }
 
-  /** An empty text if there is none. */
+  /** An empty text if there is none. Only {@link #bind} makes the bucket this node's again. */
   private String readOwner(String id) throws IOException {
-    String owner = layout.read(BucketLayout.CATALOG, String.class).orElse("");
-    owned = owner.equals(id);
+    Optional<String> written = name.written();
+    if (written.equals(Optional.of(id))) {
+      return id;
+    }
+    String owner = name.resolve(written, id).orElse("");
+    if (!owner.equals(id)) {
+      owned = false;
+    }
+    if (withoutRebuilding(owner).equals(id) && !written.equals(Optional.of(owner))) {
+      name.write(owner); // A late put has brought an earlier name back.
+    }
     return owner;
   }
 

@@ -3,8 +3,9 @@ package io.cutcheck.cluster.store.bucket;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.RebuildSource;
-import io.cutcheck.cluster.store.RetentionPolicy;
 import io.cutcheck.cluster.store.RunImporter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,11 +14,7 @@ import java.util.Optional;
 
 /** The bucket as a source for a rebuild. Every acknowledged run there has a manifest. */
 record BucketRebuildSource(
-    Catalog catalog,
-    BucketLayout layout,
-    BucketOwnership ownership,
-    RetentionPolicy retention,
-    Runnable whenDone)
+    Catalog catalog, BucketLayout layout, BucketOwnership ownership, Runnable whenDone)
     implements RebuildSource {
   @Override
   public boolean isShared() {
@@ -25,8 +22,8 @@ record BucketRebuildSource(
   }
 
   @Override
-  public void beginRebuild() throws IOException, InterruptedException {
-    ownership.beginRebuild();
+  public void beginRebuild(boolean force) throws IOException, InterruptedException {
+    ownership.beginRebuild(force);
   }
 
   @Override
@@ -36,10 +33,15 @@ record BucketRebuildSource(
     return runs;
   }
 
-  /** Nothing is moved when it is set aside, so all count as in use. */
+  /**
+   * Nothing is moved when it is set aside, so all count as in use. A run that is still missing
+   * after that step gets a second look, since a listing may have left it out.
+   */
   @Override
   public List<RunManifest> manifests(String run, boolean setAside) throws IOException {
-    return setAside ? List.of() : List.copyOf(layout.manifestsOf(run).values());
+    return setAside && catalog.runs().read(run).exists()
+        ? List.of()
+        : List.copyOf(layout.manifestsOf(run).values());
   }
 
   @Override
@@ -48,21 +50,17 @@ record BucketRebuildSource(
     return Optional.empty();
   }
 
-  /**
-   * The manifest protects its files until it is long overdue, and one that is due is not adopted.
-   */
+  /** The manifest protects its files. */
   @Override
   public Optional<List<String>> secure(RunManifest manifest) throws IOException {
-    boolean usable =
-        !retention.isDue(manifest.record(), catalog.clock().now())
-            && !layout.copiesOf(manifest.run(), manifest.record().trace()).isEmpty();
+    boolean usable = !layout.copiesOf(manifest.run(), manifest.record().trace()).isEmpty();
     return usable ? Optional.of(List.of()) : Optional.empty();
   }
 
   @Override
   public void renewManifest(String run) throws IOException {
     if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest current
-        && layout.manifestsOf(run).values().stream().noneMatch(current::isCoveredBy)) {
+        && layout.manifestsOf(run).values().stream().noneMatch(current::isSupersededBy)) {
       layout.putManifest(current);
     }
   }
@@ -70,8 +68,15 @@ record BucketRebuildSource(
   @Override
   public Optional<SharedRecords> sharedRecords() throws IOException {
     Optional<SharedRecords> all = layout.read(BucketLayout.SHARED_RECORDS, SharedRecords.class);
-    for (Bucket.ObjectInfo object : layout.bucket().list(BucketLayout.ISSUES)) {
+    for (Bucket.ObjectInfo object : layout.checkedList(BucketLayout.ISSUES)) {
+      if (!Blob.isHash(object.key().substring(BucketLayout.ISSUES.length()))) {
+        continue; // Somebody else has put it there.
+      }
       Optional<SharedRecords> change = layout.read(object.key(), SharedRecords.class);
+      if (change.isEmpty()) {
+        throw new Unavailable(
+            layout.bucket().location() + " lists " + object.key() + " and does not have it");
+      }
       all = all.map(records -> records.replacing(change)).or(() -> change);
     }
     return all;

@@ -16,6 +16,7 @@ import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.cluster.store.StoreSettings;
 import io.cutcheck.cluster.store.StoreStatus;
+import io.cutcheck.cluster.store.StoredKnowledge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -96,13 +97,11 @@ public final class BucketStore implements RunStore {
   @Override
   public void confirmTrace(RunEntry run, HashedFile uploaded) throws IOException {
     Blob trace = run.record().trace();
-    Optional<HashedFile> stored = reader.download(run.name(), trace);
-    if (stored.isPresent()) {
-      stored.get().close();
-    } else if (trace.equals(uploaded.blob())) {
+    if (trace.equals(uploaded.blob())) {
+      // A copy that is there now may be one whose deletion, by a lost catalog, is still on its way.
       storeTrace(run.name(), uploaded, Optional.empty());
     } else {
-      throw noSoundCopy(run);
+      reader.download(run.name(), trace).orElseThrow(() -> noSoundCopy(run)).close();
     }
   }
 
@@ -139,6 +138,11 @@ public final class BucketStore implements RunStore {
       maintenance.recomputeIfLost(run.name(), file);
     }
     return bytes.orElseThrow(() -> noSoundCopy(run));
+  }
+
+  @Override
+  public StoredKnowledge knowledgeOf(RunEntry run) throws IOException {
+    return maintenance.knowledgeOf(run);
   }
 
   @Override

@@ -92,8 +92,9 @@ final class BucketSweeper {
     for (RunEntry run : catalog.runs().readAll(List.copyOf(runs.keySet()))) {
       try {
         List<RunObject> objects = runs.get(run.name());
-        boolean expired = run.exists() && retention.expire(run, now);
-        if ((expired || needsCollecting(run, objects)) && collector.collect(run.name())) {
+        boolean due = run.exists() && retention.isDue(run.record(), now);
+        boolean expired = due && retention.expire(run, now, collector::knowledgeOf);
+        if ((due || needsCollecting(run, objects)) && collector.collect(run.name())) {
           found.setAside().add(run.name());
         }
         if (run.exists() && !expired && lacksTrace(run, objects)) {

@@ -1,0 +1,113 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rebuild opens the cluster only with all that was acknowledged. */
+@Isolated
+class IncompleteRebuildTest {
+  @Test
+  void aRunThatCannotBeReadKeepsTheClusterClosedUnlessThatIsForced() {
+    Histories.play(
+        Medium.BUCKET,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient sound = history.upload("sound");
+          RunClient unread = history.upload("unread");
+          history.loseCatalog();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if (verb.equals("GET") && key.startsWith("runs/unread/")) {
+                      throw new Unavailable("a part of the store is down");
+                    }
+                  });
+          assertStaysClosed(history);
+
+          history.stores().rebuild(history.stores().anyNode(), Optional.empty(), true);
+          history.stores().awaitReady();
+          sound.assertReadable();
+          history.bucket().setGateway((_, _, _) -> {});
+          history.rebuild();
+          unread.assertReadable();
+        });
+  }
+
+  @Test
+  void aNodeThatFailsItsStepsKeepsTheOthersClosed() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          history.sleep(5);
+          history.loseCatalog();
+          history.cluster().network().cut("n0", "n1");
+          history.cluster().network().cut("n1", "n2");
+          history.cluster().network().cut("n2", "n0");
+          assertStaysClosed(history);
+
+          history.cluster().network().heal();
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNodeThatHasNotStartedAcknowledgesNothingWithoutItsManifest(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.stores().wipe("joining");
+          history.stores().start("joining", history.stores().bucket().orElse(null), false);
+          history.stores().awaitReady();
+          var run = new RunClient(history.cluster(), history.stores(), "run");
+          assertThat(run.tryUploadOn(history.cluster().node("joining"))).isTrue();
+          history.loseCatalog();
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog-0", "catalog-z"})
+  void aFolderWithTheMarksOfTwoCatalogsAwaitsARebuildThatLeavesOne(String otherMark) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          history.sleep(5);
+          Path mark = history.stores().folderOf(history.cluster().node("n1")).resolve(otherMark);
+          Files.createFile(mark);
+          history.stores().start("n1");
+          history.sleep(5);
+          assertThat(history.stores().isReady(history.cluster().node("n1"))).isFalse();
+
+          history.rebuild();
+          assertThat(Files.exists(mark)).isFalse();
+          run.assertReadable();
+        });
+  }
+
+  private static void assertStaysClosed(Histories history)
+      throws IOException, InterruptedException {
+    assertThat(history.stores().rebuild().problems()).isNotEmpty();
+    history.sleep(10);
+    assertThat(history.cluster().nodes()).noneMatch(history.stores()::isReady);
+  }
+}

@@ -1,0 +1,222 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.bucket.Bucket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Late, slow and wrong answers of the object store cost only time. */
+@Isolated
+class WrongBucketTest {
+  @Test
+  void theListingOfAllRunsInPlaceOfOnesDeletesNothingOfTheOthers() {
+    play(
+        history -> {
+          RunClient deleted = history.upload("deleted");
+          RunClient other = history.upload("other");
+          history.bucket().mixUpListings(once("runs/deleted/", "runs/"));
+          deleted.delete();
+          history.sleep(5);
+          other.assertReadable();
+        });
+  }
+
+  @Test
+  void anEmptyListingOfManifestsDeletesNothingOfARunThatTheCatalogLacks() {
+    play(
+        history -> {
+          long before = history.backUp();
+          RunClient run = history.upload("run");
+          history.bucket().mixUpListings(once("runs/run/manifest", "nothing"));
+          history.restore(before);
+          history.sleep(700);
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void oneEmptyListingLeavesNoRunOutOfARebuild() {
+    for (String prefix : List.of("runs/", "runs/run/manifest")) {
+      play(
+          history -> {
+            RunClient run = history.upload("run");
+            history.loseCatalog();
+            history.bucket().mixUpListings(once(prefix, "nothing"));
+            history.rebuild();
+            run.assertReadable();
+          });
+    }
+  }
+
+  @Test
+  void aSweepWhoseReadOutlastsARebuildAndAPinDeletesNothing() {
+    play(
+        history -> {
+          long before = history.backUp();
+          RunClient run = history.upload("run");
+          run.publish();
+          history.sleep(5);
+          history.restore(before);
+          var held = new AtomicBoolean();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if (verb.equals("GET")
+                        && key.startsWith("runs/run/manifest")
+                        && !held.getAndSet(true)) {
+                      history.sleep(30);
+                    }
+                  });
+          while (!held.get()) {
+            history.sleep(1);
+          }
+          history.rebuild();
+          run.pin(true);
+          history.sleep(60);
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void pruningLeavesAnEqualManifestWhoseWritersClockIsBehind() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          run.publish();
+          history.sleep(5);
+          Bucket bucket = history.bucket().seenBy(history.cluster().node("n0"));
+          var swept = new AtomicBoolean();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    boolean pinned = run.entry().record().annotations().pinned();
+                    if (verb.equals("LIST")
+                        && key.equals("runs/run/manifest")
+                        && pinned
+                        && !swept.getAndSet(true)) {
+                      // What the sweep of a node with such a clock does.
+                      List<Bucket.ObjectInfo> listed = bucket.list(key);
+                      bucket.put(
+                          key + "-%016x-%016x".formatted(0, 0),
+                          RecordCodec.encode(
+                              history.catalog().archive().manifest("run").orElseThrow()));
+                      for (Bucket.ObjectInfo object : listed) {
+                        bucket.delete(object.key());
+                      }
+                    }
+                  });
+          run.pin(true);
+          history.sleep(10);
+          assertThat(swept).isTrue();
+          assertThat(history.bucket().contentsOf("run")).contains("manifest");
+        });
+  }
+
+  @Test
+  void aDeletionThatTakesEffectLateHitsNoRunThatWasAcknowledgedSince() {
+    for (boolean lost : List.of(true, false)) {
+      play(
+          history -> {
+            RunClient run = history.upload("run");
+            long before = history.backUp();
+            var late = new ArrayList<Runnable>();
+            history
+                .bucket()
+                .setGateway(
+                    (verb, key, effect) -> {
+                      if (verb.equals("DELETE") && !key.contains("manifest")) {
+                        late.add(effect);
+                        throw new Unavailable("the request timed out");
+                      }
+                    });
+            SimulatedNode node = history.stores().anyNode();
+            history.stores().of(node).delete("run");
+            history.sleep(5);
+            history.restore(lost ? 0 : before);
+            history.rebuild();
+            history.bucket().setGateway((_, _, _) -> {});
+            run.uploadAgain();
+
+            assertThat(late).isNotEmpty().allSatisfy(Runnable::run);
+            run.assertReadable();
+          });
+    }
+  }
+
+  @Test
+  void anEarlierNameOfTheOwnerThatArrivesLateDisplacesNobody() {
+    play(
+        history -> {
+          history.upload("first");
+          Bucket bucket = history.bucket().seenBy(history.cluster().node("n0"));
+          byte[] lostName = RecordCodec.encode(history.catalog().id());
+          history.loseCatalog();
+          history.rebuild();
+          byte[] unfinished = RecordCodec.encode(history.catalog().id() + " (rebuilding)");
+
+          for (byte[] late : List.of(unfinished, lostName)) {
+            bucket.put("catalog", late);
+            history.sleep(10);
+            assertThat(
+                    new RunClient(history.cluster(), history.stores(), "run" + late.length)
+                        .tryUpload())
+                .isTrue();
+          }
+        });
+  }
+
+  @Test
+  void aSecondClusterThatIsToldOfNoOwnerDoesNotTakeTheBucket() {
+    play(
+        history -> {
+          history.upload("first");
+          history.bucket().seenBy(history.cluster().node("n0")).delete("catalog");
+          try (var second =
+              new SimulatedStores(
+                  history.cluster().another(), history.bucket(), 1, Histories.FORTNIGHT)) {
+            history.sleep(30);
+            assertThat(second.isReady(second.anyNode())).isFalse();
+            assertThat(new RunClient(history.cluster(), history.stores(), "later").tryUpload())
+                .isTrue();
+          }
+        });
+  }
+
+  @Test
+  void aNodeThatReachesAnotherServiceIsRefusedAndSoIsARebuildThroughIt() {
+    play(
+        history -> {
+          history.stores().wipe("stray");
+          history.stores().start("stray", new SimulatedBucket(history.cluster()), true);
+          SimulatedNode stray = history.cluster().node("stray");
+          history.sleep(10);
+          assertThat(history.stores().isReady(stray)).isFalse();
+          assertThatThrownBy(() -> history.stores().rebuild(stray, Optional.empty(), false))
+              .hasMessageContaining("--store-endpoint");
+          assertThatThrownBy(history.stores().of(stray)::bind)
+              .hasMessageContaining("--store-endpoint");
+        });
+  }
+
+  private static void play(Histories.Scenario scenario) {
+    Histories.play(Medium.BUCKET, Histories.FORTNIGHT, scenario);
+  }
+
+  private static UnaryOperator<String> once(String asked, String answered) {
+    var done = new AtomicBoolean();
+    return prefix -> prefix.equals(asked) && !done.getAndSet(true) ? answered : prefix;
+  }
+}
