@@ -45,7 +45,7 @@ public final class SimulatedZooKeeper {
 
   /** The present state, as an argument for {@link #restore}. */
   public long backUp() {
-    return tree.latest();
+    return tree.save();
   }
 
   /** Goes back to an earlier state, or with 0 to an empty one. Every session ends. */

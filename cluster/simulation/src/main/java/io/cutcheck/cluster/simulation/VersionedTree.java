@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.catalog.ZnodeTree;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,6 +21,7 @@ public final class VersionedTree {
   private record Revision(long transaction, Znode znode, Revision before) {}
 
   private final NavigableMap<String, Revision> revisions = new TreeMap<>();
+  private final Map<Long, Map<String, Revision>> saved = new HashMap<>();
   private long latest;
 
   public VersionedTree() {
@@ -80,8 +82,18 @@ public final class VersionedTree {
     return true;
   }
 
+  /** Returns the latest transaction, which can then be returned to even from an earlier one. */
+  long save() {
+    saved.put(latest, Map.copyOf(revisions));
+    return latest;
+  }
+
   /** Forgets everything after that transaction. */
   public void rollBack(long transaction) {
+    if (saved.containsKey(transaction)) {
+      revisions.clear();
+      revisions.putAll(saved.get(transaction));
+    }
     revisions.replaceAll((_, revision) -> at(revision, transaction));
     revisions.values().removeIf(Objects::isNull);
   }

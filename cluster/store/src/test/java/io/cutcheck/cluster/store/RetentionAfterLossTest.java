@@ -22,11 +22,11 @@ class RetentionAfterLossTest {
         RETENTION,
         history -> {
           history.sleep(500);
-          history.upload("old");
+          checkedRun(history, "old");
           long older = history.backUp();
           history.loseCatalog();
           history.rebuild();
-          RunClient fresh = history.upload("fresh");
+          RunClient fresh = checkedRun(history, "fresh");
           history.restore(older);
           history.rebuild();
           history.sleep(150);
@@ -48,7 +48,7 @@ class RetentionAfterLossTest {
           history.sleep(700);
           long old = history.backUp();
           history.restore(young);
-          RunClient fresh = history.upload("fresh");
+          RunClient fresh = checkedRun(history, "fresh");
           history.restore(old);
           history.sleep(150);
           history.rebuild();
@@ -64,7 +64,7 @@ class RetentionAfterLossTest {
           medium,
           RETENTION,
           history -> {
-            RunClient run = history.upload("renewed");
+            RunClient run = checkedRun(history, "renewed");
             history.sleep(180);
             long before = history.backUp();
             run.uploadAgain();
@@ -88,7 +88,7 @@ class RetentionAfterLossTest {
         medium,
         RETENTION,
         history -> {
-          RunClient run = history.upload("pinned");
+          RunClient run = checkedRun(history, "pinned");
           long before = history.backUp();
           run.pin(true);
           history.restore(before);
@@ -107,7 +107,7 @@ class RetentionAfterLossTest {
           medium,
           RETENTION,
           history -> {
-            RunClient run = history.upload("pinned");
+            RunClient run = checkedRun(history, "pinned");
             run.pin(pinnedBefore);
             long before = history.backUp();
             run.pin(true);
@@ -118,5 +118,13 @@ class RetentionAfterLossTest {
             assertThat(run.entry().record().annotations().pinned()).isTrue();
           });
     }
+  }
+
+  /** One with an unfinished check would be kept for twice as long. */
+  private static RunClient checkedRun(Histories history, String name) throws InterruptedException {
+    RunClient run = history.upload(name);
+    run.publish();
+    history.sleep(1);
+    return run;
   }
 }

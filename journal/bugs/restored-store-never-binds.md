@@ -1,0 +1,21 @@
+# restored-store-never-binds
+
+## How it showed
+
+A `store` folder with the marks of two catalogs could never be rebuilt, or passed for the new one.
+
+## Cause
+
+`LocalReplicas` read only the first mark.
+
+## Fix
+
+All marks are read. Any foreign one asks for a rebuild, which makes each a predecessor and leaves one.
+
+## Test
+
+`IncompleteRebuildTest.aFolderWithTheMarksOfTwoCatalogsAwaitsARebuildThatLeavesOne`.
+
+## Cost
+
+None.
