@@ -13,13 +13,14 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -146,7 +147,7 @@ public final class S3Bucket implements Bucket {
       ListObjectsV2Request request = next;
       ListObjectsV2Response page = call("list", prefix, () -> client.listObjectsV2(request));
       if (!answers(page, request)
-          || keys(page).anyMatch(previous::contains)
+          || page.contents().stream().map(S3Object::key).anyMatch(previous::contains)
           || page.isTruncated() && !tokens.add(page.nextContinuationToken())) {
         throw new Unavailable(
             "can't list %s/%s: the answer is no listing, or that of something else"
@@ -178,15 +179,14 @@ public final class S3Bucket implements Bucket {
 
   /** The paths of the wanted objects in this folder, at any depth. At most so many. */
   List<String> paths(Predicate<String> wanted, int most) throws IOException {
-    return call(
-        "list",
-        "",
-        () ->
-            client.listObjectsV2Paginator(listing("").build()).contents().stream()
-                .map(object -> relative(object.key()))
-                .filter(wanted)
-                .limit(most)
-                .toList());
+    var paths = new ArrayList<String>();
+    readPages(
+        listing("").build(),
+        page -> {
+          keys(page).map(this::relative).filter(wanted).forEach(paths::add);
+          return paths.size() < most;
+        });
+    return paths.stream().limit(most).toList();
   }
 
   @Override
