@@ -3,6 +3,8 @@ package io.cutcheck.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.client.BatchUploader;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
 import io.cutcheck.cluster.client.ClusterClient;
@@ -254,12 +256,22 @@ final class SubmitCommand implements Callable<Integer> {
           case UploadResult.Rejected rejected -> rejected.report();
           case UploadResult.Conflict _ ->
               throw new UsageError(run + ": the cluster has other logs under this name");
-          case UploadResult.Stored _ ->
-              await
-                  ? cluster.awaitReport(run, suite, proofs)
-                  : cluster.report(run, suite, 0, false);
+          case UploadResult.Stored stored ->
+              withWarnings(
+                  await
+                      ? cluster.awaitReport(run, suite, proofs)
+                      : cluster.report(run, suite, 0, false),
+                  stored.warnings());
         };
     return RunResult.parse(json.toString().getBytes(UTF_8));
+  }
+
+  /** The cluster's report is about the first upload of these logs. */
+  private static ObjectNode withWarnings(ObjectNode report, List<String> ofThisUpload) {
+    ArrayNode warnings = report.withArrayProperty("warnings");
+    List<String> known = warnings.valueStream().map(JsonNode::asText).toList();
+    ofThisUpload.stream().filter(warning -> !known.contains(warning)).forEach(warnings::add);
+    return report;
   }
 
   /** In the order given, as check does. Lets go of each report, since a night has many. */

@@ -134,6 +134,29 @@ class BatchGateTest {
     assertThat(failing("divided")).containsExactlyInAnyOrder("x", "y");
   }
 
+  @Test
+  void theSameLogsAreJudgedAnewWithWhatLiesBesideThem() throws IOException {
+    Path suite = suite("beside", "x");
+    Path run = run("beside-a");
+    Files.writeString(run.resolve("a.jsonl"), "{\"set\":{\"x\":false}}\n");
+    Path manifest = Files.writeString(run.resolve("manifest.json"), "{\"processes\":{\"a\":1}}");
+    assertThat(submit(suite, "beside-1", run, "--strict").exit()).isZero();
+
+    for (String wrong : List.of("{\"a\":1,\"lost\":4}", "{\"a\":2}")) {
+      Files.writeString(manifest, "{\"processes\":" + wrong + "}");
+      assertThat(submit(suite, "beside-1", run).out()).contains("truncated");
+    }
+
+    Files.writeString(manifest, "{\"processes\":{\"a\":1},\"tags\":{\"try\":2}}");
+    assertThat(submit(suite, "beside-1", run, "--strict").exit()).isZero();
+    Path ignored = Files.createFile(run.resolve("c.jsonl.tmp"));
+    assertThat(submit(suite, "beside-1", run, "--strict").exit()).isEqualTo(2);
+    Files.delete(ignored);
+    Files.delete(manifest);
+    assertThat(submit(suite, "beside-1", run, "--strict").exit()).as("unsealed").isEqualTo(2);
+    assertThat(submit(suite, "beside-1", run).exit()).isZero();
+  }
+
   private static Path suite(String name, String... questions) throws IOException {
     String question = "[%s]\nquery = 'possibly any(p.%1$s for p in procs)'\n";
     return Files.writeString(

@@ -3,6 +3,8 @@ package io.cutcheck.trace;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Reads runs. An {@link IOException} always means that this machine failed to read, and a {@link
@@ -39,6 +41,21 @@ public final class Traces {
       return LogDigest.of(files.logs(), input, limits);
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    }
+  }
+
+  /**
+   * All but the logs that bears on a report: the manifest's counts, and the files that are ignored.
+   * Two runs that agree in this and in their {@link #digest} are both sound or both rejected.
+   */
+  public static List<String> besideLogs(RunSource source, Limits limits)
+      throws RejectedRun, IOException {
+    try (var files = RunFiles.open(source, limits)) {
+      var facts = new ArrayList<>(files.warnings());
+      if (files.manifest() != null) {
+        facts.add(Manifest.read(files.manifest(), limits).events().toString());
+      }
+      return facts;
     }
   }
 

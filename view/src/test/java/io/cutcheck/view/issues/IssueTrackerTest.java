@@ -106,7 +106,7 @@ class IssueTrackerTest {
 
   @Test
   void aQuestionsFirstFailureIsNewThoughItsRunsAlsoFailKnownQuestions() {
-    night(VOTES, LEADERS);
+    night(VOTES, new Failing("two_leaders", "elected", 0, 5, 1));
     night();
     night(
         new Failing("vote_once", "after a restart", 0, 2, 3),

@@ -103,8 +103,8 @@ public final class ClusterClient implements AutoCloseable {
             JSON.createObjectNode().put("run", run).<ObjectNode>set("rejected", problems));
       }
     }
-    json(response);
-    return new UploadResult.Stored(response.statusCode() == 201);
+    var warnings = json(response).path("warnings").valueStream().map(JsonNode::asText);
+    return new UploadResult.Stored(response.statusCode() == 201, warnings.toList());
   }
 
   /** Checks a stored run against another suite. */

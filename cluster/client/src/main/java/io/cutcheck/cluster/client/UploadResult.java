@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
+import java.util.List;
 
 /** The result of an upload, as the client sees it. */
 public sealed interface UploadResult {
@@ -23,8 +24,16 @@ public sealed interface UploadResult {
     return new Rejected(report);
   }
 
-  /** Acknowledged. Not {@code created} if the cluster had these logs already. */
-  record Stored(boolean created) implements UploadResult {}
+  /**
+   * Acknowledged. Not {@code created} if the cluster had these logs already.
+   *
+   * @param warnings those of this upload, if other files lay beside the logs the first time
+   */
+  record Stored(boolean created, List<String> warnings) implements UploadResult {
+    public Stored(boolean created) {
+      this(created, List.of());
+    }
+  }
 
   /** The logs break a rule. The report has the keys {@code run} and {@code rejected}. */
   record Rejected(ObjectNode report) implements UploadResult {}

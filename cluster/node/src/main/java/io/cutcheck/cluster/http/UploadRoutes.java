@@ -96,6 +96,9 @@ public final class UploadRoutes {
     if (suite != null) {
       answer.put("report", "/v1/runs/" + run + "/checks/" + reportName);
     }
+    if (!receipt.warnings().isEmpty()) {
+      answer.putPOJO("warnings", receipt.warnings());
+    }
     call.header("Location", "/v1/runs/" + run).reply(status, answer);
   }
 

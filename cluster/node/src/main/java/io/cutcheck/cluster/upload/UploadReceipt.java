@@ -5,13 +5,19 @@ import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * A node's result for an upload.
  *
  * @param problems for a rejected one, the contract's list of them
+ * @param warnings of a repeated one, which the stored run and its reports may lack
  */
-public record UploadReceipt(Kind kind, JsonNode problems) {
+public record UploadReceipt(Kind kind, JsonNode problems, List<String> warnings) {
+  public UploadReceipt {
+    warnings = warnings == null ? List.of() : List.copyOf(warnings);
+  }
+
   /** The first two are acknowledgements. */
   public enum Kind {
     CREATED,
@@ -21,11 +27,11 @@ public record UploadReceipt(Kind kind, JsonNode problems) {
   }
 
   static UploadReceipt of(Kind kind) {
-    return new UploadReceipt(kind, null);
+    return new UploadReceipt(kind, null, null);
   }
 
   public static UploadReceipt rejected(String run, RejectedRun rejected) throws IOException {
     byte[] json = new Rejection(run, rejected.problems()).toBytes();
-    return new UploadReceipt(Kind.REJECTED, HttpJson.MAPPER.readTree(json).get("rejected"));
+    return new UploadReceipt(Kind.REJECTED, HttpJson.MAPPER.readTree(json).get("rejected"), null);
   }
 }

@@ -99,6 +99,7 @@ public record UploadRecorder(
   UploadReceipt repeat(UploadRequest upload, HashedFile tar)
       throws RejectedRun, IOException, InterruptedException {
     Blob sameLogs = tar.blob();
+    List<String> warnings = List.of();
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       catalog.catchUp();
       RunEntry run = catalog.runs().read(upload.run());
@@ -106,15 +107,18 @@ public record UploadRecorder(
         throw new Unavailable(upload.run() + " was deleted during the upload");
       }
       if (!run.record().trace().equals(sameLogs)) {
-        if (!validator.sameLogs(TraceLoader.logs(upload.run(), tar.file()), run)) {
+        RunSource logs = TraceLoader.logs(upload.run(), tar.file());
+        if (!validator.sameLogs(logs, run)) {
           return UploadReceipt.of(Kind.CONFLICT);
         }
+        warnings = validator.validateRepeat(logs, run);
         sameLogs = run.record().trace();
       }
       store.confirmTrace(run, tar);
       if (renew(run, upload)) {
         ProtocolLog.acknowledged(upload.run(), run.record().trace());
-        return UploadReceipt.of(run.record().nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME);
+        Kind kind = run.record().nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME;
+        return new UploadReceipt(kind, null, warnings);
       }
     }
     throw Catalog.contended(upload.run());

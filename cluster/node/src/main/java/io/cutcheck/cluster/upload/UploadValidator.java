@@ -16,6 +16,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 
 /** Parses uploaded logs, which may be hostile, within the memory that the scheduler has granted. */
 public final class UploadValidator {
@@ -131,6 +132,24 @@ public final class UploadValidator {
           source ->
               Traces.digest(source, limits)
                   .equals(loader.read(stored, old -> Traces.digest(old, TraceLoader.ADMITTED))));
+    }
+  }
+
+  /**
+   * Validates an upload that has the stored run's logs, unless it also has the same files beside
+   * them. Returns its warnings, or none if they must be those of the stored run.
+   */
+  List<String> validateRepeat(RunSource logs, RunEntry stored)
+      throws RejectedRun, IOException, InterruptedException {
+    try (Permit permit = scheduler.requestToAcknowledge(SLACK_BYTES, 0)) {
+      TraceLoader.LogsReader<List<String>> beside =
+          source -> Traces.besideLogs(source, TraceLoader.ADMITTED);
+      if (read(permit, logs, source -> beside.read(source).equals(loader.read(stored, beside)))) {
+        return List.of();
+      }
+    }
+    try (ValidatedRun valid = validate(logs, estimate(logs), () -> {})) {
+      return valid.trace().warnings();
     }
   }
 
