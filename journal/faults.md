@@ -69,7 +69,7 @@ A second reading, after [the night on 1,000 machines](scale.md), found these:
 
 Left as they are. A holder whose disk hangs without an error, while its process answers, holds up each repair that asks it for ten minutes.
 And a run with more than 1,000 checks is deleted in several transactions, so if it is uploaded again just as it expires, it may live on
-without some ad-hoc verdicts.
+without some ad-hoc verdicts ([fixed later](bugs/half-deleted-run-loses-verdicts.md)).
 
 ## The audit of 2.0
 
@@ -327,7 +327,7 @@ clean runs do not show that the fix alone is enough. Seed 5101 and the second ro
 | --- | --- | --- |
 | 17 | Long searches were unfinished three minutes after the last fault. No node was idle, so it is not bug 16, but bug 14 again: f5bbb11e had deleted its fix, and that fix's test, to save 72 lines | **In part.** 9d52a0d7 brings both back. With the audit's compiler flags, three of its suites took 31, 33 and 29 s of CPU without it, and 12, 27 and 26 s with it (2da0e4fb: 10, 30 and 31; once each). With `--no-certify` each takes 5 s. So most of such a job is still a confirmation that gives up, and it starts anew whenever the questions take turns |
 | 18 | A suite that nests too deep got 500 and not 422: the parser overflowed its stack before it reached the limit of 200. It takes 14 frames a level, and their size depends on what has been compiled. With the parser compiled, `check` also failed on a valid query | 5ee64e81: 8 MiB of stack; `scripts/test-launcher`. A node that is made to compile large frames answered 500 to all of 120 deep suites before, and to none after |
-| 19 | **A deleted run came back.** An upload waited 42 s on a hung disk. Its client gave up after 20 s and deleted the name, which had no run yet and so got no tombstone. Then the disk came back, and the upload was recorded. This code is older than the round | **Open.** A tombstone for a name without a run is no quick cure: clean-up and the rebuild take any tombstone as leave to drop files of that name that have no manifest |
+| 19 | **A deleted run came back.** An upload waited 42 s on a hung disk. Its client gave up after 20 s and deleted the name, which had no run yet and so got no tombstone. Then the disk came back, and the upload was recorded. This code is older than the round | [Fixed later](bugs/late-upload-undoes-delete.md), with marks. A tombstone for a name without a run is no quick cure: clean-up and the rebuild take any tombstone as leave to drop files of that name that have no manifest |
 
 **Bug 16's run can't be repeated exactly.** The options that were written down draw the first deck, but that run had the third deck and a flood, so it must have had
 a `--kinds`. The second row follows its description: `hung_disk warm_rolling_restart failing_question kill kill_leader kill_all pause pause_leader partition

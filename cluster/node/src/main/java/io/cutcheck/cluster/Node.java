@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.http.ArrivalClock;
 import io.cutcheck.cluster.http.BatchRoutes;
 import io.cutcheck.cluster.http.CheckRoutes;
 import io.cutcheck.cluster.http.ClusterRoutes;
@@ -119,7 +120,15 @@ public final class Node implements AutoCloseable {
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
       settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
       addRoutes();
-      own(new HttpServer(settings.place(), settings.allowedHosts(), routes, readiness, metrics));
+      var arrivals = own(new ArrivalClock(catalog, tasks.clock()));
+      arrivals.start(tasks);
+      own(
+          new HttpServer(
+              settings.place(),
+              settings.allowedHosts(),
+              routes.timedBy(arrivals),
+              readiness,
+              metrics));
       // The node is a member only while its port is open and its disk works.
       own(coordination::leave);
       coordination.setMember(true);

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Named groups of runs, each with the uploads that were meant for it and were rejected. */
 public final class BatchTable {
@@ -68,6 +69,17 @@ public final class BatchTable {
   /** The runs' names, sorted. */
   public List<String> runs(String batch) throws Unavailable {
     return znodes.children(CatalogPaths.batchShards(batch)).stream().sorted().toList();
+  }
+
+  /** Those of them that had joined when the call arrived: it is not meant for the others. */
+  public List<String> runs(String batch, CallArrival arrival) throws Unavailable {
+    List<String> runs = runs(batch);
+    List<Optional<Znode>> members =
+        znodes.readAll(runs.stream().map(run -> CatalogPaths.member(batch, run)).toList());
+    return IntStream.range(0, runs.size())
+        .filter(i -> members.get(i).filter(it -> it.created() <= arrival.latest()).isPresent())
+        .mapToObj(runs::get)
+        .toList();
   }
 
   /** Remembers a rejection, so that the run is not silently missing in the morning. */

@@ -29,6 +29,7 @@ public final class Catalog {
   private final BatchTable batches;
   private final ClusterClock clock;
   private final TombstoneTable tombstones;
+  private final MarkTable marks;
   private final List<CatalogListener> listeners = new CopyOnWriteArrayList<>();
 
   public Catalog(ZnodeTree tree, Clock time) {
@@ -37,6 +38,7 @@ public final class Catalog {
     checks = new CheckTable(znodes, time);
     clock = new ClusterClock(znodes, time);
     tombstones = new TombstoneTable(znodes, clock);
+    marks = new MarkTable(znodes);
     runs = new RunTable(znodes, checks, tombstones, listeners);
     queues = new QueueTable(znodes);
     suites = new SuiteTable(znodes, listeners);
@@ -61,6 +63,8 @@ public final class Catalog {
     layOut(CatalogPaths.ASKED, CatalogPaths.askedClasses());
     layOut(CatalogPaths.TOMBSTONES, CatalogPaths.tombstoneShards());
     layOut(CatalogPaths.ANNOTATIONS, CatalogPaths.annotationShards());
+    layOut(CatalogPaths.MARKS, CatalogPaths.markShards());
+    layOut(CatalogPaths.DOOMED, List.of());
     layOut(CatalogPaths.ISSUES, List.of());
     layOut(CatalogPaths.PREDECESSORS, List.of());
     layOut(CatalogPaths.DRAINING, List.of());
@@ -156,7 +160,7 @@ public final class Catalog {
   }
 
   public RunTransaction change(RunEntry run) {
-    return new RunTransaction(znodes, batches, run, listeners);
+    return new RunTransaction(znodes, runs, batches, run, listeners);
   }
 
   Znodes znodes() {
@@ -193,6 +197,10 @@ public final class Catalog {
 
   public TombstoneTable tombstones() {
     return tombstones;
+  }
+
+  public MarkTable marks() {
+    return marks;
   }
 
   public IssueTable issues() {

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -25,6 +26,8 @@ final class CatalogPaths {
   static final String BUCKET_MARK = "/bucket-mark";
   static final String TOMBSTONES = "/deleted";
   static final String ANNOTATIONS = "/annotations";
+  static final String MARKS = "/marks";
+  static final String DOOMED = "/doomed";
   static final String ISSUES = "/issues";
   static final String PREDECESSORS = "/predecessors";
 
@@ -76,6 +79,24 @@ final class CatalogPaths {
 
   static String run(String run) {
     return shardOf(run) + "/" + run;
+  }
+
+  /** The run whose record has this path. */
+  static Optional<String> runAt(String path) {
+    String name = path.substring(path.lastIndexOf('/') + 1);
+    return path.equals(run(name)) ? Optional.of(name) : Optional.empty();
+  }
+
+  static String doomed(String run) {
+    return DOOMED + "/" + run;
+  }
+
+  static List<String> markShards() {
+    return shards(MARKS, RUN_SHARDS);
+  }
+
+  static String mark(String mark) {
+    return shard(MARKS, Math.floorMod(mark.hashCode(), RUN_SHARDS)) + "/" + mark;
   }
 
   static String check(CheckId id) {

@@ -20,7 +20,7 @@ public final class ClusterClock {
   }
 
   public long now() throws Unavailable {
-    return read().as(Long.class);
+    return read(znodes).as(Long.class);
   }
 
   /**
@@ -28,20 +28,20 @@ public final class ClusterClock {
    * of nodes may call this, as often as they like, each from one thread.
    */
   public void advance(Duration tick) throws Unavailable {
-    Znode clock = read();
+    Znode clock = read(znodes);
     if (clock.version() == versionSeen) {
       if (!time.hasElapsed(tick, seenAtNanos)) {
         return;
       }
       long later = clock.as(Long.class) + tick.toMillis();
       znodes.commit(znodes.set(CatalogPaths.CLOCK, later, clock.version()));
-      clock = read();
+      clock = read(znodes);
     }
     versionSeen = clock.version();
     seenAtNanos = time.nanoTime();
   }
 
-  private Znode read() throws Unavailable {
+  static Znode read(Znodes znodes) throws Unavailable {
     return znodes
         .read(CatalogPaths.CLOCK)
         .orElseThrow(() -> new Unavailable("the catalog has no clock"));

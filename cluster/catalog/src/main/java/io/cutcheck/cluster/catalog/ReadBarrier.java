@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -40,7 +41,8 @@ final class ReadBarrier {
     try {
       if (passed <= before) {
         begun = begun + 1;
-        if (!znodes.commit(znodes.set(CatalogPaths.BARRIER, null, -1))) {
+        // It is shared, so it is not for one call's guard to refuse.
+        if (!znodes.tree().commit(List.of(znodes.set(CatalogPaths.BARRIER, null, -1)))) {
           throw new Unavailable("the catalog has lost its records");
         }
         passed = begun;

@@ -13,4 +13,9 @@ public record RunEntry(String name, RunRecord record, int version, int fence, in
   public boolean exists() {
     return record != null;
   }
+
+  /** Whether it was deleted, and its records are still to be cleared away. */
+  boolean isDoomed() {
+    return record == null && version >= 0;
+  }
 }

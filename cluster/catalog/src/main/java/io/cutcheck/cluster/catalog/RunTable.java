@@ -4,10 +4,13 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,6 +42,12 @@ public final class RunTable {
     return readAll(List.of(name)).getFirst();
   }
 
+  /** False if the run has been deleted since it was read, even if another has its name now. */
+  public boolean isStill(RunEntry run) throws Unavailable {
+    RunEntry now = read(run.name());
+    return now.exists() && now.record().nonce() == run.record().nonce();
+  }
+
   /** In the order given. All fences are read before any record. */
   public List<RunEntry> readAll(List<String> names) throws Unavailable {
     List<String> shards = names.stream().map(CatalogPaths::shardOf).distinct().toList();
@@ -66,14 +75,26 @@ public final class RunTable {
 
   /** Every run's name, sorted. */
   public List<String> names() throws Unavailable {
-    return znodes.children(CatalogPaths.runShards()).stream().sorted().toList();
+    Set<String> doomed = doomed();
+    return znodes.children(CatalogPaths.runShards()).stream()
+        .filter(name -> !doomed.contains(name))
+        .sorted()
+        .toList();
   }
 
   public long count() throws Unavailable {
     return znodes.readAll(CatalogPaths.runShards()).stream()
-        .flatMap(Optional::stream)
-        .mapToLong(shard -> shard.children())
-        .sum();
+            .flatMap(Optional::stream)
+            .mapToLong(shard -> shard.children())
+            .sum()
+        - doomed().size();
+  }
+
+  private Set<String> doomed() throws Unavailable {
+    return readAll(znodes.children(CatalogPaths.DOOMED)).stream()
+        .filter(RunEntry::isDoomed)
+        .map(RunEntry::name)
+        .collect(Collectors.toSet());
   }
 
   /** Every file that the run's records name, the trace first. */
@@ -114,46 +135,106 @@ public final class RunTable {
     }
   }
 
-  /** Removes the run with its checks, jobs and places in batches, if it is still as it was read. */
+  /**
+   * Removes the run with its checks, jobs and places in batches, if it is still as it was read.
+   *
+   * <p>One transaction decides that. If the checks are too many for it, it only <i>dooms</i> the
+   * record: from then on there is no such run, and any node may clear away what is left.
+   */
   public boolean delete(RunEntry run) throws Unavailable {
     ProtocolLog.released(run.name());
     String shard = CatalogPaths.shardOf(run.name());
+    List<CheckEntry> all = checks.of(run.name());
+    boolean atOnce = all.size() <= DELETES_AT_ONCE;
+    var operations = new ArrayList<>(unchanged(run));
+    for (String batch : run.record().batches()) {
+      operations.add(znodes.delete(CatalogPaths.member(batch, run.name()), -1));
+    }
+    if (atOnce) {
+      operations.addAll(deletions(all));
+      operations.addAll(records.delete(run));
+    } else {
+      operations.addAll(records.doom(run));
+    }
+    operations.add(tombstones.add(run.name(), List.of(run.record().nonce())));
+    // Versions start again with a new run of this name, so they can't tell the two apart.
+    operations.add(znodes.set(shard, null, -1));
+    boolean deleted = znodes.commit(operations);
+    if (deleted && !atOnce) {
+      clear(run.name());
+    }
+    return deleted;
+  }
+
+  /** Finishes the deletions whose nodes have failed. */
+  public void clearDoomed() throws Unavailable {
+    for (String name : znodes.children(CatalogPaths.DOOMED)) {
+      clear(name);
+    }
+  }
+
+  /** Clears away a doomed run's records. That undoes nothing, so no call's guard has a say. */
+  void clear(String name) throws Unavailable {
+    for (int failures = 0; failures < Catalog.ATTEMPTS; failures++) {
+      Optional<Znode> listed = znodes.read(CatalogPaths.doomed(name));
+      RunEntry run = read(name);
+      if (run.isDoomed() ? clear(run) : listed.isEmpty() || unlist(run)) {
+        return;
+      }
+    }
+    throw Catalog.contended(name);
+  }
+
+  private boolean clear(RunEntry run) throws Unavailable {
     var all = new ArrayList<>(checks.of(run.name()));
-    // A transaction has a size limit. Suites sort last, so they go together with the run.
-    all.sort((a, b) -> Boolean.compare(b.id().isSuite(), a.id().isSuite()));
-    while (true) {
-      var operations = new ArrayList<ZnodeOp>();
-      operations.add(znodes.expect(shard, run.fence()));
-      operations.add(znodes.expect(CatalogPaths.run(run.name()), run.version()));
-      var asked = new ArrayList<String>();
-      for (int i = 0; i < DELETES_AT_ONCE && !all.isEmpty(); i++) {
-        CheckEntry check = all.removeLast();
-        operations.add(znodes.delete(CatalogPaths.check(check.id()), check.version()));
-        if (!check.record().finished()) {
-          operations.add(znodes.delete(CatalogPaths.job(check.id(), check.record().claim()), -1));
-        }
-        if (check.record().question() != null) {
-          asked.addAll(CatalogPaths.asked(check.id(), check.record().question()));
-        }
-      }
-      // A query from before the index has no entry.
-      List<Optional<Znode>> entries = znodes.readAll(asked);
-      IntStream.range(0, asked.size())
-          .filter(i -> entries.get(i).isPresent())
-          .forEach(i -> operations.add(znodes.delete(asked.get(i), -1)));
-      if (all.isEmpty()) {
-        for (String batch : run.record().batches()) {
-          operations.add(znodes.delete(CatalogPaths.member(batch, run.name()), -1));
-        }
-        operations.addAll(records.delete(run));
-        operations.add(tombstones.add(run.name(), List.of(run.record().nonce())));
-        // Versions start again with a new run of this name, so they can't tell the two apart.
-        operations.add(znodes.set(shard, null, -1));
-        return znodes.commit(operations);
-      }
-      if (!znodes.commit(operations)) {
+    all.sort(Comparator.comparing(check -> check.record().finished()));
+    for (List<CheckEntry> some :
+        all.stream().gather(Gatherers.windowFixed(DELETES_AT_ONCE)).toList()) {
+      var operations = new ArrayList<>(unchanged(run));
+      operations.addAll(deletions(some));
+      if (!znodes.tree().commit(operations)) {
         return false;
       }
     }
+    var operations = new ArrayList<>(unchanged(run));
+    operations.addAll(records.delete(run));
+    operations.add(znodes.set(CatalogPaths.shardOf(run.name()), null, -1));
+    return znodes.tree().commit(operations);
+  }
+
+  /** An older node, which knows no such list, has removed the record. */
+  private boolean unlist(RunEntry run) throws Unavailable {
+    return znodes
+        .tree()
+        .commit(
+            List.of(
+                znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()),
+                znodes.delete(CatalogPaths.doomed(run.name()), -1)));
+  }
+
+  private List<ZnodeOp> unchanged(RunEntry run) {
+    return List.of(
+        znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()),
+        znodes.expect(CatalogPaths.run(run.name()), run.version()));
+  }
+
+  private List<ZnodeOp> deletions(List<CheckEntry> some) throws Unavailable {
+    var operations = new ArrayList<ZnodeOp>();
+    var asked = new ArrayList<String>();
+    for (CheckEntry check : some) {
+      operations.add(znodes.delete(CatalogPaths.check(check.id()), check.version()));
+      if (!check.record().finished()) {
+        operations.add(znodes.delete(CatalogPaths.job(check.id(), check.record().claim()), -1));
+      }
+      if (check.record().question() != null) {
+        asked.addAll(CatalogPaths.asked(check.id(), check.record().question()));
+      }
+    }
+    // A query from before the index has no entry.
+    List<Optional<Znode>> entries = znodes.readAll(asked);
+    IntStream.range(0, asked.size())
+        .filter(i -> entries.get(i).isPresent())
+        .forEach(i -> operations.add(znodes.delete(asked.get(i), -1)));
+    return operations;
   }
 }

@@ -14,6 +14,7 @@ import java.util.Set;
  */
 public final class RunTransaction {
   private final Znodes znodes;
+  private final RunTable runs;
   private final BatchTable batches;
   private final RunEntry run;
   private final List<ZnodeOp> operations = new ArrayList<>();
@@ -24,9 +25,15 @@ public final class RunTransaction {
   private boolean putsRecord;
   private boolean changesChecks;
 
-  RunTransaction(Znodes znodes, BatchTable batches, RunEntry run, List<CatalogListener> listeners) {
+  RunTransaction(
+      Znodes znodes,
+      RunTable runs,
+      BatchTable batches,
+      RunEntry run,
+      List<CatalogListener> listeners) {
     this.listeners = listeners;
     this.znodes = znodes;
+    this.runs = runs;
     this.batches = batches;
     this.run = run;
     operations.add(znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()));
@@ -38,6 +45,9 @@ public final class RunTransaction {
   /** Creates the run, or replaces its record. It joins and leaves batches as the record says. */
   public RunTransaction put(RunRecord record) throws Unavailable {
     putsRecord = true;
+    if (run.isDoomed()) {
+      runs.clear(run.name()); // That raises the fence, so it is the next attempt that succeeds.
+    }
     if (!record.equals(run.record())) {
       operations.addAll(new RunZnodes(znodes).write(run, record));
     }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.common.Unavailable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,14 +18,21 @@ import java.util.Optional;
 record RunZnodes(Znodes znodes) {
   private static final long NEVER_OLD = Long.MAX_VALUE;
 
+  /** The clock of a doomed record. Older nodes keep it, and take the run for one to expire. */
+  private static final long DOOMED = Long.MIN_VALUE;
+
   /**
    * @param nonce the run's, since version 1.0 leaves the copy behind when it deletes the run
    */
   record AnnotationCopy(long nonce, RunAnnotations annotations, long clock) {}
 
+  /** Null if the record is doomed. */
   RunRecord decode(String run, Znode znode) throws Unavailable {
     JsonNode json = znode.as(JsonNode.class);
     RunRecord record = CatalogJson.MAPPER.convertValue(json, RunRecord.class);
+    if (record.clock() == DOOMED) {
+      return null;
+    }
     if (json.has("annotations") && record.clock() != NEVER_OLD) {
       return record;
     }
@@ -59,10 +67,35 @@ record RunZnodes(Znodes znodes) {
 
   /** Deletes the record, if it is still as it was read. */
   List<ZnodeOp> delete(RunEntry run) throws Unavailable {
-    ZnodeOp record = znodes.delete(CatalogPaths.run(run.name()), run.version());
-    return copyOf(run.name()).isPresent()
-        ? List.of(record, znodes.delete(CatalogPaths.annotations(run.name()), -1))
-        : List.of(record);
+    var operations =
+        deleteExisting(CatalogPaths.annotations(run.name()), CatalogPaths.doomed(run.name()));
+    operations.add(znodes.delete(CatalogPaths.run(run.name()), run.version()));
+    return operations;
+  }
+
+  /** Makes the record that of no run, in no batch, and lists it to be cleared away. */
+  List<ZnodeOp> doom(RunEntry run) throws Unavailable {
+    RunRecord record = run.record();
+    for (String batch : run.record().batches()) {
+      record = record.without(batch);
+    }
+    record = record.with(RunAnnotations.NONE).withClock(DOOMED);
+    var operations =
+        deleteExisting(CatalogPaths.annotations(run.name()), CatalogPaths.doomed(run.name()));
+    operations.add(znodes.set(CatalogPaths.run(run.name()), record, run.version()));
+    operations.add(znodes.create(CatalogPaths.doomed(run.name()), null));
+    return operations;
+  }
+
+  private List<ZnodeOp> deleteExisting(String... paths) throws Unavailable {
+    var operations = new ArrayList<ZnodeOp>();
+    List<Optional<Znode>> found = znodes.readAll(List.of(paths));
+    for (int i = 0; i < paths.length; i++) {
+      if (found.get(i).isPresent()) {
+        operations.add(znodes.delete(paths[i], -1));
+      }
+    }
+    return operations;
   }
 
   private Optional<Znode> copyOf(String run) throws Unavailable {

@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,11 +70,19 @@ public final class SuiteBindingTable {
   }
 
   /** Forgets the bindings from before that time whose batch does not exist. */
-  public void expire(long before) throws Unavailable {
+  public void expire(long before) throws IOException {
     for (String key : keys()) {
       if (znodes.read(CatalogPaths.batch(batchOf(key))).isEmpty()
           && find(key).filter(binding -> binding.clock() < before).isPresent()) {
-        delete(key);
+        // As a deletion of the batch, so that an upload which has read the binding yields to it.
+        var marks = new MarkTable(znodes);
+        marks.guarded(
+            marks.arrival(0),
+            CallIntent.deleteBatch(batchOf(key)),
+            () -> {
+              delete(key);
+              return null;
+            });
       }
     }
   }
@@ -99,8 +109,11 @@ public final class SuiteBindingTable {
     }
   }
 
+  /** It stays if an upload has begun the batch anew meanwhile. */
   private void delete(String key) throws Unavailable {
-    if (znodes.commit(znodes.delete(path(key), -1))) {
+    var operations = new ArrayList<>(znodes.expectNone(CatalogPaths.batch(batchOf(key))));
+    operations.add(znodes.delete(path(key), -1));
+    if (znodes.commit(operations)) {
       listeners.forEach(CatalogListener::suitesChanged);
     }
   }

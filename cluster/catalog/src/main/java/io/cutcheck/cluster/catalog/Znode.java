@@ -9,6 +9,8 @@ import java.io.UncheckedIOException;
  * @param children how many it has
  * @param createdMillis the time of day, by the clock of ZooKeeper's leader
  * @param childrenChanged the transaction that last gave it a child or took one, or else made it
+ * @param created the number of the transaction that made it
+ * @param changed that of the last one that set its data
  */
 public record Znode(
     byte[] data,
@@ -16,7 +18,9 @@ public record Znode(
     int children,
     long createdMillis,
     long modifiedMillis,
-    long childrenChanged) {
+    long childrenChanged,
+    long created,
+    long changed) {
   <T> T as(Class<T> type) {
     try {
       return CatalogJson.MAPPER.readValue(data, type);

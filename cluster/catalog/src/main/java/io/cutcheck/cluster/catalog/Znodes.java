@@ -34,9 +34,11 @@ record Znodes(ZnodeTree tree) {
     return read(path).map(Znode::children).orElse(0);
   }
 
-  /** See {@link ZnodeTree#commit}. */
+  /** See {@link ZnodeTree#commit}. What is written for a client's call passes its guard. */
   boolean commit(List<ZnodeOp> operations) throws Unavailable {
-    return tree.commit(operations);
+    return CallGuard.CURRENT.isBound() && equals(CallGuard.CURRENT.get().znodes())
+        ? CallGuard.CURRENT.get().commit(operations)
+        : tree.commit(operations);
   }
 
   boolean commit(ZnodeOp operation) throws Unavailable {
@@ -57,6 +59,11 @@ record Znodes(ZnodeTree tree) {
 
   ZnodeOp expect(String path, int version) {
     return new ZnodeOp(Type.CHECK, path, null, version);
+  }
+
+  /** ZooKeeper has no test for absence, but it can't create what is there. */
+  List<ZnodeOp> expectNone(String path) {
+    return List.of(create(path, null), delete(path, -1));
   }
 
   private static byte[] json(Object value) {

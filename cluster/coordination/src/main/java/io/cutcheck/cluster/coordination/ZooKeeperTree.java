@@ -211,7 +211,9 @@ record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes) implements 
         stat.getNumChildren(),
         stat.getCtime(),
         stat.getMtime(),
-        stat.getPzxid());
+        stat.getPzxid(),
+        stat.getCzxid(),
+        stat.getMzxid());
   }
 
   private String full(String path) {

@@ -2,9 +2,11 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.jobs.PinAndDeleteService;
+import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.reports.BatchSummary;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** {@code /v1/batches}. */
 public record BatchRoutes(
@@ -79,15 +82,19 @@ public record BatchRoutes(
 
   private void delete(HttpCall call) throws IOException {
     String batch = call.name("batch");
-    lookup.catalog().catchUp();
-    call.reply(200, housekeeping.deleteBatch(batch));
+    call.reply(
+        200,
+        call.change(
+            CallIntent.deleteBatch(batch), () -> housekeeping.deleteBatch(batch, call.arrival())));
   }
 
   private void check(HttpCall call) throws IOException {
     String batch = lookup.batch(call).name();
-    String stored = lookup.suiteToCheck(call.name("suite"), batch).storedName();
-    call.requireClient();
-    int runs = submitter.check(batches().runs(batch), stored);
+    String name = call.name("suite");
+    var intent = CallIntent.askBatch(batch, SuiteVersion.bareName(name));
+    String stored = call.change(intent, () -> lookup.suiteToCheck(name, batch)).storedName();
+    int runs =
+        call.store(intent, () -> submitter.check(batches().runs(batch, call.arrival()), stored));
     String suite = lookup.versions().displayName(stored);
     call.header("Location", "/v1/batches/" + batch + "/checks/" + suite)
         .reply(202, Map.of("batch", batch, "suite", suite, "runs", runs));
@@ -95,8 +102,17 @@ public record BatchRoutes(
 
   private void cancel(HttpCall call) throws IOException {
     String batch = lookup.batch(call).name();
-    lookup.suiteOfBatch(batch, call.name("suite"));
-    canceller.cancel(lookup.checksOfBatch(batch, call.name("suite")));
+    String name = call.name("suite");
+    lookup.suiteOfBatch(batch, name);
+    call.change(
+        CallIntent.cancelBatch(batch, SuiteVersion.bareName(name)),
+        () -> {
+          var meant = Set.copyOf(batches().runs(batch, call.arrival()));
+          return canceller.cancel(
+              lookup.checksOfBatch(batch, name).stream()
+                  .filter(id -> meant.contains(id.run()))
+                  .toList());
+        });
     call.replyEmpty();
   }
 

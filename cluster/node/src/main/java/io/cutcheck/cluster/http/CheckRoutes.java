@@ -1,8 +1,10 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.reports.ReportReader;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.Json;
@@ -30,8 +32,8 @@ public record CheckRoutes(
   private void check(HttpCall call) throws IOException {
     String run = lookup.run(call).name();
     String suite = lookup.suiteToCheck(call.name("suite")).storedName();
-    call.requireClient();
-    if (submitter.check(List.of(run), suite) == 0) {
+    var intent = CallIntent.ask(run, SuiteVersion.bareName(suite));
+    if (call.change(intent, () -> submitter.check(List.of(run), suite)) == 0) {
       throw HttpProblem.notFound("run " + run);
     }
     String location = "/v1/runs/" + run + "/checks/" + lookup.versions().displayName(suite);
@@ -39,15 +41,19 @@ public record CheckRoutes(
   }
 
   private void cancelCheck(HttpCall call) throws IOException {
-    cancel(call, lookup.checksOf(List.of(lookup.run(call).name()), call.name("suite")));
+    String run = lookup.run(call).name();
+    String name = call.name("suite");
+    cancel(call, SuiteVersion.bareName(name), lookup.checksOf(List.of(run), name));
   }
 
   private void cancelQuery(HttpCall call) throws IOException {
-    cancel(call, List.of(CheckId.adHoc(lookup.run(call).name(), call.name("query"))));
+    CheckId id = CheckId.adHoc(lookup.run(call).name(), call.name("query"));
+    cancel(call, CallIntent.subjectOf(id), List.of(id));
   }
 
-  private void cancel(HttpCall call, List<CheckId> ids) throws IOException {
-    if (canceller.cancel(ids) == 0) {
+  private void cancel(HttpCall call, String subject, List<CheckId> ids) throws IOException {
+    var intent = CallIntent.cancel(call.name("run"), subject);
+    if (call.change(intent, () -> canceller.cancel(ids)) == 0) {
       throw HttpProblem.notFound("such check of " + call.name("run"));
     }
     call.replyEmpty();
@@ -63,8 +69,10 @@ public record CheckRoutes(
     Duration wait = call.waitTime();
     String question = AdHocQuestion.read(call, lookup).toml();
     String run = lookup.run(call).name();
-    call.requireClient();
-    CheckId id = submitter.ask(run, question).orElseThrow(() -> HttpProblem.notFound("run " + run));
+    var intent = CallIntent.ask(run, CallIntent.subjectOf(JobSubmitter.idOf(run, question)));
+    CheckId id =
+        call.change(intent, () -> submitter.ask(run, question))
+            .orElseThrow(() -> HttpProblem.notFound("run " + run));
     call.header("Location", "/v1/runs/" + run + "/queries/" + id.key());
     send(call, await(call, id, wait, "run " + run).verdicts().getFirst());
   }

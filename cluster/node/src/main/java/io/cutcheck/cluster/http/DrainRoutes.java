@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -8,7 +9,9 @@ import io.cutcheck.cluster.store.DrainStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** {@code /v1/cluster/drain}: moving all runs off some nodes, so that those can go together. */
@@ -29,23 +32,30 @@ public record DrainRoutes(Catalog catalog, Peers peers, int copies) {
     if (nodes == null || nodes.isEmpty() || nodes.contains(null)) {
       throw new HttpProblem(400, "the body must be like {\"nodes\": [\"n4:7700\"]}");
     }
-    catalog.catchUp();
-    catalog
-        .draining()
-        .update(
-            before -> {
-              nodes.stream().filter(node -> !before.contains(node)).forEach(this::requireDrainable);
-              var after = new TreeSet<>(before);
-              after.addAll(nodes);
-              long staying =
-                  peers.all().stream().filter(member -> !after.contains(member.id())).count();
-              if (staying < copies) {
-                throw new HttpProblem(
-                    409, "only " + staying + " nodes would stay, and " + copies + " are needed");
-              }
-              return after;
-            });
+    update(
+        call,
+        before -> {
+          nodes.stream().filter(node -> !before.contains(node)).forEach(this::requireDrainable);
+          var after = new TreeSet<>(before);
+          after.addAll(nodes);
+          long staying =
+              peers.all().stream().filter(member -> !after.contains(member.id())).count();
+          if (staying < copies) {
+            throw new HttpProblem(
+                409, "only " + staying + " nodes would stay, and " + copies + " are needed");
+          }
+          return after;
+        });
     call.reply(202, DrainStatus.read(catalog));
+  }
+
+  private void update(HttpCall call, UnaryOperator<Set<String>> change) throws IOException {
+    call.change(
+        CallIntent.drain(),
+        () -> {
+          catalog.draining().update(change);
+          return null;
+        });
   }
 
   private void requireDrainable(String node) {
@@ -66,13 +76,12 @@ public record DrainRoutes(Catalog catalog, Peers peers, int copies) {
   /** Without the parameter, for all nodes. */
   private void cancel(HttpCall call) throws IOException {
     Optional<List<String>> nodes = call.parameter("nodes").map(list -> List.of(list.split(",")));
-    catalog
-        .draining()
-        .update(
-            before ->
-                before.stream()
-                    .filter(node -> nodes.isPresent() && !nodes.get().contains(node))
-                    .collect(Collectors.toSet()));
+    update(
+        call,
+        before ->
+            before.stream()
+                .filter(node -> nodes.isPresent() && !nodes.get().contains(node))
+                .collect(Collectors.toSet()));
     call.replyEmpty();
   }
 }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectReader;
+import io.cutcheck.cluster.catalog.CallArrival;
+import io.cutcheck.cluster.catalog.CallIntent;
+import io.cutcheck.cluster.catalog.MarkTable;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.HttpJson;
@@ -49,6 +52,10 @@ public final class HttpCall implements PeerEndpoint.Request {
   private Fields parameters;
   private CallerMemory.Share memory;
   private long drainBytes = 64 << 20;
+  private CallArrival arrival;
+  private MarkTable marks;
+  private Runnable onAnswer = () -> {};
+  private boolean guarded;
 
   HttpCall(Request request, Response response) {
     this.request = request;
@@ -198,14 +205,41 @@ public final class HttpCall implements PeerEndpoint.Request {
     }
   }
 
+  /** The state of the catalog that this call, which writes, was meant for. */
+  public CallArrival arrival() {
+    return arrival;
+  }
+
   /**
-   * Fails if the client has gone. A call that waited in the socket of a paused node must not start
-   * work which its client has since asked of another node, and then cancelled.
+   * Does a writing call's work, unless the call is late. Every writing route must write through
+   * this, or through {@link #store}. The work sees all that older calls will ever do against it.
    */
-  public void requireClient() throws Unavailable {
+  public <T, E extends Exception> T change(CallIntent intent, MarkTable.Work<T, E> work)
+      throws IOException, E {
+    return store(
+        intent,
+        () -> {
+          marks.announce(arrival, intent);
+          return work.run();
+        });
+  }
+
+  /**
+   * The same for work that succeeds only by a commit, which then leaves the call's marks.
+   *
+   * <p>The client is looked for after the arrival was noted. So if it gives up, whatever it does
+   * next comes after that, and this call yields to it.
+   */
+  public <T, E extends Exception> T store(CallIntent intent, MarkTable.Work<T, E> work)
+      throws IOException, E {
+    if (!body.started()) {
+      body.read(); // A client that waits to be asked for its body shows by it that it is there.
+    }
     if (clientHasGone()) {
       throw new Unavailable("the client has gone");
     }
+    guarded = true;
+    return marks.guarded(arrival, intent, work);
   }
 
   public HttpCall header(String name, String value) {
@@ -234,8 +268,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   }
 
   public void replyEmpty() throws IOException {
-    finishReading();
-    response.setStatus(204);
+    setStatus(204);
     Content.Sink.write(response, true, null);
   }
 
@@ -263,6 +296,17 @@ public final class HttpCall implements PeerEndpoint.Request {
     }
   }
 
+  long beganAtNanos() {
+    return request.getBeginNanoTime();
+  }
+
+  /** Makes this a writing call. */
+  void arrived(CallArrival arrival, MarkTable marks, Runnable onAnswer) {
+    this.arrival = arrival;
+    this.marks = marks;
+    this.onAnswer = onAnswer;
+  }
+
   /** How much of an unwanted body to read before answering. */
   void drainUpTo(long bytes) {
     drainBytes = bytes;
@@ -281,13 +325,23 @@ public final class HttpCall implements PeerEndpoint.Request {
   }
 
   private void start(int status, String mediaType, long length) {
-    finishReading();
-    response.setStatus(status);
+    setStatus(status);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
     if (length >= 0) {
       response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
     }
     response.getHeaders().put("X-Content-Type-Options", "nosniff");
+  }
+
+  private void setStatus(int status) {
+    if (arrival != null && !guarded && status < 300) {
+      throw new IllegalStateException("a route that writes must do so through HttpCall.change");
+    }
+    finishReading();
+    if (guarded) {
+      onAnswer.run();
+    }
+    response.setStatus(status);
   }
 
   private void finishReading() {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.reports.IssueService;
 import io.cutcheck.view.issues.Issue;
@@ -60,7 +61,12 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
       throws IOException, InterruptedException {
     IssueTracker tracker = track(call);
     KnownIssue shown = find(tracker, tracker.shownAs(find(tracker, call.name("issue")).id()));
-    issues.setMuted(call.name("suite"), shown, muted, note);
+    call.change(
+        CallIntent.mute(suite(call), shown.id()),
+        () -> {
+          issues.setMuted(suite(call), shown, muted, note);
+          return null;
+        });
     call.replyEmpty();
   }
 
@@ -76,13 +82,28 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
     if (target.id().equals(issue.id())) {
       throw new HttpProblem(409, "an issue can't be merged into itself, or into a part of itself");
     }
-    issues.merge(call.name("suite"), issue, target, triage.note());
+    call.change(
+        CallIntent.merge(suite(call)),
+        () -> {
+          issues.merge(suite(call), issue, target, triage.note());
+          return null;
+        });
     call.replyEmpty();
   }
 
   private void unmerge(HttpCall call) throws IOException, InterruptedException {
-    issues.unmerge(call.name("suite"), find(track(call), call.name("issue")));
+    KnownIssue issue = find(track(call), call.name("issue"));
+    call.change(
+        CallIntent.merge(suite(call)),
+        () -> {
+          issues.unmerge(suite(call), issue);
+          return null;
+        });
     call.replyEmpty();
+  }
+
+  private static String suite(HttpCall call) {
+    return SuiteVersion.bareName(call.name("suite"));
   }
 
   private static Triage triage(HttpCall call) throws IOException {
@@ -95,7 +116,7 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
   }
 
   private IssueTracker track(HttpCall call) throws IOException, InterruptedException {
-    String suite = SuiteVersion.ofStoredName(call.name("suite")).suite();
+    String suite = suite(call);
     lookup.catalog().catchUp();
     if (lookup.versions().candidates(suite).isEmpty()) {
       throw HttpProblem.notFound("suite " + suite);

@@ -3,7 +3,6 @@ package io.cutcheck.cluster.http;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
@@ -51,7 +50,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
     routes.get(
         "/v1/runs/{run}/vocabulary",
         call -> call.reply(200, jobs.views().vocabulary(lookup.run(call), call::clientHasGone)));
-    routes.add("POST", "/v1/runs/{run}/plans", Role.READ, this::plan);
+    routes.readWithBody("/v1/runs/{run}/plans", this::plan);
   }
 
   private static void file(HttpCall call, String name) throws IOException {
@@ -70,7 +69,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
   private void diagram(HttpCall call, CheckId id) throws IOException, InterruptedException {
     DiagramRequest request = request(call);
     RunEntry run = lookup.run(call);
-    AnsweredQuestion asked = answeredQuestion(call, id);
+    AnsweredQuestion asked = answeredQuestion(call, run, id);
     try {
       call.reply(
           200,
@@ -90,7 +89,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
   private void diagnosis(HttpCall call, CheckId id) throws IOException, InterruptedException {
     boolean withMargin = call.flag("margin");
     RunEntry run = lookup.run(call);
-    AnsweredQuestion asked = answeredQuestion(call, id);
+    AnsweredQuestion asked = answeredQuestion(call, run, id);
     call.reply(
         200,
         jobs.views()
@@ -100,7 +99,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
   private record AnsweredQuestion(Question question, Verdict verdict) {}
 
   /** The query that the call names, or else the check's first. */
-  private AnsweredQuestion answeredQuestion(HttpCall call, CheckId id)
+  private AnsweredQuestion answeredQuestion(HttpCall call, RunEntry run, CheckId id)
       throws IOException, InterruptedException {
     HttpProblem missing = HttpProblem.notFound("such check of " + id.run());
     CheckEntry check = lookup.catalog().checks().read(id).orElseThrow(() -> missing);
@@ -112,6 +111,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
     }
     Verdict verdict =
         jobs.reports().await(id, Duration.ZERO).orElseThrow(() -> missing).verdicts().get(index);
+    lookup.requireStill(run);
     return new AnsweredQuestion(questions.get(index), verdict);
   }
 

@@ -31,6 +31,13 @@ public record ResourceLookup(
     return run;
   }
 
+  /** Fails unless what was read under the run's name since is of that very run. */
+  public void requireStill(RunEntry run) throws Unavailable {
+    if (!catalog.runs().isStill(run)) {
+      throw HttpProblem.notFound("run " + run.name());
+    }
+  }
+
   public Batch batch(HttpCall call) throws Unavailable {
     String name = call.name("batch");
     catalog.catchUp();
@@ -64,6 +71,15 @@ public record ResourceLookup(
             ? bound.get()
             : catalog.bindings().bind(batch, name, suiteToCheck(name).storedName());
     return suiteToCheck(SuiteVersion.ofStoredName(stored).exactName());
+  }
+
+  /** The version that {@link #suiteToCheck(String, String)} would give now. It writes nothing. */
+  public SuiteVersion likelySuite(String name, String batch) throws Unavailable {
+    Optional<SuiteVersion> bound =
+        batch == null || SuiteVersion.parse(name).isPresent()
+            ? Optional.empty()
+            : catalog.bindings().read(batch, name).map(SuiteVersion::ofStoredName);
+    return suiteToCheck(bound.map(SuiteVersion::exactName).orElse(name));
   }
 
   /**

@@ -18,8 +18,9 @@ public final class Routes {
   /**
    * @param pattern a path, in which {@code {key}} stands for one segment
    * @param role what the caller's token must allow, where the cluster has tokens; null for none
+   * @param writes whether it is a client's call that may change something
    */
-  public record Route(String method, String pattern, Role role, Handler handler) {}
+  public record Route(String method, String pattern, Role role, boolean writes, Handler handler) {}
 
   private static final int LISTING_WAIT_SECONDS = 5;
 
@@ -61,6 +62,11 @@ public final class Routes {
         });
   }
 
+  /** A POST that changes nothing. It is one only because it has a body. */
+  public void readWithBody(String pattern, Handler handler) {
+    routes.add(new Route("POST", pattern, Role.READ, false, handler));
+  }
+
   public void put(String pattern, Handler handler) {
     add("PUT", pattern, Role.WRITE, handler);
   }
@@ -75,7 +81,23 @@ public final class Routes {
   }
 
   public void add(String method, String pattern, Role role, Handler handler) {
-    routes.add(new Route(method, pattern, role, handler));
+    boolean writes = pattern.startsWith("/v1/") && !method.equals("GET");
+    routes.add(new Route(method, pattern, role, writes, handler));
+  }
+
+  /** These routes as they are served: each call that writes is first given its arrival. */
+  public Routes timedBy(ArrivalClock arrivals) {
+    var timed = new Routes();
+    for (Route route : routes) {
+      timed.routes.add(
+          new Route(
+              route.method(),
+              route.pattern(),
+              route.role(),
+              route.writes(),
+              route.writes() ? call -> arrivals.handle(call, route.handler()) : route.handler()));
+    }
+    return timed;
   }
 
   public List<Route> all() {

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckRecord;
@@ -118,16 +119,24 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
         queries.add(check.id().key());
       }
     }
+    lookup.requireStill(run);
     call.reply(200, answer);
   }
 
   private void delete(HttpCall call) throws IOException {
-    store.delete(call.name("run"));
+    String run = call.name("run");
+    call.change(
+        CallIntent.deleteRun(run),
+        () -> {
+          store.delete(run);
+          return null;
+        });
     call.replyEmpty();
   }
 
   private void pin(HttpCall call, boolean pinned) throws IOException {
-    if (!housekeeping.setPinned(lookup.run(call).name(), pinned)) {
+    String run = lookup.run(call).name();
+    if (!call.change(CallIntent.pin(run, pinned), () -> housekeeping.setPinned(run, pinned))) {
       throw HttpProblem.notFound("run " + call.name("run"));
     }
     call.replyEmpty();

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.SuiteTable;
 import io.cutcheck.cluster.common.NameRule;
@@ -42,8 +43,10 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     String name = call.name("suite");
     String text = call.text(SuiteTable.MAX_BYTES);
     Suite suite = parse(text);
-    catalog.catchUp();
-    var stored = lookup.versions().put(name, text).orElseThrow(() -> conflict(name));
+    var intent = CallIntent.storeSuite(SuiteVersion.bareName(name));
+    var stored =
+        call.change(intent, () -> lookup.versions().put(name, text))
+            .orElseThrow(() -> conflict(name));
     reply(call, name, stored, suite);
   }
 
@@ -62,8 +65,8 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     String name = editableName(call);
     String text = call.text(SuiteTable.MAX_BYTES);
     Suite suite = parse(text);
-    catalog.catchUp();
-    SuiteVersionTable.Stored stored = lookup.versions().add(name, text);
+    SuiteVersionTable.Stored stored =
+        call.change(CallIntent.editSuite(name), () -> lookup.versions().add(name, text));
     reply(call, stored.version().exactName(), stored, suite);
   }
 
@@ -71,11 +74,8 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     String name = editableName(call);
     String text = call.text(SuiteTable.MAX_BYTES);
     Suite suite = parse(text);
-    catalog.catchUp();
     SuiteVersionTable.Stored stored =
-        lookup
-            .versions()
-            .draft(name, text)
+        call.change(CallIntent.storeSuite(name), () -> lookup.versions().draft(name, text))
             .orElseThrow(
                 () ->
                     new HttpProblem(409, "another draft has this one's name; add a comment to it"));
@@ -109,8 +109,12 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
 
   private void delete(HttpCall call) throws IOException {
     String name = editableName(call);
-    catalog.catchUp();
-    lookup.versions().delete(name);
+    call.change(
+        CallIntent.deleteSuite(name),
+        () -> {
+          lookup.versions().delete(name);
+          return null;
+        });
     call.replyEmpty();
   }
 

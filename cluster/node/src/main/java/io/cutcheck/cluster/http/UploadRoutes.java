@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
@@ -17,9 +18,9 @@ import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** {@code PUT /v1/runs/{run}}. */
 public final class UploadRoutes {
@@ -61,24 +62,32 @@ public final class UploadRoutes {
     String asked = call.nameParameter("suite").orElse(null);
     String batch = call.nameParameter("batch").orElse(null);
     Map<String, String> tags = call.tags();
-    String suite = asked == null ? null : lookup.suiteToCheck(asked, batch).storedName();
-    // The answer must not need the catalog, which may fail once the run is safe.
-    String reportName = suite == null ? null : lookup.versions().displayName(suite);
+    String likely = asked == null ? null : lookup.likelySuite(asked, batch).storedName();
     if (call.length() > mostTarBytes) {
       throw tooLarge(run);
     }
-    lookup.catalog().catchUp();
-    var found = StateOnArrival.read(lookup.catalog(), run, suite);
+    var found = StateOnArrival.read(lookup.catalog(), run, likely, call.arrival());
     if (!uploads.tryAcquire()) {
       throw new Unavailable("this node has too many uploads open");
     }
     UploadReceipt receipt;
+    String reportName;
     try (ReceivedUpload received = receive(call, run)) {
       stages.end(Stage.RECEIVING, arrivedAt);
-      call.requireClient();
-      long nonce = ThreadLocalRandom.current().nextLong();
-      receipt =
-          router.accept(new UploadRequest(run, suite, batch, tags, nonce, found, null), received);
+      // Only now is the name bound in the batch, since a late call must not do that either.
+      String suite =
+          asked == null || batch == null
+              ? likely
+              : call.store(CallIntent.bind(run, batch), () -> lookup.suiteToCheck(asked, batch))
+                  .storedName();
+      // The answer must not need the catalog, which may fail once the run is safe.
+      reportName = suite == null ? null : lookup.versions().displayName(suite);
+      StateOnArrival state =
+          Objects.equals(suite, likely)
+              ? found
+              : StateOnArrival.read(lookup.catalog(), run, suite, call.arrival());
+      var upload = new UploadRequest(run, suite, batch, tags, call.arrival().nonce(), state, null);
+      receipt = call.store(CallIntent.upload(run, batch), () -> router.accept(upload, received));
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw tooLarge(run);
@@ -93,7 +102,7 @@ public final class UploadRoutes {
           case REJECTED -> throw rejected(run, receipt);
         };
     var answer = HttpJson.MAPPER.createObjectNode().put("run", run);
-    if (suite != null) {
+    if (reportName != null) {
       answer.put("report", "/v1/runs/" + run + "/checks/" + reportName);
     }
     if (!receipt.warnings().isEmpty()) {

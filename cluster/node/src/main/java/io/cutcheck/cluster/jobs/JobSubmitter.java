@@ -104,8 +104,9 @@ public final class JobSubmitter {
    * Adds the check of a stored run to a transaction on that run, unless it is under way or done.
    *
    * @param mayResume says whether the check may be resumed, if it is cancelled
+   * @return whether it resumes the check
    */
-  public void addCheck(
+  public boolean addCheck(
       RunTransaction change, RunEntry run, String suite, Predicate<CheckEntry> mayResume)
       throws Unavailable {
     var id = new CheckId(run.name(), suite);
@@ -117,7 +118,9 @@ public final class JobSubmitter {
           check,
           null,
           new JobClaim(owners.leastUsed(run, new HashMap<>()), JobOrigin.BACKGROUND, 0, null));
+      return check.isPresent();
     }
+    return false;
   }
 
   private static boolean needsJob(Optional<CheckEntry> check) {
@@ -159,8 +162,12 @@ public final class JobSubmitter {
     }
   }
 
+  public static CheckId idOf(String run, String question) {
+    return CheckId.adHoc(run, Sha256.of(question.getBytes(UTF_8)).hash().substring(0, 32));
+  }
+
   private Optional<CheckId> add(String name, String question) throws Unavailable {
-    CheckId id = CheckId.adHoc(name, Sha256.of(question.getBytes(UTF_8)).hash().substring(0, 32));
+    CheckId id = idOf(name, question);
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
       if (!run.exists()) {

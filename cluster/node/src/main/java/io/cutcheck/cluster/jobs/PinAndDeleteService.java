@@ -1,9 +1,10 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.cluster.catalog.CallArrival;
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
-import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.RunStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,13 +51,14 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     throw Catalog.contended(name);
   }
 
-  public BatchDeletion deleteBatch(String batch) throws IOException {
-    List<String> runs = catalog.batches().runs(batch);
+  /** Runs that have joined since the call arrived stay, and begin the batch anew. */
+  public BatchDeletion deleteBatch(String batch, CallArrival arrival) throws IOException {
+    List<String> runs = catalog.batches().runs(batch, arrival);
     List<Fate> fates;
     try {
       fates =
           runs.stream()
-              .gather(Gatherers.mapConcurrent(RUNS_AT_ONCE, run -> remove(run, batch)))
+              .gather(Gatherers.mapConcurrent(RUNS_AT_ONCE, run -> remove(run, batch, arrival)))
               .toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -77,7 +79,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   /**
    * Each change is conditional on the record, so a run that is pinned or shared meanwhile stays.
    */
-  private Fate remove(String name, String batch) {
+  private Fate remove(String name, String batch, CallArrival arrival) {
     try {
       for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
         RunEntry run = catalog.runs().read(name);
@@ -89,18 +91,26 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
           return Fate.LEFT;
         }
         if (record.batches().size() > 1) {
-          if (catalog.change(run).put(record.without(batch)).commit()) {
+          var leaving = CallIntent.removeFromBatch(batch, name, false);
+          if (catalog
+              .marks()
+              .guarded(arrival, leaving, catalog.change(run).put(record.without(batch))::commit)) {
             return Fate.LEFT;
           }
         } else if (record.annotations().pinned()) {
           return Fate.PINNED;
-        } else if (catalog.runs().delete(run)) {
+        } else if (catalog
+            .marks()
+            .guarded(
+                arrival,
+                CallIntent.removeFromBatch(batch, name, true),
+                () -> catalog.runs().delete(run))) {
           store.collectGarbage(run);
           return Fate.DELETED;
         }
       }
       throw Catalog.contended(name);
-    } catch (Unavailable e) {
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }

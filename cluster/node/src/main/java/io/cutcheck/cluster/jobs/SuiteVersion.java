@@ -43,6 +43,11 @@ public record SuiteVersion(String suite, String label) {
     return parse(name).orElse(numbered(name, 1));
   }
 
+  /** The suite's name, without the version that this one may have. */
+  public static String bareName(String name) {
+    return ofStoredName(name).suite();
+  }
+
   public boolean isDraft() {
     return label.startsWith(DRAFT);
   }

@@ -104,6 +104,9 @@ public final class SuiteVersionTable {
 
   /** Putting a version by its name must not edit a suite, nor take the name of another's draft. */
   private boolean mayStore(SuiteVersion version, String text) throws Unavailable {
+    if (SuiteVersion.parse(version.suite()).isPresent()) {
+      return false; // A first version is stored under the suite's name, and that is a version's.
+    }
     List<SuiteVersion> edits = edits(version.suite());
     return version.isDraft()
         ? version.equals(SuiteVersion.draft(version.suite(), text))

@@ -107,7 +107,8 @@ public final class ReportReader {
     for (int attempt = 1; ; attempt++) {
       RunEntry run = catalog.runs().read(id.run());
       Optional<CheckEntry> check = catalog.checks().read(id);
-      if (check.isEmpty() || !run.exists()) {
+      // If the name has passed to another run, there was a moment at which it had no check.
+      if (check.isEmpty() || !run.exists() || !catalog.runs().isStill(run)) {
         return Optional.empty();
       }
       try {

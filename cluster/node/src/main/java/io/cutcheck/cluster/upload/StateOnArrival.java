@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -13,13 +14,16 @@ import java.util.Optional;
  * @param resumableVersion the version of its check's record if that was cancelled or failed, or
  *     else null
  * @param lastDeleted the nonce of the last run of its name that was deleted, or null
+ * @param arrival null from an older node, which goes by the other two alone
  */
-public record StateOnArrival(Integer resumableVersion, Long lastDeleted) {
+public record StateOnArrival(Integer resumableVersion, Long lastDeleted, CallArrival arrival) {
   /** The caller has caught up with the catalog. The suite may be null. */
-  public static StateOnArrival read(Catalog catalog, String run, String suite) throws Unavailable {
+  public static StateOnArrival read(Catalog catalog, String run, String suite, CallArrival arrival)
+      throws Unavailable {
     return new StateOnArrival(
         suite == null ? null : resumableVersion(catalog, new CheckId(run, suite)).orElse(null),
-        lastDeleted(catalog, run).orElse(null));
+        lastDeleted(catalog, run).orElse(null),
+        arrival);
   }
 
   /** Whether the check was cancelled or failed already, and has not changed since. */

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.CallArrival;
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
@@ -14,6 +16,7 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.HashedFile;
@@ -70,7 +73,7 @@ public record UploadRecorder(
       RunTransaction change = catalog.change(run).put(record);
       var claim = new JobClaim(peers.self().id(), JobOrigin.UPLOAD, 0, null);
       upload.check().ifPresent(check -> change.add(check, CheckRecord.pending(null, claim)));
-      if (change.commit()) {
+      if (commit(change, upload, CallIntent.upload(upload.run(), upload.batch()))) {
         return Optional.of(
             new RunEntry(run.name(), record, 0, run.fence(), upload.check().isEmpty() ? 0 : 1));
       }
@@ -115,6 +118,9 @@ public record UploadRecorder(
         sameLogs = run.record().trace();
       }
       store.confirmTrace(run, tar);
+      if (upload.found() != null) {
+        upload.found().requireNoDeletionSince(catalog, upload.run());
+      }
       if (renew(run, upload)) {
         ProtocolLog.acknowledged(upload.run(), run.record().trace());
         Kind kind = run.record().nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME;
@@ -139,14 +145,34 @@ public record UploadRecorder(
     if (record.batches().size() > MOST_BATCHES_A_RUN) {
       throw new Unavailable(run.name() + " is in " + MOST_BATCHES_A_RUN + " batches already");
     }
-    RunTransaction change = catalog.change(run).put(record);
-    if (upload.suite() != null) {
-      submitter.addCheck(
-          change,
-          run,
-          upload.suite(),
-          check -> upload.found() == null || upload.found().hasSeen(check));
+    var intent = CallIntent.upload(upload.run(), upload.batch());
+    if (!record
+        .annotations()
+        .tags()
+        .entrySet()
+        .containsAll(run.record().annotations().tags().entrySet())) {
+      intent = intent.replacingTag(upload.run());
     }
-    return change.commit();
+    RunTransaction change = catalog.change(run).put(record);
+    if (upload.suite() != null
+        && submitter.addCheck(
+            change,
+            run,
+            upload.suite(),
+            check -> upload.found() == null || upload.found().hasSeen(check))) {
+      intent = intent.resuming(SuiteVersion.bareName(upload.suite()));
+    }
+    return commit(change, upload, intent);
+  }
+
+  /** An upload from an older node counts as arriving now. It still leaves its marks. */
+  private boolean commit(RunTransaction change, UploadRequest upload, CallIntent intent)
+      throws IOException {
+    CallArrival arrival = upload.arrival().orElse(null);
+    if (arrival == null) {
+      catalog.catchUp();
+      arrival = catalog.marks().arrival(upload.nonce());
+    }
+    return catalog.marks().guarded(arrival, intent, change::commit);
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.NameRule;
 import java.util.Map;
@@ -26,6 +27,11 @@ public record UploadRequest(
   public UploadRequest {
     NameRule.require(run);
     tags = tags == null ? Map.of() : Map.copyOf(tags);
+  }
+
+  /** Empty if an older node has passed it on. */
+  Optional<CallArrival> arrival() {
+    return Optional.ofNullable(found).map(StateOnArrival::arrival);
   }
 
   UploadRequest withBytesOn(String node) {

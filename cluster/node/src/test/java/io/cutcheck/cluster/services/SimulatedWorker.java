@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.services;
 
 import io.cutcheck.check.CheckOptions;
+import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.search.SearchSettings;
@@ -98,9 +99,10 @@ final class SimulatedWorker {
   Void upload(String run, String suite, byte[] tar, Duration receiving)
       throws IOException, InterruptedException {
     node.catalog().catchUp();
-    var found = StateOnArrival.read(node.catalog(), run, suite);
+    CallArrival arrival = node.catalog().marks().arrival(node.tasks().random().nextLong());
+    var found = StateOnArrival.read(node.catalog(), run, suite, arrival);
     node.tasks().clock().sleep(processor.copy(receiving));
-    long nonce = node.tasks().random().nextLong();
+    long nonce = arrival.nonce();
     try (ReceivedUpload received =
         store.scratch().upload(new ByteArrayInputStream(tar), tar.length)) {
       services

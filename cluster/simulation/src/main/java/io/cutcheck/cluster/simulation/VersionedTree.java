@@ -25,7 +25,7 @@ public final class VersionedTree {
   private long latest;
 
   public VersionedTree() {
-    revisions.put("", new Revision(0, new Znode(new byte[0], 0, 0, 0, 0, 0), null));
+    revisions.put("", new Revision(0, new Znode(new byte[0], 0, 0, 0, 0, 0, 0, 0), null));
   }
 
   public long latest() {
@@ -56,7 +56,9 @@ public final class VersionedTree {
       }
       switch (op.type()) {
         case CREATE -> {
-          changed.put(op.path(), new Znode(op.data(), 0, 0, millis, millis, latest + 1));
+          changed.put(
+              op.path(),
+              new Znode(op.data(), 0, 0, millis, millis, latest + 1, latest + 1, latest + 1));
           changed.put(parentOf(op.path()), withMoreChildren(parent, 1));
         }
         case DELETE -> {
@@ -72,7 +74,9 @@ public final class VersionedTree {
                     old.children(),
                     old.createdMillis(),
                     millis,
-                    old.childrenChanged()));
+                    old.childrenChanged(),
+                    old.created(),
+                    latest + 1));
         case CHECK -> {}
       }
     }
@@ -122,7 +126,9 @@ public final class VersionedTree {
         znode.children() + more,
         znode.createdMillis(),
         znode.modifiedMillis(),
-        latest + 1);
+        latest + 1,
+        znode.created(),
+        znode.changed());
   }
 
   private static String parentOf(String path) {

@@ -11,16 +11,23 @@ import java.util.function.Consumer;
 /** A ZooKeeper session that lags as far as it may: it sees the tree as of its own last write. */
 final class LaggingSession implements ZnodeTree {
   private final VersionedTree tree;
+  private final Runnable beforeCommit;
   private long seen;
 
-  private LaggingSession(VersionedTree tree) {
+  private LaggingSession(VersionedTree tree, Runnable beforeCommit) {
+    this.beforeCommit = beforeCommit;
     this.tree = tree;
     seen = tree.latest();
   }
 
   /** One node's view of the catalog in that tree. */
   static Catalog open(VersionedTree tree) throws Unavailable {
-    var catalog = new Catalog(new LaggingSession(tree), Clock.SYSTEM);
+    return open(tree, () -> {});
+  }
+
+  /** The same for a node to which something happens just before each of its transactions. */
+  static Catalog open(VersionedTree tree, Runnable beforeCommit) throws Unavailable {
+    var catalog = new Catalog(new LaggingSession(tree, beforeCommit), Clock.SYSTEM);
     catalog.open();
     return catalog;
   }
@@ -42,6 +49,7 @@ final class LaggingSession implements ZnodeTree {
 
   @Override
   public boolean commit(List<ZnodeOp> operations) {
+    beforeCommit.run();
     boolean applied = tree.commit(operations, 0);
     seen = tree.latest();
     return applied;

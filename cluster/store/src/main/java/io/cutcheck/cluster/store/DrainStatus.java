@@ -12,7 +12,7 @@ import java.util.stream.Gatherers;
  * How far a drain has come.
  *
  * @param nodes for each draining node, how many runs still count on it as a replica
- * @param mayGo whether all of them may be destroyed together
+ * @param mayGo whether there are some, and all of them may be destroyed together
  */
 public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo) {
   private static final int RUNS_AT_ONCE = 5000;
@@ -29,6 +29,7 @@ public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo) {
           .flatMap(run -> run.record().replicas().stream())
           .forEach(node -> nodes.computeIfPresent(node, (_, runs) -> runs + 1));
     }
-    return new DrainStatus(nodes, nodes.values().stream().allMatch(runs -> runs == 0));
+    return new DrainStatus(
+        nodes, !nodes.isEmpty() && nodes.values().stream().allMatch(runs -> runs == 0));
   }
 }

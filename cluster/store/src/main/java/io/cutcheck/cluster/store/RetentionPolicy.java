@@ -5,7 +5,6 @@ import io.cutcheck.cluster.catalog.ClusterClock;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,12 +45,15 @@ public final class RetentionPolicy {
         });
   }
 
-  private void advance() throws Unavailable {
+  private void advance() throws IOException {
     catalog.clock().advance(tick);
     long now = catalog.clock().now();
     if (now != tombstonesSweptAt) {
       tombstonesSweptAt = now;
       catalog.tombstones().expireSome(cutoff(now, 1));
+      // Files of a late upload may be set aside for the retention time, and then some.
+      catalog.marks().expireSome(now, cutoff(now, 2));
+      catalog.runs().clearDoomed();
     }
     if (now - batchesSweptAt >= 10 * tick.toMillis()) {
       batchesSweptAt = now;

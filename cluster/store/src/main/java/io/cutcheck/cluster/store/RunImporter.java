@@ -84,7 +84,9 @@ public final class RunImporter {
 
   /** For files from version 1.0, which wrote no manifests, and for uploads that were cut short. */
   RebuildReport fromLogsAlone(String run) throws IOException, InterruptedException {
-    if (catalog.runs().read(run).exists() || catalog.tombstones().containsName(run)) {
+    if (catalog.runs().read(run).exists()
+        || catalog.tombstones().containsName(run)
+        || catalog.marks().wasDeleted(run)) {
       return RebuildReport.NOTHING;
     }
     Optional<RunManifest> found = source.inspectUndescribed(run, inspector);

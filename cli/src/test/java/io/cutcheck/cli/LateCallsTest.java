@@ -1,0 +1,373 @@
+package io.cutcheck.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * Each call that writes is sent to a paused node, repeated at another, and then taken back. When
+ * the node goes on, the first call must change nothing.
+ */
+@Execution(ExecutionMode.SAME_THREAD)
+class LateCallsTest {
+  private static final int PAUSED = 3;
+  private static final String DRAIN = "/v1/cluster/drain";
+  private static final String RESIDUE = "(sum(p.x for p in procs) % 1000000007)";
+  private static final String ENDLESS = "possibly " + RESIDUE + " * " + RESIDUE + " % 4 == 3";
+  private static final String QUERY =
+      "{\"query\": \"" + ENDLESS + "\", \"budget\": 1000000000000000}";
+  private static final String ONE = "[q]\nquery = 'possibly true'\n";
+  private static final String OTHER = "[q]\nquery = 'possibly false'\n";
+
+  @TempDir private static Path folder;
+  private static TestCluster cluster;
+  private static byte[] logs;
+
+  private record Call(String method, String path, byte[] body) {
+    JsonNode make() {
+      Api.Answer answer = cluster.api(0).persist(method, path, body);
+      assertThat(answer.status()).as("%s %s: %s", method, path, answer.text()).isBetween(200, 204);
+      return answer.json();
+    }
+
+    String location() {
+      return cluster.api(0).persist(method, path, body).header("Location");
+    }
+  }
+
+  /**
+   * @param route as {@code /openapi.json} has it
+   * @param observed a path whose answer shows whether the late call has undone the later one
+   */
+  private record Case(String route, Call late, Call later, String observed) {}
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.up(folder.resolve("cluster"), 4, "--cores", "1");
+    logs = smallLogsWithManyCuts();
+    put("/v1/suites/endless", "[q]\nquery = '%s'\nbudget = 1000000000000000".formatted(ENDLESS))
+        .make();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aCallWhoseClientHasClosedItsConnectionUndoesNothing() throws Exception {
+    playAll("closed", true);
+  }
+
+  @Test
+  void aCallWhoseClientIsCutOffUndoesNothing() throws Exception {
+    playAll("open", false);
+  }
+
+  @Test
+  void anUploadThatIsUnderWayYieldsToTheDeletionOfItsNameOrBatch() throws Exception {
+    upload("shared", "batch=other").make();
+    Map<String, String> deletions =
+        Map.of("name", "/v1/runs/name", "new", "/v1/batches/new", "shared", "/v1/batches/shared");
+    for (String run : deletions.keySet()) {
+      try (Socket socket = begin(0, upload(run, "suite=endless&batch=" + run), true)) {
+        assertThat(socket.getInputStream().readNBytes(25)).asString(UTF_8).contains(" 100 ");
+        delete(deletions.get(run)).make();
+        socket.getOutputStream().write(logs);
+        assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains(" 503 ");
+      }
+      cluster.api(0).persist(deletions.get(run)).is(404);
+    }
+  }
+
+  private static void playAll(String prefix, boolean closes) throws Exception {
+    var cases = new ArrayList<>(runs(prefix));
+    cases.addAll(checks(prefix));
+    cases.addAll(suites(prefix));
+    cases.addAll(issues(prefix));
+    String node = cluster.api(PAUSED).persist("/v1/cluster").json().at("/nodes/3/id").asText();
+    Call drain = put(DRAIN, "{\"nodes\": [\"%s\"]}".formatted(node));
+    cases.add(new Case("PUT " + DRAIN, drain, delete(DRAIN), DRAIN));
+    play(cases, closes);
+
+    var lateCancellation = new Case("DELETE " + DRAIN, delete(DRAIN), drain, DRAIN);
+    play(List.of(lateCancellation), closes);
+    delete(DRAIN).make();
+    assertThat(cluster.api(0).persist(DRAIN).json().path("may_go").asBoolean()).isFalse();
+    cases.add(lateCancellation);
+    assertThat(new TreeSet<>(cases.stream().map(Case::route).toList()))
+        .as("every route that writes needs a case here")
+        .isEqualTo(writingRoutes());
+    for (JsonNode run : get("/v1/runs?prefix=" + prefix).make().path("runs")) {
+      delete("/v1/runs/" + run.asText()).make();
+    }
+  }
+
+  private static void play(List<Case> cases, boolean closes) throws Exception {
+    cluster.awaitReady(PAUSED);
+    var sockets = new ArrayList<Socket>();
+    Map<String, String> before;
+    cluster.node(PAUSED).pause();
+    try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      var steps = new ArrayList<Callable<JsonNode>>();
+      for (Case each : cases) {
+        sockets.add(begin(PAUSED, each.late(), false));
+        if (closes) {
+          sockets.getLast().shutdownOutput();
+        }
+        steps.add(
+            () -> {
+              each.late().make();
+              return each.later().make();
+            });
+      }
+      Thread.sleep(500); // The clients' patience.
+      for (var step : clients.invokeAll(steps)) {
+        step.get();
+      }
+      before = observe(cases);
+    } finally {
+      cluster.node(PAUSED).resume();
+    }
+    for (Socket socket : sockets) {
+      try (socket) {
+        socket.getInputStream().readAllBytes();
+      }
+    }
+    assertThat(observe(cases)).containsExactlyInAnyOrderEntriesOf(before);
+  }
+
+  private static List<Case> runs(String prefix) {
+    var cases = new ArrayList<Case>();
+    String run = prefix + "-upload";
+    cases.add(new Case("PUT /v1/runs/{run}", upload(run, ""), delete(at(run)), at(run)));
+    run = prefix + "-tag";
+    cases.add(
+        new Case("PUT /v1/runs/{run}", upload(run, "tag=k=1"), upload(run, "tag=k=2"), at(run)));
+    run = stored(prefix + "-join", "batch=" + prefix + "-other");
+    cases.add(
+        new Case(
+            "PUT /v1/runs/{run}",
+            upload(run, "batch=" + run),
+            delete("/v1/batches/" + run),
+            at(run)));
+    run = stored(prefix + "-delete", "");
+    cases.add(new Case("DELETE /v1/runs/{run}", delete(at(run)), upload(run, ""), at(run)));
+    run = stored(prefix + "-batch", "batch=" + prefix + "-batch");
+    cases.add(
+        new Case(
+            "DELETE /v1/batches/{batch}",
+            delete("/v1/batches/" + run),
+            upload(run, "batch=" + run),
+            at(run)));
+    run = stored(prefix + "-pin", "");
+    cases.add(
+        new Case(
+            "PUT /v1/runs/{run}/pin",
+            put(at(run) + "/pin", ""),
+            delete(at(run) + "/pin"),
+            at(run)));
+    run = stored(prefix + "-unpin", "");
+    cases.add(
+        new Case(
+            "DELETE /v1/runs/{run}/pin",
+            delete(at(run) + "/pin"),
+            put(at(run) + "/pin", ""),
+            at(run)));
+    return cases;
+  }
+
+  private static List<Case> checks(String prefix) {
+    var cases = new ArrayList<Case>();
+    for (String kind : List.of("runs/{run}", "batches/{batch}")) {
+      String route = " /v1/" + kind + "/checks/{suite}";
+      for (String method : List.of("PUT", "DELETE")) {
+        String run = prefix + "-" + method + "-" + kind.charAt(0);
+        stored(run, "suite=endless&batch=" + run);
+        String path = "/v1/" + kind.replaceAll("\\{.*", run) + "/checks/endless";
+        boolean asks = method.equals("PUT");
+        cases.add(
+            new Case(
+                method + route,
+                asks ? put(path, "") : delete(path),
+                asks ? delete(path) : put(path, ""),
+                at(run)));
+      }
+    }
+    String run = stored(prefix + "-resume", "suite=endless");
+    cases.add(
+        new Case(
+            "PUT /v1/runs/{run}",
+            upload(run, "suite=endless"),
+            delete(at(run) + "/checks/endless"),
+            at(run)));
+    run = stored(prefix + "-ask", "");
+    Call ask = post(at(run) + "/queries", QUERY);
+    cases.add(new Case("POST /v1/runs/{run}/queries", ask, delete(ask.location()), at(run)));
+    run = stored(prefix + "-unask", "");
+    ask = post(at(run) + "/queries", QUERY);
+    cases.add(
+        new Case("DELETE /v1/runs/{run}/queries/{query}", delete(ask.location()), ask, at(run)));
+    return cases;
+  }
+
+  private static List<Case> suites(String prefix) {
+    String suite = "/v1/suites/" + prefix;
+    return List.of(
+        new Case(
+            "PUT /v1/suites/{suite}",
+            put(suite + "-put", ONE),
+            delete(suite + "-put"),
+            suite + "-put"),
+        new Case(
+            "DELETE /v1/suites/{suite}",
+            delete(suite + "-delete"),
+            put(suite + "-delete", ONE),
+            suite + "-delete"),
+        new Case(
+            "POST /v1/suites/{suite}/drafts",
+            post(suite + "-draft/drafts", ONE),
+            delete(suite + "-draft"),
+            suite + "-draft"),
+        new Case(
+            "POST /v1/suites/{suite}/versions",
+            post(suite + "-edit/versions", ONE),
+            post(suite + "-edit/versions", OTHER),
+            suite + "-edit"));
+  }
+
+  /** Each case has a suite of its own, which two runs fail in different ways. */
+  private static List<Case> issues(String prefix) {
+    var cases = new ArrayList<Case>();
+    for (String verb : List.of("mute", "merge")) {
+      for (String method : List.of("PUT", "DELETE")) {
+        String name = prefix + "-" + method + "-" + verb;
+        for (String question : List.of("a", "b")) {
+          post("/v1/suites/" + name + "/versions", ONE.replace("[q]", "[" + question + "]")).make();
+          stored(name + question, "suite=%s&batch=%s".formatted(name, name + question));
+          get(at(name + question) + "/checks/" + name + "?wait=100").make();
+        }
+        String list = "/v1/suites/" + name + "/issues";
+        JsonNode found = get(list).make().path("issues");
+        String path = list + "/" + found.at("/0/id").asText() + "/" + verb;
+        Call set = put(path, "{\"into\": \"%s\"}".formatted(found.at("/1/id").asText()));
+        boolean sets = method.equals("PUT");
+        cases.add(
+            new Case(
+                method + " /v1/suites/{suite}/issues/{issue}/" + verb,
+                sets ? set : delete(path),
+                sets ? delete(path) : set,
+                list));
+      }
+    }
+    return cases;
+  }
+
+  /** Leaves out which nodes have a run or its job, which changes by itself. */
+  private static Map<String, String> observe(List<Case> cases) {
+    var seen = new TreeMap<String, String>();
+    for (Case each : cases) {
+      Api.Answer answer = cluster.api(0).persist(each.observed());
+      seen.put(
+          each.observed(),
+          each.observed().equals(DRAIN)
+              ? answer.json().path("nodes").size() + " draining"
+              : answer.text().replaceAll("\"holders\":\\[.*?]|,\"owner\":\".*?\"", ""));
+    }
+    return seen;
+  }
+
+  private static TreeSet<String> writingRoutes() {
+    var routes = new TreeSet<String>();
+    for (var path : get("/openapi.json").make().path("paths").properties()) {
+      for (String method : List.of("put", "post", "delete", "patch")) {
+        if (path.getKey().startsWith("/v1/") && path.getValue().has(method)) {
+          routes.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey());
+        }
+      }
+    }
+    routes.remove("POST /v1/runs/{run}/plans"); // It only reads.
+    return routes;
+  }
+
+  private static Socket begin(int node, Call call, boolean holdsBody) throws IOException {
+    var socket = new Socket(cluster.url(node).getHost(), cluster.url(node).getPort());
+    socket.setSoTimeout(120_000);
+    String head =
+        "%s %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: %d\r\n%s\r\n"
+            .formatted(
+                call.method(),
+                call.path(),
+                call.body().length,
+                holdsBody ? "Expect: 100-continue\r\n" : "");
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    socket.getOutputStream().write(holdsBody ? new byte[0] : call.body());
+    return socket;
+  }
+
+  /** A paused node's socket takes them whole. */
+  private static byte[] smallLogsWithManyCuts() throws Exception {
+    Path run = Files.createDirectory(folder.resolve("run"));
+    var random = new Random(1);
+    for (int process = 0; process < 10; process++) {
+      Files.write(
+          run.resolve("n" + process + ".jsonl"),
+          random.ints(50, 0, 1_000_000_000).mapToObj("{\"set\":{\"x\":%d}}"::formatted).toList());
+    }
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.of(run), tar);
+    return tar.toByteArray();
+  }
+
+  private static String stored(String run, String parameters) {
+    upload(run, parameters).make();
+    return run;
+  }
+
+  private static String at(String run) {
+    return "/v1/runs/" + run;
+  }
+
+  private static Call upload(String run, String parameters) {
+    return new Call("PUT", at(run) + "?" + parameters, logs);
+  }
+
+  private static Call get(String path) {
+    return new Call("GET", path, new byte[0]);
+  }
+
+  private static Call put(String path, String body) {
+    return new Call("PUT", path, body.getBytes(UTF_8));
+  }
+
+  private static Call post(String path, String body) {
+    return new Call("POST", path, body.getBytes(UTF_8));
+  }
+
+  private static Call delete(String path) {
+    return new Call("DELETE", path, new byte[0]);
+  }
+}

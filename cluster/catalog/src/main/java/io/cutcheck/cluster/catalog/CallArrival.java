@@ -1,0 +1,27 @@
+package io.cutcheck.cluster.catalog;
+
+import java.util.List;
+
+/**
+ * The place in the catalog's history at which a client's call came in. That is the state that it
+ * was meant for, however late it is carried out, and on whichever node.
+ *
+ * @param nonce random; it tells this call from all others
+ * @param catalog the id of the catalog whose transactions are meant
+ * @param latest the last transaction when the node took the call up
+ * @param earliest the same, unless the call may have waited unread: then one from before that wait
+ * @param answered the nonces of some calls that the node had answered before this one came
+ */
+public record CallArrival(
+    long nonce, String catalog, long earliest, long latest, List<Long> answered) {
+  /** The same for a call that may have been waiting since the other's time. */
+  public CallArrival orAsEarlyAs(CallArrival other, List<Long> answeredBefore) {
+    boolean comparable = other != null && other.catalog.equals(catalog) && other.latest <= latest;
+    return new CallArrival(nonce, catalog, comparable ? other.latest : 0, latest, answeredBefore);
+  }
+
+  /** Whether what that call did in that transaction may have come after this one was sent. */
+  boolean mayPrecede(long call, long transaction) {
+    return transaction > latest || transaction > earliest && !answered.contains(call);
+  }
+}

@@ -1,0 +1,196 @@
+package io.cutcheck.cluster.catalog;
+
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/**
+ * What a writing call means to do, as marks in the {@link MarkTable}: those that it leaves, and
+ * those of the calls that it could undo, to which it yields. The factories here are the whole table
+ * of which call could undo which. Calls that can't undo each other never hold each other up.
+ *
+ * @param yieldsOnRun more marks to yield to, from the name and batches of each run that it changes
+ */
+public record CallIntent(
+    List<String> leaves,
+    List<String> yieldsTo,
+    BiFunction<String, List<String>, List<String>> yieldsOnRun,
+    MeantFor meantFor) {
+  /** Which runs a call may change. */
+  public enum MeantFor {
+    ANY_RUN,
+    /** Those that there were when it was taken up, which will do if it destroys nothing. */
+    RUNS_FOUND,
+    /** Those that there surely were when it was sent. */
+    OLDER_RUNS
+  }
+
+  private static final String RUN = "run";
+  private static final String BATCH = "batch";
+  private static final String SUITE = "suite";
+  private static final String STORED = "stored";
+  private static final String DELETED = "deleted";
+  private static final String ASKED = "asked";
+  private static final String CANCELLED = "cancelled";
+
+  private CallIntent(List<String> leaves, List<String> yieldsTo) {
+    this(leaves, yieldsTo, (_, _) -> List.of(), MeantFor.OLDER_RUNS);
+  }
+
+  /** The batch may be null. Uploads don't yield to each other, so they may store the same run. */
+  public static CallIntent upload(String run, String batch) {
+    return new CallIntent(
+        marks(STORED, run, batch),
+        marks(DELETED, run, batch),
+        (_, _) -> List.of(),
+        MeantFor.ANY_RUN);
+  }
+
+  /** What an upload first writes about its batch. */
+  public static CallIntent bind(String run, String batch) {
+    return new CallIntent(List.of(mark(STORED, BATCH, batch)), marks(DELETED, run, batch));
+  }
+
+  /** For an upload that gives a tag another value. */
+  public CallIntent replacingTag(String run) {
+    return new CallIntent(
+        leaves, plus(yieldsTo, List.of(mark(STORED, RUN, run))), yieldsOnRun, meantFor);
+  }
+
+  /** For an upload that resumes a check against a version of the suite with this bare name. */
+  public CallIntent resuming(String suite) {
+    return new CallIntent(
+        leaves, yieldsTo, (run, batches) -> checkMarks(CANCELLED, run, batches, suite), meantFor);
+  }
+
+  public static CallIntent deleteRun(String run) {
+    return new CallIntent(List.of(deletionOf(run)), List.of(mark(STORED, RUN, run)));
+  }
+
+  /** The deletion of all that a batch has besides its runs. */
+  public static CallIntent deleteBatch(String batch) {
+    return new CallIntent(
+        List.of(mark(DELETED, BATCH, batch)), List.of(mark(STORED, BATCH, batch)));
+  }
+
+  /** What the deletion of a batch does to one of its runs. */
+  public static CallIntent removeFromBatch(String batch, String run, boolean deletes) {
+    return new CallIntent(
+        deletes ? marks(DELETED, run, batch) : List.of(mark(DELETED, BATCH, batch)),
+        List.of(mark(STORED, RUN, run), pinMark(run, false)));
+  }
+
+  public static CallIntent pin(String run, boolean pinned) {
+    return new CallIntent(List.of(pinMark(run, pinned)), List.of(pinMark(run, !pinned)));
+  }
+
+  /** The subject is a suite's bare name, or {@link #subjectOf} an ad-hoc query. */
+  public static CallIntent ask(String run, String subject) {
+    return asking(mark(ASKED, RUN, run, subject), List.of(), subject);
+  }
+
+  public static CallIntent askBatch(String batch, String suite) {
+    return asking(mark(ASKED, BATCH, batch, suite), List.of(mark(DELETED, BATCH, batch)), suite);
+  }
+
+  public static CallIntent cancel(String run, String subject) {
+    return cancelling(mark(CANCELLED, RUN, run, subject), subject);
+  }
+
+  public static CallIntent cancelBatch(String batch, String suite) {
+    return cancelling(mark(CANCELLED, BATCH, batch, suite), suite);
+  }
+
+  /** A run's queries share a few marks, since a read-only token may ask any number of them. */
+  public static String subjectOf(CheckId query) {
+    return "?" + query.key().charAt(0);
+  }
+
+  /** Storing a text, which gives the bare name a meaning only if it has none. */
+  public static CallIntent storeSuite(String suite) {
+    return new CallIntent(
+        List.of(mark(STORED, SUITE, suite)), List.of(mark(DELETED, SUITE, suite)));
+  }
+
+  public static CallIntent editSuite(String suite) {
+    String stored = mark(STORED, SUITE, suite);
+    return new CallIntent(List.of(stored), List.of(stored, mark(DELETED, SUITE, suite)));
+  }
+
+  public static CallIntent deleteSuite(String suite) {
+    return new CallIntent(
+        List.of(mark(DELETED, SUITE, suite)), List.of(mark(STORED, SUITE, suite)));
+  }
+
+  /** Muting or unmuting. A merge changes which issue that is about. */
+  public static CallIntent mute(String suite, String issue) {
+    String muted = mark("muted", SUITE, suite, issue);
+    return new CallIntent(List.of(muted), plus(merge(suite).leaves, List.of(muted)));
+  }
+
+  /** Merging or unmerging. */
+  public static CallIntent merge(String suite) {
+    return replacing(mark("merged", SUITE, suite));
+  }
+
+  /** Starting or cancelling a drain. */
+  public static CallIntent drain() {
+    return replacing("drained");
+  }
+
+  static String deletionOf(String run) {
+    return mark(DELETED, RUN, run);
+  }
+
+  static boolean isDeletionOfRun(String mark) {
+    return mark.startsWith(deletionOf(""));
+  }
+
+  /** For calls of which each could undo any other. */
+  private static CallIntent replacing(String mark) {
+    return new CallIntent(List.of(mark), List.of(mark));
+  }
+
+  private static CallIntent asking(String mark, List<String> yieldsTo, String subject) {
+    return new CallIntent(
+        List.of(mark),
+        yieldsTo,
+        (run, batches) -> checkMarks(CANCELLED, run, batches, subject),
+        MeantFor.RUNS_FOUND);
+  }
+
+  /** An upload asks for its check too. */
+  private static CallIntent cancelling(String mark, String subject) {
+    return new CallIntent(
+        List.of(mark),
+        List.of(),
+        (run, batches) ->
+            plus(checkMarks(ASKED, run, batches, subject), List.of(mark(STORED, RUN, run))),
+        MeantFor.OLDER_RUNS);
+  }
+
+  private static List<String> checkMarks(
+      String verb, String run, List<String> batches, String subject) {
+    return plus(
+        List.of(mark(verb, RUN, run, subject)),
+        batches.stream().map(batch -> mark(verb, BATCH, batch, subject)).toList());
+  }
+
+  private static List<String> marks(String verb, String run, String batch) {
+    return plus(
+        List.of(mark(verb, RUN, run)),
+        batch == null ? List.of() : List.of(mark(verb, BATCH, batch)));
+  }
+
+  private static String pinMark(String run, boolean pinned) {
+    return mark(pinned ? "pinned" : "unpinned", RUN, run);
+  }
+
+  private static String mark(String... words) {
+    return String.join(",", words);
+  }
+
+  private static List<String> plus(List<String> some, List<String> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
+  }
+}

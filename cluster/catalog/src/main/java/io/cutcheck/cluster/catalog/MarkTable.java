@@ -1,0 +1,138 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+
+/**
+ * Keeps a call that ends late from undoing a later one. Each writing call leaves marks, even if it
+ * finds nothing to change, and commits only while it is the newest of those that could undo each
+ * other. {@link CallIntent} says which those are.
+ *
+ * <p>Marks are forgotten after some hours, and a call that is older than that is refused.
+ */
+public final class MarkTable {
+  private static final Duration KEPT = Duration.ofHours(6);
+
+  /** What a call does. */
+  public interface Work<T, E extends Exception> {
+    T run() throws IOException, E;
+  }
+
+  /**
+   * @param call the nonce of the last call that left it
+   * @param yielded whether that call yielded to this very mark, and so hides no other's
+   * @param clock the {@link ClusterClock} then
+   */
+  record Mark(long call, boolean yielded, long clock) {}
+
+  /**
+   * @param transaction marks up to this one may have been forgotten
+   * @param clock the {@link ClusterClock} when that was decided
+   */
+  record Horizon(long transaction, long clock) {}
+
+  private final Znodes znodes;
+  private int shardsSwept;
+
+  MarkTable(Znodes znodes) {
+    this.znodes = znodes;
+  }
+
+  /** That of a call which comes in now. The caller has caught up with the catalog. */
+  public CallArrival arrival(long nonce) throws Unavailable {
+    long now = existing(CatalogPaths.BARRIER).changed();
+    return new CallArrival(nonce, existing(CatalogPaths.ID).as(String.class), now, now, List.of());
+  }
+
+  /**
+   * Leaves the call's marks at once. From then on no older call can change what this one reads, so
+   * it may also answer that there is nothing to do.
+   */
+  public void announce(CallArrival arrival, CallIntent intent) throws Unavailable {
+    if (!new CallGuard(znodes, arrival, intent).commit(List.of())) {
+      throw Catalog.contended("the same things");
+    }
+  }
+
+  /** Every transaction that the work commits on this thread goes through a {@link CallGuard}. */
+  public <T, E extends Exception> T guarded(CallArrival arrival, CallIntent intent, Work<T, E> work)
+      throws IOException, E {
+    try {
+      return ScopedValue.where(CallGuard.CURRENT, new CallGuard(znodes, arrival, intent))
+          .call(work::run);
+    } catch (IOException | RuntimeException e) {
+      throw e;
+    } catch (Exception e) {
+      @SuppressWarnings("unchecked") // The work can throw nothing else.
+      E own = (E) e;
+      throw own;
+    }
+  }
+
+  /** Whether a client has deleted this name, even if it had no run. */
+  public boolean wasDeleted(String run) throws Unavailable {
+    return znodes.read(CatalogPaths.mark(CallIntent.deletionOf(run))).isPresent();
+  }
+
+  /**
+   * Forgets the old marks in the next of the table's shards.
+   *
+   * @param deletionsBefore those of deleted names stay until they are older than this too
+   */
+  public void expireSome(long now, long deletionsBefore) throws Unavailable {
+    Znode table = existing(CatalogPaths.MARKS);
+    Horizon horizon = horizon(table);
+    if (now - horizon.clock() >= KEPT.toMillis()) {
+      var next = new Horizon(table.changed(), now);
+      znodes.commit(znodes.set(CatalogPaths.MARKS, next, table.version()));
+    }
+    List<String> shards = CatalogPaths.markShards();
+    List<String> marks = znodes.children(shards.get(shardsSwept++ % shards.size()));
+    List<Optional<Znode>> found = znodes.readAll(marks.stream().map(CatalogPaths::mark).toList());
+    var deletes = new ArrayList<ZnodeOp>();
+    for (int i = 0; i < marks.size(); i++) {
+      if (found.get(i).orElse(null) instanceof Znode old
+          && old.changed() <= horizon.transaction()
+          && (!CallIntent.isDeletionOfRun(marks.get(i))
+              || old.as(Mark.class).clock() < deletionsBefore)) {
+        deletes.add(znodes.delete(CatalogPaths.mark(marks.get(i)), old.version()));
+      }
+    }
+    for (List<ZnodeOp> some : deletes.stream().gather(Gatherers.windowFixed(1000)).toList()) {
+      znodes.commit(some);
+    }
+  }
+
+  /** The condition that every mark which was left since that arrival is still here. */
+  List<ZnodeOp> stillKnows(CallArrival arrival) throws Unavailable {
+    Znode table = existing(CatalogPaths.MARKS);
+    if (horizon(table).transaction() > arrival.earliest()) {
+      throw new Unavailable("this call has been under way for too long; repeat it");
+    }
+    CallArrival now = arrival(arrival.nonce());
+    if (now.latest() < arrival.latest()) {
+      // Another node may have taken the call, and this one's server may lag behind that one's.
+      znodes.tree().commit(List.of(znodes.set(CatalogPaths.BARRIER, null, -1)));
+      now = arrival(arrival.nonce());
+    }
+    if (!now.catalog().equals(arrival.catalog()) || now.latest() < arrival.latest()) {
+      throw new Unavailable("the catalog was replaced while this call was under way; repeat it");
+    }
+    return List.of(znodes.expect(CatalogPaths.MARKS, table.version()));
+  }
+
+  /** One from the future was copied from another ensemble, which counts its own transactions. */
+  private static Horizon horizon(Znode table) {
+    Horizon stored = table.data().length == 0 ? new Horizon(0, 0) : table.as(Horizon.class);
+    return stored.transaction() < table.changed() ? stored : new Horizon(0, stored.clock());
+  }
+
+  private Znode existing(String path) throws Unavailable {
+    return znodes.read(path).orElseThrow(() -> new Unavailable("the catalog is not laid out"));
+  }
+}

@@ -1,0 +1,139 @@
+package io.cutcheck.cluster.http;
+
+import io.cutcheck.cluster.catalog.CallArrival;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Gives each writing call its {@link CallArrival}.
+ *
+ * <p>A call may have waited before the node took it up: in the socket of a paused node, or for the
+ * catalog. If its client has given up meanwhile, the connection is usually closed, but the close of
+ * a client that is cut off never arrives. So this notices when the node has stood still, and dates
+ * the calls that may have waited back to where the catalog was before.
+ */
+public final class ArrivalClock implements AutoCloseable {
+  static final Duration TICK = Duration.ofMillis(50);
+
+  /** A longer time between two ticks is a pause. */
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /** How long a node may take to read what has waited, and to take up a call that it has read. */
+  private static final Duration PROMPT = Duration.ofSeconds(1);
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+  private static final int REMEMBERED = 64;
+
+  private record Sighting(long nanos, CallArrival place) {}
+
+  private record Answer(long nanos, long call) {}
+
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Deque<Sighting> sightings = new ArrayDeque<>();
+  private final Deque<Answer> answers = new ArrayDeque<>();
+  private final Thread ticker = Thread.ofPlatform().daemon().name("pauses").unstarted(this::watch);
+  private long tickedAtNanos;
+  private Instant tickedAt;
+  private long resumedAtNanos;
+
+  public ArrivalClock(Catalog catalog, Clock clock) {
+    this.catalog = catalog;
+    this.clock = clock;
+    tickedAtNanos = clock.nanoTime();
+    tickedAt = clock.now();
+    resumedAtNanos = tickedAtNanos - PROMPT.toNanos();
+  }
+
+  public void start(BackgroundTasks tasks) {
+    ticker.start();
+    tasks.repeat("arrivals", LOOK_EVERY, this::look);
+  }
+
+  /** Takes the call up before the handler reads its body, or anything from the catalog. */
+  void handle(HttpCall call, Routes.Handler handler) throws IOException, InterruptedException {
+    CallArrival arrival = arrivalOf(call.beganAtNanos());
+    call.arrived(arrival, catalog.marks(), () -> answered(arrival));
+    handler.handle(call);
+  }
+
+  CallArrival arrivalOf(long beganAtNanos) throws Unavailable {
+    catalog.catchUp();
+    return dated(catalog.marks().arrival(ThreadLocalRandom.current().nextLong()), beganAtNanos);
+  }
+
+  void look() throws Unavailable {
+    sighted(catalog.marks().arrival(0));
+  }
+
+  /** The time of day counts too, since on some machines the other clock stops while they sleep. */
+  synchronized void tick() {
+    Instant now = clock.now();
+    if (clock.hasElapsed(PAUSE, tickedAtNanos) || now.isAfter(tickedAt.plus(PAUSE))) {
+      resumedAtNanos = clock.nanoTime();
+    }
+    tickedAtNanos = clock.nanoTime();
+    tickedAt = now;
+  }
+
+  private synchronized CallArrival dated(CallArrival now, long beganAtNanos) {
+    tick();
+    if (beganAtNanos - resumedAtNanos >= PROMPT.toNanos()
+        && !clock.hasElapsed(PROMPT, beganAtNanos)) {
+      return now;
+    }
+    CallArrival before =
+        sightings.stream()
+            .filter(sighting -> sighting.nanos() - beganAtNanos < 0)
+            .map(Sighting::place)
+            .findFirst()
+            .orElse(null);
+    List<Long> answered =
+        answers.stream().filter(it -> it.nanos() - beganAtNanos < 0).map(Answer::call).toList();
+    return now.orAsEarlyAs(before, answered);
+  }
+
+  /** What is seen just after a pause is younger than the calls that are still to be read. */
+  private synchronized void sighted(CallArrival place) {
+    tick();
+    if (clock.hasElapsed(PROMPT, resumedAtNanos)) {
+      remember(sightings, new Sighting(clock.nanoTime(), place));
+    }
+  }
+
+  private synchronized void answered(CallArrival call) {
+    remember(answers, new Answer(clock.nanoTime(), call.nonce()));
+  }
+
+  private static <T> void remember(Deque<T> newestFirst, T item) {
+    newestFirst.addFirst(item);
+    if (newestFirst.size() > REMEMBERED) {
+      newestFirst.removeLast();
+    }
+  }
+
+  private void watch() {
+    try {
+      while (true) {
+        clock.sleep(TICK);
+        tick();
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() {
+    ticker.interrupt();
+  }
+}

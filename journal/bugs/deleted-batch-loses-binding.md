@@ -1,0 +1,22 @@
+# An upload that overlapped the deletion of its batch lost its suite's binding
+
+## How it showed
+
+The upload began the batch anew without a binding, so after an edit one bare name meant two versions in it.
+
+## Cause
+
+The name was bound on arrival, the deletion removed the binding, and the upload committed without it.
+
+## Fix
+
+The upload [yields](late-calls-undo-later-ones.md) to every transaction of its batch's deletion, the removal of a binding included, and to the expiry of a binding. A binding is removed only in a transaction
+that finds no such batch. An upload binds only once its body has arrived and its client has been looked for.
+
+## Test
+
+`LateCallsTest.anUploadThatIsUnderWayYieldsToTheDeletionOfItsNameOrBatch`; `MarkTableTest.aBatchThatIsBegunAnewWhileItIsDeletedKeepsItsBinding` and `anUploadYieldsToTheExpiryOfTheBindingThatItHasRead`.
+
+## Cost
+
+Such an upload gets 503, and is sent again.
