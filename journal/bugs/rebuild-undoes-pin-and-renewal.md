@@ -18,4 +18,4 @@ A pin or unpinning first asks the stored manifests for their count, and goes abo
 
 ## Cost
 
-Two calls to peers, or a listing and a read, for each pin; not measured. A replica that does not answer is left out, so the old fault remains if all that have the lost count are away just then.
+Two calls to peers, or a listing and a read, for each pin; not measured. If a replica or the bucket does not answer in 2 s, the count goes up by 1,000.

@@ -103,22 +103,28 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   /** What the manifests on this node and on the run's live replicas know. */
   StoredKnowledge knowledgeOf(RunEntry run) throws IOException {
     StoredKnowledge all = ownKnowledgeOf(run.name());
+    List<String> replicas = run.record().replicas();
+    if (peers.live(replicas).size() < replicas.size()) {
+      // One that is gone for good must not keep the run from expiring.
+      all = all.and(new StoredKnowledge(false, StoredKnowledge.unread(run).pinChanges()));
+    }
     for (Member replica : peers.live(run.record().replicas())) {
       if (!peers.isSelf(replica.id())) {
-        all = all.and(knowledgeOf(run.name(), replica));
+        all = all.and(knowledgeOf(run, replica));
       }
     }
     return all;
   }
 
-  private StoredKnowledge knowledgeOf(String run, Member replica) {
+  private StoredKnowledge knowledgeOf(RunEntry run, Member replica) {
     try {
       // A silent replica must not hold up a scan once for each run.
       return peers.trusts(replica.id())
-          ? peers.post(replica, KNOWLEDGE_PATH + run, "", StoredKnowledge.class, Peers.POLL_TIMEOUT)
-          : StoredKnowledge.UNREAD;
+          ? peers.post(
+              replica, KNOWLEDGE_PATH + run.name(), "", StoredKnowledge.class, Peers.POLL_TIMEOUT)
+          : StoredKnowledge.unread(run);
     } catch (IOException silentOrOlder) {
-      return StoredKnowledge.UNREAD;
+      return StoredKnowledge.unread(run);
     }
   }
 

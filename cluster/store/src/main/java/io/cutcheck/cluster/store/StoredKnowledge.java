@@ -7,15 +7,23 @@ import java.io.IOException;
  * What a run's stored manifests know, which outlives a restore of the catalog.
  *
  * @param mayExceedCatalog whether one has more than the catalog, or could not be read
- * @param pinChanges the most changes of the pin that one has counted
+ * @param pinChanges the most changes of the pin that one may have counted
  */
 public record StoredKnowledge(boolean mayExceedCatalog, int pinChanges) {
   static final StoredKnowledge NONE = new StoredKnowledge(false, 0);
-  public static final StoredKnowledge UNREAD = new StoredKnowledge(true, 0);
+
+  /** How many changes of a pin a restore is taken to have lost, if nobody can say. */
+  private static final int UNSEEN_CHANGES = 1000;
 
   /** A store, as far as it can be asked for that. */
   public interface Source {
     StoredKnowledge knowledgeOf(RunEntry run) throws IOException;
+  }
+
+  /** What has to be assumed of manifests that can't be read just now. */
+  public static StoredKnowledge unread(RunEntry run) {
+    int counted = run.record().annotations().pinChanges();
+    return new StoredKnowledge(true, Math.min(counted, Integer.MAX_VALUE / 2) + UNSEEN_CHANGES);
   }
 
   StoredKnowledge and(StoredKnowledge other) {

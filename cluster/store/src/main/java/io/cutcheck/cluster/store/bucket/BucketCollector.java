@@ -100,6 +100,6 @@ record BucketCollector(
     Collection<RunManifest> stored = layout.manifestsOf(run.name()).values();
     catalog.catchUp();
     // Every acknowledged run has one, so the listing may be wrong.
-    return stored.isEmpty() ? StoredKnowledge.UNREAD : rule.knowledge(run.name(), stored);
+    return stored.isEmpty() ? StoredKnowledge.unread(run) : rule.knowledge(run.name(), stored);
   }
 }

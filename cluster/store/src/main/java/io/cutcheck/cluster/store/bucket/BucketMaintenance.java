@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.DisposalRule;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class BucketMaintenance implements ManifestUpdater.Destination {
   private static final Logger LOG = LoggerFactory.getLogger(BucketMaintenance.class);
   private static final String SWEEP_PATH = "/peer/sweep";
+  private static final Duration LONGEST_LOOK = Duration.ofSeconds(2);
   private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
 
   /** Hints beyond this many are left to the next sweep. */
@@ -104,8 +107,17 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     return sweeper.findings();
   }
 
+  /** A slow listing holds up no pin. */
   StoredKnowledge knowledgeOf(RunEntry run) throws IOException {
-    return collector.knowledgeOf(run);
+    var answer = new LinkedBlockingQueue<StoredKnowledge>();
+    tasks.once("reading manifests", () -> answer.add(collector.knowledgeOf(run)));
+    try {
+      return Objects.requireNonNullElse(
+          tasks.clock().await(LONGEST_LOOK, answer::poll), StoredKnowledge.unread(run));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the call was interrupted", e);
+    }
   }
 
   void collectSoon(String run) {
