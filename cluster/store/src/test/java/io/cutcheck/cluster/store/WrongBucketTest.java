@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import io.cutcheck.cluster.store.bucket.Bucket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -209,6 +211,35 @@ class WrongBucketTest {
           assertThatThrownBy(history.stores().of(stray)::bind)
               .hasMessageContaining("--store-endpoint");
         });
+  }
+
+  @Test
+  void aFirstClaimThatIsHeldUpAtAnyPutDisplacesNoClusterThatServes() {
+    for (String slowKey : List.of("marks/", "owners/", "catalog")) {
+      SimulatedCluster.playMany(
+          5,
+          cluster -> {
+            var bucket = new SimulatedBucket(cluster);
+            var held = new AtomicBoolean();
+            bucket.setGateway(
+                (verb, key, _) -> {
+                  if (verb.equals("PUT") && key.startsWith(slowKey) && !held.getAndSet(true)) {
+                    cluster.clock().sleep(Duration.ofSeconds(60));
+                  }
+                });
+            try (var slow = new SimulatedStores(cluster, bucket, 1, Histories.FORTNIGHT)) {
+              cluster.clock().sleep(Duration.ofSeconds(10));
+              SimulatedCluster other = cluster.another();
+              try (var quick = new SimulatedStores(other, bucket, 1, Histories.FORTNIGHT)) {
+                cluster.clock().sleep(Duration.ofSeconds(10));
+                boolean served = new RunClient(other, quick, "first").tryUpload();
+                cluster.clock().sleep(Duration.ofSeconds(60));
+                assertThat(new RunClient(other, quick, "second").tryUpload()).isEqualTo(served);
+                assertThat(slow.isReady(slow.anyNode())).isEqualTo(!served);
+              }
+            }
+          });
+    }
   }
 
   private static void play(Histories.Scenario scenario) {

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.store.bucket.HeartbeatMonitor.Observation;
 import io.cutcheck.cluster.store.bucket.HeartbeatMonitor.Pulse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,7 +100,7 @@ final class BucketOwnership {
     }
     mark.set(false);
     if (!written.equals(Optional.of(id))) {
-      nameOwner(id);
+      nameOwner(id, id);
     }
     owned = true;
     displaced = false;
@@ -155,7 +156,7 @@ final class BucketOwnership {
     mark.set(force && !mark.isPresent());
     // A takeover that was cut short may have claimed the name, and not written it.
     if (!owner.equals(id) || claimed.equals(Optional.of(id + REBUILDING))) {
-      nameOwner(id + REBUILDING);
+      nameOwner(id + REBUILDING, owner);
     }
   }
 
@@ -166,7 +167,7 @@ final class BucketOwnership {
       throw refusal(Pulse.BEATING);
     }
     if (!owner.equals(id)) {
-      nameOwner(id);
+      nameOwner(id, id);
     }
     bind();
   }
@@ -211,9 +212,10 @@ final class BucketOwnership {
   }
 
   /** With a first heartbeat, by which this cluster can tell later that the bucket was its own. */
-  private void nameOwner(String owner) throws IOException {
-    name.claim(owner);
-    beat(withoutRebuilding(owner));
+  private void nameOwner(String owner, String replaced) throws IOException {
+    String id = withoutRebuilding(owner);
+    name.claim(owner, id, old -> List.of(id, replaced).contains(withoutRebuilding(old)));
+    beat(id);
   }
 
   /** An empty text if there is none. Only {@link #bind} makes the bucket this node's again. */

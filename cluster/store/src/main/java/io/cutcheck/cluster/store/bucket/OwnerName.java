@@ -36,7 +36,11 @@ record OwnerName(BucketLayout layout) {
 
   /** Empty if there is no sign that any other catalog than this one has used the bucket. */
   Optional<String> resolve(Optional<String> written, String self) throws IOException {
-    List<Claim> claims = claims();
+    return resolve(claims(), written, self);
+  }
+
+  private Optional<String> resolve(List<Claim> claims, Optional<String> written, String self)
+      throws IOException {
     if (claims.isEmpty()) {
       return written.isPresent() ? written : formerUser(self);
     }
@@ -46,20 +50,33 @@ record OwnerName(BucketLayout layout) {
         : Optional.of(claims.getLast().name());
   }
 
-  /** Fails if a rival is doing the same. */
-  void claim(String name) throws IOException {
+  /**
+   * Fails if a rival is doing the same, or has done so since the caller looked.
+   *
+   * @param self this catalog's id
+   * @param yields says whether an owner's name is one that the caller has decided to replace
+   */
+  void claim(String name, String self, Predicate<String> yields) throws IOException {
     List<Claim> claims = claims();
+    Optional<String> written = written();
+    if (resolve(claims, written, self).filter(yields.negate()).isPresent()) {
+      throw contested();
+    }
     long number = highest(claims, _ -> true);
-    if (written().orElse(null) instanceof String old
+    if (written.orElse(null) instanceof String old
         && !old.equals(name)
         && highest(claims, old::equals) == 0) {
       put(++number, old);
     }
     put(++number, name);
     if (highest(claims(), other -> !other.equals(name)) >= number) {
-      throw new Unavailable("another cluster is claiming " + layout.bucket().location() + " too");
+      throw contested();
     }
     write(name);
+  }
+
+  private Unavailable contested() {
+    return new Unavailable("another cluster is claiming " + layout.bucket().location() + " too");
   }
 
   void write(String name) throws IOException {
