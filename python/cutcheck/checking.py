@@ -37,6 +37,8 @@ def check(run, *queries, suite=None, expect=None, params=None, only=(), strict=T
     """
     if bool(queries) == bool(suite):
         raise ValueError("give either queries or a suite")
+    if suite and expect is not None:
+        raise ValueError("expect is for queries; a suite says in its file what each question expects")
     with tempfile.TemporaryDirectory() as scratch:
         if queries:
             suite = Path(scratch, "queries.toml")

@@ -1,25 +1,32 @@
 """The log of one process."""
 
+import functools
 import json
+import os
 import re
 import threading
 import time
 from pathlib import Path
 
+from .log_files import mark_incomplete, require_complete, whole_lines
 from .state import LoggedState, scalar, scalar_or_map
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}")
 _encode = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False).encode
 
 
-def whole_lines(path):
-    """Returns a log's lines, after removing a last one that a killed process left half written."""
-    text = path.read_bytes()
-    length = text.rfind(b"\n") + 1
-    if length < len(text):
-        with path.open("r+b") as file:
-            file.truncate(length)
-    return text[:length].splitlines(keepends=True)
+def _logs_an_event(method):
+    """Whatever the method raises, its event is missing, and the caller may swallow the exception."""
+
+    @functools.wraps(method)
+    def guarded(log, /, *arguments, **named):
+        try:
+            return method(log, *arguments, **named)
+        except BaseException as failure:
+            log._abandon(failure)
+            raise
+
+    return guarded
 
 
 class ProcessLog:
@@ -27,8 +34,8 @@ class ProcessLog:
 
     Each event is handed to the operating system before the call returns, so killing the process
     loses none. Log a change while you hold the lock that guards it. A value is an int, a bool, a
-    str, an Enum, or a dict of those. The object may be passed to one child process, which then is
-    its only writer.
+    str, an Enum, or a dict of those. The object may be passed to child processes, of which one at a
+    time may write. If a call raises, the log takes no more events, and its run can't be sealed.
 
     With resume=True an existing log goes on with an event labelled "restart", after which the
     state is the one given, except that the `durable` variables keep the values that they had.
@@ -40,23 +47,35 @@ class ProcessLog:
             raise ValueError(f"{name!r} is no process name: it must match {_NAME.pattern}")
         self.name = name
         self.clock = clock
-        self._initial = {key: scalar_or_map(key, value) for key, value in (state or {}).items()}
         self._path = Path(folder).absolute() / f"{name}.jsonl"
         self._state = LoggedState()
         self._received = set()
         self._events = 0
+        self._size = 0
+        self._ended = False
         self._failure = None
         self._lock = threading.RLock()
         self._path.parent.mkdir(parents=True, exist_ok=True)
-        resumed = resume and self._path.exists() and self._replay()
-        self._file = self._path.open("ab" if resume else "xb", buffering=0)
-        self._size = self._path.stat().st_size
-        if resumed:
+        require_complete(self._path)
+        self._path.touch(exist_ok=resume)
+        self._file = self._path.open("ab", buffering=0)
+        self._start(state or {}, durable)
+
+    @_logs_an_event
+    def _start(self, state, durable):
+        self._initial = {key: scalar_or_map(key, value) for key, value in state.items()}
+        self._catch_up()
+        if self._ended:
+            self._size = self._path.read_bytes().rindex(b'{"end"')
+            self._file.truncate(self._size)
+            self._ended = False
+        if self._size:
             self._reset("restart", durable)
         else:
             self._write({"init": self._initial})
             self._state.apply(self._initial)
 
+    @_logs_an_event
     def event(self, label=None, *, receive=(), set=None, put=None, add=None, send=()):
         """Logs one event, all of which happens at once, and returns the ids of its messages.
 
@@ -70,6 +89,7 @@ class ProcessLog:
         if not all(id and isinstance(id, str) for id in ids):
             raise ValueError(f"{self.name}: {receive!r} is no message id")
         with self._lock:
+            self._catch_up()
             seq = self._events + 1
             sums = {name: self._state.values.get(name, 0) + by for name, by in (add or {}).items()}
             changes = self._state.changes({**(set or {}), **sums}, put or {})
@@ -90,10 +110,12 @@ class ProcessLog:
                 self._received.update(ids)
             return [message["id"] for message in messages]
 
+    @_logs_an_event
     def set(self, /, **variables):
         """Logs those of the variables that have changed."""
         self.event(set=variables)
 
+    @_logs_an_event
     def send(self, to, fields=None, *, label=None, **rest):
         """Logs a message that is about to be sent, and returns the id that it must carry.
 
@@ -101,16 +123,19 @@ class ProcessLog:
         """
         return self.event(label, send=[(to, fields)], **rest)[0]
 
+    @_logs_an_event
     def receive(self, id, *, label=None, **rest):
         """Logs that a message has arrived. The other arguments are those of `event`."""
         self.event(label, receive=[id], **rest)
 
+    @_logs_an_event
     def crash(self, *durable):
         """Logs an event labelled "crash", which resets all but the named, durable variables."""
         self._reset("crash", durable)
 
     def _reset(self, label, durable):
         with self._lock:
+            self._catch_up()
             values = {**self._state.zeros(), **self._initial}
             self.event(label, set={name: values[name] for name in values if name not in durable})
 
@@ -119,7 +144,8 @@ class ProcessLog:
         with self._lock, self._file:
             if self._failure:
                 raise OSError(f"{self._path} lacks an event") from self._failure
-            if not self._file.closed and self._path.stat().st_size == self._size:
+            require_complete(self._path)
+            if not (self._file.closed or self._ended) and self._path.stat().st_size == self._size:
                 self._write({"end": self._events})
 
     def __enter__(self):
@@ -136,29 +162,33 @@ class ProcessLog:
         self._file = self._path.open("ab", buffering=0)
 
     def _write(self, line):
-        if self._failure or self._file.closed:
+        if self._failure or self._file.closed or self._ended:
             raise OSError(f"{self._path} is closed, or lacks an event") from self._failure
         data = (_encode(line) + "\n").encode()
-        try:
-            if self._file.write(data) != len(data):
-                raise OSError(f"{self._path}: only part of a line was written")
-        except OSError as error:
-            self._failure = error
-            raise
+        if self._file.write(data) != len(data):
+            raise OSError(f"{self._path}: only part of a line was written")
         self._size += len(data)
 
-    def _replay(self):
-        """Restores what the log says, and removes its "end". Returns whether it had any line."""
-        lines = whole_lines(self._path)
-        for text in lines:
+    def _abandon(self, failure):
+        with self._lock:
+            if not (self._failure or self._file.closed or self._ended):
+                self._failure = failure
+                mark_incomplete(self._path)
+
+    def _catch_up(self):
+        """Takes in what an earlier life of the process, or a copy of this object, has written."""
+        if self._failure or self._file.closed or os.fstat(self._file.fileno()).st_size == self._size:
+            return
+        require_complete(self._path)
+        for text in whole_lines(self._path, self._size):
             line = json.loads(text)
-            if "end" in line:
-                with self._path.open("r+b") as file:
-                    file.truncate(self._path.stat().st_size - len(text))
             self._state.apply(line.get("init") or line.get("set") or {})
             self._received.update(line.get("recv", ()))
             self._events = line.get("seq", self._events)
-        return bool(lines)
+            self._ended = "end" in line
+            self._size += len(text)
+            if not text.endswith(b"\n"):
+                self._size += self._file.write(b"\n")
 
 
 def _message(default_id, to, fields=None, id=None):

@@ -2,10 +2,14 @@
 
 import contextlib
 import json
+import re
 import threading
 from pathlib import Path
 
-from .process_log import ProcessLog, whole_lines
+from .log_files import require_all_complete, whole_lines
+from .process_log import ProcessLog
+
+_NO_EVENT = re.compile(rb'\s*(\{\s*"(init|end)"|$)')
 
 
 class RunLog:
@@ -53,14 +57,14 @@ class RunLog:
 def seal(folder):
     """Records how long each log is, so that cutcheck notices if one is later lost or cut short.
 
-    Call it once all processes have ended, killed ones included.
+    Call it once all processes have ended, killed ones included. It raises OSError if a log lacks
+    an event. A manifest that is there keeps its tags, and no process or event that it counts is forgotten.
     """
-    lengths = {
-        log.stem: sum(
-            1
-            for line in whole_lines(log)
-            if line.strip() and not line.startswith((b'{"init"', b'{"end"'))
-        )
-        for log in sorted(Path(folder).glob("*.jsonl"))
-    }
-    Path(folder, "manifest.json").write_text(json.dumps({"processes": lengths}) + "\n")
+    require_all_complete(Path(folder))
+    path = Path(folder, "manifest.json")
+    manifest = json.loads(path.read_bytes()) if path.exists() else {}
+    lengths = manifest.setdefault("processes", {})
+    for log in sorted(Path(folder).glob("*.jsonl")):
+        events = sum(1 for line in whole_lines(log) if not _NO_EVENT.match(line))
+        lengths[log.stem] = max(events, lengths.get(log.stem, 0))
+    path.write_text(json.dumps(manifest) + "\n")

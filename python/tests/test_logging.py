@@ -1,7 +1,11 @@
 """The logs are read back by the real cutcheck program."""
 
+import contextlib
+import json
 import multiprocessing
 import os
+import pickle
+import resource
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,9 +22,6 @@ def test_only_changes_are_written(tmp_path):
         a.set(term=1, txn={1: "open"})
         a.event(put={"txn": {1: "open", 2: "open", 3: None}})
         a.set(txn={2: "open"})
-        for refused in ({"term": True}, {"term": 0.5}, {"term": 2**63}, {"txn": 1}):
-            with pytest.raises(TypeError):
-                a.set(up=True, **refused)
         a.event(add={"term": 2})
         a.crash("term")
     assert (tmp_path / "a.jsonl").read_text().splitlines() == [
@@ -72,3 +73,73 @@ def test_a_child_takes_a_log_over_is_killed_and_resumes_it(tmp_path, start_metho
     seal(tmp_path)
     assert '"label":"restart","set":{"leader":false}' in (tmp_path / "a.jsonl").read_text()
     check(tmp_path, 'possibly proc("a").leader', expect="held")
+
+
+@pytest.mark.parametrize("refused", [{"term": True}, {"term": 0.5}, {"term": 2**63}, {"txn": 1}, {"text": "\ud800"}])
+def test_a_refused_event_is_not_written_and_its_run_is_never_sealed(tmp_path, refused):
+    run = RunLog(tmp_path)
+    a = run.process("a", term=1, txn={})
+    with pytest.raises((TypeError, UnicodeError)):
+        a.set(up=True, **refused)
+    for sealing in run.close, lambda: seal(tmp_path):
+        with pytest.raises(OSError, match="lacks an event"):
+            sealing()
+    assert (tmp_path / "a.jsonl").read_text() == '{"init":{"term":1,"txn":{}}}\n'
+    assert not (tmp_path / "manifest.json").exists()
+
+
+def write_to_a_full_disk(folder):
+    with contextlib.suppress(OSError):
+        b = ProcessLog(folder, "b")
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, ((folder / "b.jsonl").stat().st_size + 10, resource.RLIM_INFINITY))
+        b.set(leader=True)
+
+
+def test_a_write_that_failed_in_another_program_stops_the_seal(tmp_path):
+    run = RunLog(tmp_path)
+    child = multiprocessing.get_context("fork").Process(target=write_to_a_full_disk, args=[tmp_path])
+    child.start()
+    child.join()
+    for refused in run.close, lambda: ProcessLog(tmp_path, "b", resume=True):
+        with pytest.raises(OSError, match="lacks an event"):
+            refused()
+
+
+def test_a_whole_last_line_needs_no_line_break(tmp_path):
+    log = '{ "init": {"x": ""}}\n{"seq":1,"set":{"x":"{\\"{"}}'
+    for name, text in {"a": log, "b": log, "c": '{"seq":1,"label":"}\\"}'}.items():
+        (tmp_path / f"{name}.jsonl").write_text(text)
+    ProcessLog(tmp_path, "b", resume=True)
+    seal(tmp_path)
+    assert (tmp_path / "a.jsonl").read_text() == log
+    check(tmp_path, "possibly count(true for e in events) == 3", expect="held")
+
+
+def test_sealing_forgets_nothing_that_a_manifest_says(tmp_path):
+    manifest = tmp_path / "manifest.json"
+    manifest.write_text('{"tags": {"seed": 7}, "processes": {"a": 5, "lost": 1}}')
+    for name in "ab":
+        ProcessLog(tmp_path, name).set(x=1)
+    seal(tmp_path)
+    assert json.loads(manifest.read_text()) == {"tags": {"seed": 7}, "processes": {"a": 5, "lost": 1, "b": 1}}
+
+
+def test_copies_of_a_log_take_turns_and_drop_no_change(tmp_path):
+    with RunLog(tmp_path) as run:
+        a = run.process("a", lease=True)
+        copy = pickle.dumps(a)
+        pickle.loads(copy).set(lease=False)
+        pickle.loads(copy).set(lease=True)
+        pickle.loads(copy).set(lease=False)
+        a.set(lease=True)
+    lines = map(json.loads, (tmp_path / "a.jsonl").read_text().splitlines())
+    assert [(line["seq"], line["set"]["lease"]) for line in lines if "seq" in line] == [(1, False), (2, True), (3, False), (4, True)]
+
+
+def test_an_expectation_beside_a_suite_is_refused(tmp_path):
+    with RunLog(tmp_path / "run") as run:
+        run.process("a").set(x=1)
+    (tmp_path / "suite.toml").write_text("[q]\nquery = 'possibly any(p.x > 1 for p in procs)'")
+    with pytest.raises(ValueError, match="expect"):
+        check(run.folder, suite=tmp_path / "suite.toml", expect="held")

@@ -43,3 +43,20 @@ def test_a_suite_takes_parameters_and_its_peaks_become_properties(pytester):
     )
     pytester.runpytest("--junitxml=results.xml").assert_outcomes(passed=1)
     assert '<property name="most_tokens" value="2000"' in (pytester.path / "results.xml").read_text()
+
+
+def test_a_run_that_is_requested_while_the_test_runs_is_checked(pytester):
+    pytester.makepyfile(
+        """
+        import pytest
+
+        pytestmark = pytest.mark.cutcheck('possibly proc("a").broken')
+
+        def test_late_request(request):
+            request.getfixturevalue("run_log").process("a").set(broken=True)
+
+        def test_no_run():
+            pass
+        """
+    )
+    pytester.runpytest().assert_outcomes(passed=1, failed=1)

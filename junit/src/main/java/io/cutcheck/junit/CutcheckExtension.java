@@ -5,11 +5,17 @@ import static org.junit.platform.commons.support.AnnotationSupport.findAnnotatio
 import io.cutcheck.log.RunLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.annotation.Annotation;
+import java.lang.reflect.AnnotatedElement;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,6 +66,10 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
       if (annotation.query().length > 0) {
         Path queries = suites.ofQueries(annotation);
         program.failure(queries, List.of(), annotation, ++checks).ifPresent(failures::add);
+      } else if (!annotation.expect().isEmpty()) {
+        throw new ExtensionConfigurationException(
+            "expect of @Cutcheck needs a query; a suite says in its file what each question"
+                + " expects");
       }
       List<String> overrides = overrides(annotation);
       for (String name : annotation.suite()) {
@@ -87,16 +97,34 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
     return words;
   }
 
-  /** Those of the method, of its class, and of the classes around that. */
-  private static List<Cutcheck> annotations(ExtensionContext test) {
-    List<Cutcheck> found = new ArrayList<>();
-    findAnnotation(test.getTestMethod(), Cutcheck.class).ifPresent(found::add);
+  /** Those of the method, of its class, and of the classes around that, each once. */
+  private static Set<Cutcheck> annotations(ExtensionContext test) {
+    Set<Cutcheck> found = new LinkedHashSet<>();
+    Set<AnnotatedElement> visited = new HashSet<>();
+    collect(test.getRequiredTestMethod(), visited, found);
     for (Object instance : test.getRequiredTestInstances().getAllInstances()) {
-      for (Class<?> type = instance.getClass(); type != null; type = type.getSuperclass()) {
-        findAnnotation(type, Cutcheck.class).ifPresent(found::add);
-      }
+      collect(instance.getClass(), visited, found);
     }
     return found;
+  }
+
+  /** JUnit's own search would stop at the nearest. */
+  private static void collect(
+      AnnotatedElement element, Set<AnnotatedElement> visited, Set<Cutcheck> found) {
+    if (element == null || !visited.add(element)) {
+      return;
+    }
+    for (Annotation annotation : element.getDeclaredAnnotations()) {
+      if (annotation instanceof Cutcheck) {
+        found.add((Cutcheck) annotation);
+      }
+      collect(annotation.annotationType(), visited, found);
+    }
+    if (element instanceof Class) {
+      Class<?> type = (Class<?>) element;
+      Stream.of(type.getInterfaces()).forEach(it -> collect(it, visited, found));
+      collect(type.getSuperclass(), visited, found);
+    }
   }
 
   private static Path emptyFolder(ExtensionContext test) {
@@ -107,12 +135,18 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
             .results()
             .map(number -> "-" + number.group(1))
             .collect(Collectors.joining("", test.getRequiredTestMethod().getName(), ""));
-    Path folder =
+    Path usual =
         Path.of(
             test.getConfigurationParameter("cutcheck.folder")
                 .orElse(gradle ? "build/cutcheck" : "target/cutcheck"),
             test.getRequiredTestClass().getName(),
             name);
+    // Overloaded methods have one name, and may run at the same time.
+    int uses =
+        store(test.getRoot())
+            .getOrComputeIfAbsent(usual, key -> new AtomicInteger(), AtomicInteger.class)
+            .incrementAndGet();
+    Path folder = uses == 1 ? usual : usual.resolveSibling(name + "." + uses);
     if (Files.exists(folder)) {
       try (Stream<Path> old = Files.walk(folder)) {
         for (Path file : old.sorted(Comparator.reverseOrder()).collect(Collectors.toList())) {

@@ -6,6 +6,8 @@ import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass
 import io.cutcheck.log.ProcessLog;
 import io.cutcheck.log.RunLog;
 import java.io.InputStream;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,25 +34,8 @@ class CutcheckExtensionTest {
 
   @Test
   void aTestFailsWithTheReasonAndAPageUnlessItsVerdictsAreAsExpected() {
-    Map<String, String> outcomes = new HashMap<>();
-    Events events =
-        EngineTestKit.engine("junit-jupiter")
-            .selectors(selectClass(TokenHandover.class))
-            .configurationParameter("cutcheck.folder", folder.toString())
-            .configurationParameter(
-                "cutcheck.command", Path.of("../cutcheck").toAbsolutePath() + "")
-            .execute()
-            .testEvents();
-    events.finished().stream()
-        .forEach(
-            event ->
-                outcomes.put(
-                    event.getTestDescriptor().getDisplayName(),
-                    event
-                        .getRequiredPayload(TestExecutionResult.class)
-                        .getThrowable()
-                        .map(Throwable::toString)
-                        .orElse("passed")));
+    Events events = run(TokenHandover.class);
+    Map<String, String> outcomes = outcomes(events);
     Path page = folder.resolve(TokenHandover.class.getName()).resolve("handOver-2/report.html");
     assertThat(outcomes).containsEntry("told true", "passed").containsEntry("expected()", "passed");
     assertThat(outcomes.get("told false"))
@@ -79,6 +65,93 @@ class CutcheckExtensionTest {
       Class<?> inJar = loader.loadClass(Cutcheck.class.getName());
       Path top = new SuiteFiles(inJar, folder).find("lib/top.toml");
       assertThat(top.resolveSibling("included.toml")).exists();
+    }
+  }
+
+  @Test
+  void everyAnnotationIsChecked() {
+    Map<String, String> outcomes = outcomes(run(SeveralAnnotations.class));
+    assertThat(outcomes.get("all(RunLog)"))
+        .contains("x == 1", "x == 2", "x == 3", "x == 4", "x == 5");
+  }
+
+  @Test
+  void anExpectationBesideASuiteIsRefused() {
+    assertThat(outcomes(run(ExpectationBesideSuite.class)).get("planted(RunLog)"))
+        .contains("expect of @Cutcheck needs a query");
+  }
+
+  @Test
+  void overloadedTestsHaveFoldersOfTheirOwn() {
+    assertThat(outcomes(run(Overloads.class)).values()).containsExactly("passed", "passed");
+    assertThat(folder.resolve(Overloads.class.getName()).toFile().list()).hasSize(2);
+  }
+
+  private Events run(Class<?> tests) {
+    return EngineTestKit.engine("junit-jupiter")
+        .selectors(selectClass(tests))
+        .configurationParameter("cutcheck.folder", folder.toString())
+        .configurationParameter("cutcheck.command", Path.of("../cutcheck").toAbsolutePath() + "")
+        .execute()
+        .testEvents();
+  }
+
+  private static Map<String, String> outcomes(Events events) {
+    Map<String, String> outcomes = new HashMap<>();
+    events.finished().stream()
+        .forEach(
+            event ->
+                outcomes.put(
+                    event.getTestDescriptor().getDisplayName(),
+                    event
+                        .getRequiredPayload(TestExecutionResult.class)
+                        .getThrowable()
+                        .map(Throwable::toString)
+                        .orElse("passed")));
+    return outcomes;
+  }
+
+  @Retention(RetentionPolicy.RUNTIME)
+  @Cutcheck(query = "possibly proc(\"a\").x == 1")
+  @interface NeverOne {}
+
+  @Retention(RetentionPolicy.RUNTIME)
+  @Cutcheck(query = "possibly proc(\"a\").x == 2")
+  @interface NeverTwo {}
+
+  @Cutcheck(query = "possibly proc(\"a\").x == 3")
+  interface NeverThree {}
+
+  @Cutcheck(query = "possibly proc(\"a\").x == 4")
+  static class SeveralAnnotations implements NeverThree {
+    @Test
+    @NeverOne
+    @NeverTwo
+    @Cutcheck(query = "possibly proc(\"a\").x == 5")
+    void all(RunLog run) {
+      List.of(1, 2, 3, 4, 5).forEach(x -> run.process("a").set("x", x));
+    }
+  }
+
+  static class ExpectationBesideSuite {
+    @Test
+    @Cutcheck(suite = "tokens.toml", expect = "held")
+    void planted(RunLog run) {
+      run.process("a", Map.of("token", true)).set("token", false);
+      run.process("b", Map.of("token", false));
+    }
+  }
+
+  @NeverOne
+  static class Overloads {
+    @Test
+    void same(RunLog run) {
+      run.process("a").set("x", 2);
+    }
+
+    @Test
+    void same(RunLog run, TestInfo test) {
+      run.process("a").event(test.getDisplayName()).set("x", 3).log();
     }
   }
 

@@ -61,6 +61,11 @@ final class LogAppender {
   void abandon(RuntimeException why) {
     if (failure == null && !closed) {
       failure = why;
+      try {
+        IncompleteMark.leave(path);
+      } catch (IOException e) {
+        why.addSuppressed(e);
+      }
     }
   }
 

@@ -4,16 +4,19 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Reads back a log that this library wrote, after the process that wrote it has ended or died. */
+/** Reads back a log, after the process that wrote it has ended or died. */
 final class LogRecovery {
-  private static final String INIT = "{\"init\"";
+  private static final Pattern NO_EVENT = Pattern.compile("\\s*(\\{\\s*\"(init|end)\"|$)");
   private static final String END = "{\"end\"";
 
   private LogRecovery() {}
@@ -21,9 +24,7 @@ final class LogRecovery {
   static long countEvents(Path log) throws IOException {
     removeTornLine(log);
     try (Stream<String> lines = Files.lines(log)) {
-      return lines
-          .filter(line -> !line.isBlank() && !line.startsWith(INIT) && !line.startsWith(END))
-          .count();
+      return lines.filter(line -> !NO_EVENT.matcher(line).lookingAt()).count();
     }
   }
 
@@ -32,11 +33,10 @@ final class LogRecovery {
    * Returns the number of events, or -1 if nothing was ever written.
    */
   static long replay(Path log, LoggedState state, Set<String> received) {
-    if (!Files.exists(log)) {
-      return -1;
-    }
     try {
-      removeTornLine(log);
+      if (removeTornLine(log)) {
+        Files.writeString(log, "\n", StandardOpenOption.APPEND);
+      }
       long events = -1;
       try (BufferedReader lines = Files.newBufferedReader(log)) {
         for (String text = lines.readLine(); text != null; text = lines.readLine()) {
@@ -63,9 +63,13 @@ final class LogRecovery {
     ((List<?>) line.getOrDefault("recv", List.of())).forEach(id -> received.add((String) id));
   }
 
-  /** The call that wrote half a line never returned, so nobody has seen that event's effects. */
-  private static void removeTornLine(Path log) throws IOException {
+  /**
+   * The call that wrote half a line never returned, so nobody has seen that event's effects.
+   * Returns whether the log still ends without a line break, which a whole line may.
+   */
+  private static boolean removeTornLine(Path log) throws IOException {
     long length;
+    byte[] last;
     try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "r")) {
       for (length = file.length(); length > 0; length--) {
         file.seek(length - 1);
@@ -73,10 +77,33 @@ final class LogRecovery {
           break;
         }
       }
+      last = new byte[Math.toIntExact(file.length() - length)];
+      file.seek(length);
+      file.readFully(last);
     }
-    if (length < Files.size(log)) {
+    if (isTorn(new String(last, StandardCharsets.ISO_8859_1))) {
       truncate(log, length);
+      return false;
     }
+    return last.length > 0;
+  }
+
+  /** Whether it begins an object and never ends it. Any other line is for cutcheck to judge. */
+  private static boolean isTorn(String line) {
+    int depth = 0;
+    boolean inString = false;
+    boolean escaped = false;
+    for (char c : line.toCharArray()) {
+      if (c == '"' && !escaped) {
+        inString = !inString;
+      } else if (c == '{' && !inString) {
+        depth++;
+      } else if (c == '}' && !inString && --depth == 0) {
+        return false;
+      }
+      escaped = c == '\\' && !escaped;
+    }
+    return line.stripLeading().startsWith("{");
   }
 
   private static void truncate(Path log, long length) throws IOException {

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Reads what {@link MiniJsonWriter} wrote, and no other JSON: no spaces, and only its escapes. */
+/** Reads a JSON object whose numbers are all integers: a line of this library, or a manifest. */
 final class MiniJsonReader {
   private final String text;
   private int at;
@@ -19,7 +19,7 @@ final class MiniJsonReader {
   }
 
   private Object value() {
-    switch (text.charAt(at)) {
+    switch (next()) {
       case '{':
         return object();
       case '[':
@@ -54,15 +54,20 @@ final class MiniJsonReader {
   private String string() {
     StringBuilder string = new StringBuilder();
     expect('"');
-    while (!skip('"')) {
-      if (skip('\\') && skip('u')) {
-        string.append((char) Integer.parseInt(text, at, at + 4, 16));
-        at += 4;
-      } else {
-        string.append(text.charAt(at++));
-      }
+    for (char c = text.charAt(at++); c != '"'; c = text.charAt(at++)) {
+      string.append(c == '\\' ? escaped() : c);
     }
     return string.toString();
+  }
+
+  private char escaped() {
+    char letter = text.charAt(at++);
+    if (letter == 'u') {
+      at += 4;
+      return (char) Integer.parseInt(text, at - 4, at, 16);
+    }
+    int place = "bfnrt".indexOf(letter);
+    return place < 0 ? letter : "\b\f\n\r\t".charAt(place);
   }
 
   private Object literal() {
@@ -70,15 +75,22 @@ final class MiniJsonReader {
     while (",]}".indexOf(text.charAt(at)) < 0) {
       at++;
     }
-    String word = text.substring(start, at);
+    String word = text.substring(start, at).strip();
     if (word.equals("true") || word.equals("false")) {
       return Boolean.valueOf(word);
     }
     return word.equals("null") ? null : Long.valueOf(word);
   }
 
+  private char next() {
+    while (text.charAt(at) <= ' ') {
+      at++;
+    }
+    return text.charAt(at);
+  }
+
   private boolean skip(char wanted) {
-    boolean found = text.charAt(at) == wanted;
+    boolean found = next() == wanted;
     at += found ? 1 : 0;
     return found;
   }

@@ -34,14 +34,15 @@ final class MiniJsonWriter {
 
   private static void writeString(String text, StringBuilder out) {
     out.append('"');
-    for (int index = 0; index < text.length(); index++) {
-      char c = text.charAt(index);
+    for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
+      int c = text.codePointAt(index);
       if (c == '"' || c == '\\') {
-        out.append('\\').append(c);
-      } else if (c < ' ') {
-        out.append(c < 0x10 ? "\\u000" : "\\u00").append(Integer.toHexString(c));
+        out.append('\\').append((char) c);
+      } else if (c < ' ' || c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE) {
+        // UTF-8 has no form for half a surrogate pair, and would make them all the same "?".
+        out.append(String.format("\\u%04x", c));
       } else {
-        out.append(c);
+        out.appendCodePoint(c);
       }
     }
     out.append('"');

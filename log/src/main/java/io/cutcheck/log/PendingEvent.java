@@ -28,13 +28,14 @@ public final class PendingEvent {
 
   /** Receives the message with this id. A second delivery is logged as a duplicate. */
   public PendingEvent receive(String id) {
-    receipts.add(requireId(id));
+    requireUnlogged();
+    receipts.add(log.checked(() -> requireId(id)));
     return this;
   }
 
   /** Gives a variable a value. For a map, only the keys that differ from last time are written. */
   public PendingEvent set(String variable, Object value) {
-    Object checked = LogValues.scalarOrMap(variable, value);
+    Object checked = log.checked(() -> LogValues.scalarOrMap(variable, value));
     return update(state -> state.set(variable, checked));
   }
 
@@ -51,14 +52,14 @@ public final class PendingEvent {
 
   /** Sets one key of a map. */
   public PendingEvent put(String map, Object key, Object value) {
-    String text = LogValues.key(map, key);
-    Object checked = LogValues.scalar(map, value);
+    String text = log.checked(() -> LogValues.key(map, key));
+    Object checked = log.checked(() -> LogValues.scalar(map, value));
     return update(state -> state.put(map, text, checked));
   }
 
   /** Removes one key of a map. */
   public PendingEvent remove(String map, Object key) {
-    String text = LogValues.key(map, key);
+    String text = log.checked(() -> LogValues.key(map, key));
     return update(state -> state.put(map, text, null));
   }
 
@@ -73,6 +74,12 @@ public final class PendingEvent {
    * ProcessLog#newMessageId}, or where your protocol has ids that are unique in the run.
    */
   public PendingEvent addSend(String id, String to, Map<String, ?> fields) {
+    requireUnlogged();
+    sends.add(log.checked(() -> message(id, to, fields)));
+    return this;
+  }
+
+  private Map<String, Object> message(String id, String to, Map<String, ?> fields) {
     Map<String, Object> message = new LinkedHashMap<>();
     message.put("id", requireId(id));
     message.put("to", LogValues.scalar("to", to));
@@ -81,8 +88,7 @@ public final class PendingEvent {
       fields.forEach((field, value) -> data.put(field, LogValues.scalar(field, value)));
       message.put("data", data);
     }
-    sends.add(message);
-    return this;
+    return message;
   }
 
   /** Logs the event with a message that is about to be sent, and returns the id it must carry. */
@@ -111,7 +117,6 @@ public final class PendingEvent {
   }
 
   private String requireId(String id) {
-    requireUnlogged();
     if (id == null || id.isEmpty()) {
       throw new IllegalArgumentException(log.name() + ": a message has no id");
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -40,18 +41,24 @@ public final class ProcessLog implements AutoCloseable {
           "\"" + name + "\" is no process name: it must match " + NAME);
     }
     this.name = name;
-    this.initialState = LogValues.variables(initialState);
     Path path = folder.resolve(name + LogAppender.SUFFIX);
-    long earlierEvents = resume ? LogRecovery.replay(path, state, received) : -1;
+    IncompleteMark.requireNone(path);
     file = new LogAppender(path, resume);
-    if (earlierEvents < 0) {
-      idPrefix = name + "#";
-      this.initialState.forEach(state::set);
-      file.append(Map.of("init", state.takeChanges()));
-    } else {
-      events = earlierEvents;
-      idPrefix = name + "#" + (events + 1) + ".";
-      event("restart").reset(durable).log();
+    try {
+      this.initialState = LogValues.variables(initialState);
+      long earlierEvents = LogRecovery.replay(path, state, received);
+      if (earlierEvents < 0) {
+        idPrefix = name + "#";
+        this.initialState.forEach(state::set);
+        file.append(Map.of("init", state.takeChanges()));
+      } else {
+        events = earlierEvents;
+        idPrefix = name + "#" + (events + 1) + ".";
+        event("restart").reset(durable).log();
+      }
+    } catch (RuntimeException e) {
+      file.abandon(e);
+      throw e;
     }
   }
 
@@ -114,7 +121,7 @@ public final class ProcessLog implements AutoCloseable {
 
   /** Logs an event labelled {@code crash}, which resets all but the named, durable variables. */
   public void crash(String... durableVariables) {
-    event("crash").reset(Set.of(durableVariables)).log();
+    event("crash").reset(checked(() -> Set.of(durableVariables))).log();
   }
 
   /** Returns an id that no other message of the run has, for {@link PendingEvent#addSend}. */
@@ -124,6 +131,18 @@ public final class ProcessLog implements AutoCloseable {
 
   Map<String, Object> initialState() {
     return initialState;
+  }
+
+  /** Checks a part of an event. The caller may swallow a refusal, and later be killed. */
+  <T> T checked(Supplier<T> part) {
+    try {
+      return part.get();
+    } catch (RuntimeException e) {
+      synchronized (this) {
+        file.abandon(e);
+      }
+      throw e;
+    }
   }
 
   synchronized void write(PendingEvent event) {

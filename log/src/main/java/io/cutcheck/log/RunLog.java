@@ -91,22 +91,42 @@ public final class RunLog implements AutoCloseable {
   /**
    * Records how long each log is, so that cutcheck notices if one is later lost or cut short. Call
    * it once all processes have ended. If one was killed while it wrote a line, that line is
-   * removed.
+   * removed. A manifest that is there keeps its tags, and no process or event that it counts is
+   * forgotten.
+   *
+   * @throws IllegalStateException if a log lacks an event
    */
   public static void seal(Path folder) {
-    Map<String, Long> lengths = new TreeMap<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + LogAppender.SUFFIX)) {
+      IncompleteMark.requireNoneIn(folder);
+      Map<String, Long> lengths = new TreeMap<>();
+      Map<String, Object> manifest = earlierManifest(folder.resolve(MANIFEST), lengths);
       for (Path file : files) {
         String name = file.getFileName().toString();
-        lengths.put(
+        lengths.merge(
             name.substring(0, name.length() - LogAppender.SUFFIX.length()),
-            LogRecovery.countEvents(file));
+            LogRecovery.countEvents(file),
+            Math::max);
       }
-      StringBuilder manifest = new StringBuilder();
-      MiniJsonWriter.write(Map.of("processes", lengths), manifest);
-      Files.writeString(folder.resolve(MANIFEST), manifest.append('\n'));
+      manifest.put("processes", lengths);
+      StringBuilder text = new StringBuilder();
+      MiniJsonWriter.write(manifest, text);
+      Files.writeString(folder.resolve(MANIFEST), text.append('\n'));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Map<String, Object> earlierManifest(Path file, Map<String, Long> lengths)
+      throws IOException {
+    try {
+      Map<String, Object> manifest =
+          MiniJsonReader.readObject(Files.exists(file) ? Files.readString(file) : "{}");
+      ((Map<?, ?>) manifest.getOrDefault("processes", Map.of()))
+          .forEach((process, events) -> lengths.put((String) process, (Long) events));
+      return manifest;
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | ClassCastException e) {
+      throw new IllegalStateException(file + " is no manifest; mend or remove it", e);
     }
   }
 }

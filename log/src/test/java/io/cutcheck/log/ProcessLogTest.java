@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -133,6 +134,65 @@ class ProcessLogTest {
     run.close();
     assertThatThrownBy(() -> a.set("x", 0.5)).hasMessageContaining("x is a java.lang.Double");
     assertThatThrownBy(() -> a.send("a")).hasMessageContaining("closed");
+  }
+
+  @Test
+  void anEventThatAnotherProgramLostStopsTheSeal() throws Exception {
+    List<Consumer<Path>> programs =
+        List.of(
+            run -> {
+              try (ProcessLog b = ProcessLog.open(run, "b", Map.of())) {
+                b.event().set("leader", true);
+              }
+            },
+            run -> ProcessLog.open(run, "b", Map.of()).set("until", 0.5),
+            run -> ProcessLog.open(run, "b", Map.of()).receive(""),
+            run -> ProcessLog.open(run, "b", Map.of()).send("a", Map.of("until", 0.5)),
+            run -> ProcessLog.open(run, "b", Map.of("x", 1)).set("x", "one"),
+            run -> ProcessLog.open(run, "b", Map.of("until", 0.5)));
+    for (Consumer<Path> program : programs) {
+      RunLog run = RunLog.create(Files.createTempDirectory(folder, "run"));
+      run.process("a").set("leader", true);
+      assertThatThrownBy(() -> program.accept(run.folder())).isInstanceOf(RuntimeException.class);
+      assertThatThrownBy(run::close).hasMessageContaining("lacks an event");
+      assertThat(run.folder().resolve("manifest.json")).doesNotExist();
+      assertThatThrownBy(() -> ProcessLog.resume(run.folder(), "b", Map.of()))
+          .hasMessageContaining("lacks an event");
+    }
+  }
+
+  @Test
+  void aWholeLastLineNeedsNoLineBreak() throws Exception {
+    String log = "{ \"init\": {\"x\": \"\"}}\n{\"set\":{\"x\":\"{\\\"{\"}}";
+    Files.writeString(folder.resolve("a.jsonl"), log);
+    Files.writeString(folder.resolve("b.jsonl"), log);
+    Files.writeString(folder.resolve("c.jsonl"), "{\"seq\":1,\"label\":\"}\\\"}");
+    ProcessLog.resume(folder, "b", Map.of());
+    RunLog.seal(folder);
+    assertThat(lines("a")).isEqualTo(log);
+    assertThat(read().events().count()).isEqualTo(3);
+  }
+
+  @Test
+  void sealingForgetsNothingThatAManifestSays() throws Exception {
+    Path manifest = folder.resolve("manifest.json");
+    Files.writeString(
+        manifest, "{ \"tags\": {\"t\": \"a\\tb\"},\n \"processes\": {\"a\": 5 , \"lost\": 1} }");
+    ProcessLog.open(folder, "a", Map.of()).set("x", 1);
+    ProcessLog.open(folder, "b", Map.of()).set("x", 1);
+    RunLog.seal(folder);
+    assertThat(manifest)
+        .hasContent("{\"tags\":{\"t\":\"a\\u0009b\"},\"processes\":{\"a\":5,\"b\":1,\"lost\":1}}");
+  }
+
+  @Test
+  void halvesOfSurrogatePairsStayDifferent() throws Exception {
+    try (RunLog run = RunLog.create(folder)) {
+      run.process("a").set("x", "😀".substring(0, 1));
+      run.process("b").set("x", "🤖".substring(0, 1));
+    }
+    var x = read().variables().get("x");
+    assertThat(x.valueAt(0, 1)).isNotEqualTo(x.valueAt(1, 1));
   }
 
   private String lines(String process) throws Exception {

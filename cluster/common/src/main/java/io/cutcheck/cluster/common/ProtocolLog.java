@@ -39,7 +39,11 @@ public final class ProtocolLog {
     String[] history = {
       SYNCED, COPY, ACKNOWLEDGED, NEEDED, RELEASED, VERDICT, SEARCHED_FROM, CONTINUES_AT, EXHAUSTED
     };
-    log = ProcessLog.resume(folder, node, Map.of(), history);
+    try {
+      log = ProcessLog.resume(folder, node, Map.of(), history);
+    } catch (IllegalStateException e) {
+      LOG.error("the protocol log can't go on", e);
+    }
   }
 
   /** The name to which a replica addresses its confirmation, or null if there is no log. */

@@ -1,0 +1,22 @@
+# Of several `@Cutcheck`, only the first was checked
+
+## How it showed
+
+A test with two shorthand annotations, or a class with its own annotation and an interface's, passed with two lease holders.
+
+## Cause
+
+JUnit's `findAnnotation` returns only the nearest match.
+
+## Fix
+
+`CutcheckExtension` collects every `@Cutcheck` on the method, its classes, their superclasses and interfaces, and on annotations of any of those.
+Overloaded tests, which shared a folder and could delete each other's logs, now get one each.
+
+## Test
+
+`CutcheckExtensionTest.everyAnnotationIsChecked` and `overloadedTestsHaveFoldersOfTheirOwn`.
+
+## Cost
+
+None, but for the checks that were asked for.

@@ -1,0 +1,50 @@
+"""What a log's writer leaves on the disk for those who come after it. The Java library agrees."""
+
+import contextlib
+import re
+
+_MARK = ".lacks-an-event"
+_STRING_OR_BRACE = re.compile(rb'"(?:[^"\\]|\\.)*"?|[{}]', re.DOTALL)
+
+
+def mark_incomplete(log):
+    """Leaves a file beside the log, which stops its run from being sealed, and of which cutcheck warns."""
+    mark = log.with_name(log.name + _MARK)
+    try:
+        mark.touch()
+    except OSError:
+        # On a full disk a rename may still work. The caller is about to raise in any case.
+        with contextlib.suppress(OSError):
+            log.rename(mark)
+
+
+def require_complete(log):
+    if log.with_name(log.name + _MARK).exists():
+        raise OSError(f"{log} lacks an event, since a call to log one has failed")
+
+
+def require_all_complete(folder):
+    for mark in folder.glob("*.jsonl" + _MARK):
+        require_complete(mark.with_suffix(""))
+
+
+def whole_lines(log, start=0):
+    """Returns a log's lines from a byte on, after removing a last one that a killed process left half written."""
+    with log.open("rb") as file:
+        file.seek(start)
+        lines = file.readlines()
+    if lines and not lines[-1].endswith(b"\n") and _is_torn(lines[-1]):
+        with log.open("r+b") as file:
+            file.truncate(start + sum(map(len, lines[:-1])))
+        lines.pop()
+    return lines
+
+
+def _is_torn(line):
+    """Whether it begins an object and never ends it. Any other line is for cutcheck to judge."""
+    depth = 0
+    for token in _STRING_OR_BRACE.findall(line):
+        depth += (token == b"{") - (token == b"}")
+        if depth == 0:
+            return False
+    return line.lstrip().startswith(b"{")
