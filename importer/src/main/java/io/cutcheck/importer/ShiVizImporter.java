@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class ShiVizImporter {
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   private static final Pattern LIKE_A_CLOCK =
-      Pattern.compile("\\{\\s*\"[^\"\\n]+\"\\s*:\\s*\\d+\\s*(,[\"\\w\\s:,.@-]*)?}");
+      Pattern.compile("\\{\\s*\\\\?\"[^\"\\n]+\"\\s*:\\s*\\d+\\s*(,[^}\\n]*}?|})");
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]");
 
   private final String file;
@@ -67,8 +68,7 @@ public final class ShiVizImporter {
 
   private ImportResult executions(JavaScriptPattern delimiter, List<InitialValue> initialValues)
       throws ImportException, IOException {
-    List<MatchResult> delimiters =
-        delimiter.matcher(text).results().filter(found -> found.end() > found.start()).toList();
+    List<MatchResult> delimiters = delimiters(delimiter);
     List<ImportResult.ImportedRun> runs = new ArrayList<>();
     List<RunBuilder> builders = new ArrayList<>();
     Set<String> notes = new LinkedHashSet<>();
@@ -98,6 +98,44 @@ public final class ShiVizImporter {
         "clocks hide any message that tells its receiver nothing new, so this can't answer"
             + " questions about inflight");
     return new ImportResult(runs, List.copyOf(notes), List.of());
+  }
+
+  /**
+   * An event's text may look like a delimiter. But a pattern of several lines may also run over a
+   * true one, which shows in that a host then counts from the start again.
+   */
+  private List<MatchResult> delimiters(JavaScriptPattern delimiter) throws ImportException {
+    List<MatchResult> delimiters = new ArrayList<>();
+    Set<String> hosts = new HashSet<>();
+    Matcher event = pattern.matcher(text);
+    boolean hasEvent = event.find();
+    List<MatchResult> candidates =
+        delimiter.matcher(text).results().filter(found -> found.end() > found.start()).toList();
+    for (int at = 0; at < candidates.size(); at++) {
+      MatchResult found = candidates.get(at);
+      int end = at + 1 < candidates.size() ? candidates.get(at + 1).start() : text.length();
+      for (; hasEvent && event.end() <= found.start(); hasEvent = event.find()) {
+        hosts.add(pattern.group(event, "host"));
+      }
+      boolean isInEvent = hasEvent && event.start() < found.end();
+      if (isInEvent && event.start() < found.start()) {
+        hosts.add(pattern.group(event, "host"));
+      }
+      if (!isInEvent || beginsAgain(found.end(), end, hosts)) {
+        delimiters.add(found);
+        hosts.clear();
+      }
+    }
+    return delimiters;
+  }
+
+  private boolean beginsAgain(int start, int end, Set<String> hosts) throws ImportException {
+    Matcher next = pattern.matcher(text).region(start, end);
+    if (!next.find()) {
+      return false;
+    }
+    VectorClockLog.ClockedEvent event = entry(next);
+    return hosts.contains(event.host()) && event.clock().getOrDefault(event.host(), 0L) <= 1;
   }
 
   private VectorClockLog events(int start, int end) throws ImportException {

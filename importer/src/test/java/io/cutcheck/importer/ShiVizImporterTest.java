@@ -145,6 +145,32 @@ class ShiVizImporterTest {
   }
 
   /** Each event's line, with a vector clock worked out from the trace's messages. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{\"node/2\":1, \"node/1\":1}",
+        "{\"7@t[main,5,main]\":1, \"8@t[main,5,main]\":1}",
+        "{\\\"b\\\":1,\\\"a\\\":1}",
+        "{\"zürich\":1, \"köln\":1}"
+      })
+  void aSkippedClockStopsTheImportWhateverItsHostsAreCalled(String clock) {
+    assertThatThrownBy(() -> read("INFO a {\"a\":1}\nWARN b " + clock, "INFO " + ONE_LINE))
+        .hasMessageContaining("which has a clock");
+  }
+
+  @Test
+  void anEventsTextIsNoDelimiter() throws Exception {
+    String log = "a {\"a\":1}\n=== enter ===\n=== second ===\na {\"a\":1}\nstart\n";
+    ImportResult imported = read(log, ShiVizImporter.GOVECTOR_PATTERN);
+    Trace first = trace(imported);
+    assertThat(imported.runs()).hasSize(2);
+    assertThat(first.strings().get(first.variables().get("event").valueAt(0, 1)))
+        .isEqualTo("=== enter ===");
+    String severalLines = "(?<host>\\S+) (?<clock>{.*})(?<event>(\\n[^a].*)*)";
+    assertThat(read(log.replace("=== enter ===", "enter"), severalLines).runs()).hasSize(2);
+  }
+
   private static List<String> linesOf(Trace trace) {
     Events events = trace.events();
     Messages messages = trace.messages();

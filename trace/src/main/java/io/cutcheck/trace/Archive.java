@@ -4,9 +4,11 @@ import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,6 +26,11 @@ import java.util.TreeMap;
 record Archive(List<Entry> entries, Closeable tar) implements Closeable {
   /** The most entries that are kept, whatever the limit on processes. */
   static final int MOST_ENTRIES = 1 << 17;
+
+  /**
+   * After a folder's path, an empty file that stands for it, so that a tar of the run warns too.
+   */
+  static final String UNREADABLE = "/unreadable.jsonl.folder";
 
   interface Content {
     InputStream open() throws IOException;
@@ -97,6 +104,8 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
           subfolders.put(path + "/", child);
         } else if (matters(path)) {
           entries.add(new Entry(path, 0, null));
+        } else if (isFolder || isOutOfReach(child)) {
+          entries.add(new Entry(path + UNREADABLE, 0, InputStream::nullInputStream));
         }
         requireFew(entries);
       }
@@ -106,6 +115,15 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
       if (seen.add(subfolder.getValue().toRealPath())) {
         list(subfolder.getValue(), subfolder.getKey(), entries, seen);
       }
+    }
+  }
+
+  private static boolean isOutOfReach(Path file) {
+    try {
+      Files.readAttributes(file, BasicFileAttributes.class);
+      return false;
+    } catch (IOException e) {
+      return e instanceof AccessDeniedException;
     }
   }
 

@@ -134,16 +134,24 @@ final class RunFiles implements Closeable {
   List<String> warnings() {
     var warnings = new ArrayList<String>();
     for (String file : ignored.subList(0, Math.min(ignored.size(), Problem.MOST))) {
-      String why =
-          file.endsWith("/" + Manifest.FILE) || file.equals(Manifest.FILE)
-              ? "a manifest lies beside the logs"
-              : "a log's name ends in .jsonl, .jsonl.zst or .jsonl.gz";
-      warnings.add("the file " + BadLogException.quote(file) + " is ignored: " + why);
+      warnings.add(warningOf(file));
     }
     if (ignored.size() > Problem.MOST) {
       warnings.add(ignored.size() - Problem.MOST + " more such files are ignored");
     }
     return warnings;
+  }
+
+  private static String warningOf(String file) {
+    if (file.endsWith(Archive.UNREADABLE)) {
+      String folder = file.substring(0, file.length() - Archive.UNREADABLE.length());
+      return BadLogException.quote(folder) + " can't be read, and may be a folder with logs";
+    }
+    String why =
+        file.endsWith("/" + Manifest.FILE) || file.equals(Manifest.FILE)
+            ? "a manifest lies beside the logs"
+            : "a log's name ends in .jsonl, .jsonl.zst or .jsonl.gz";
+    return "the file " + BadLogException.quote(file) + " is ignored: " + why;
   }
 
   @Override

@@ -215,4 +215,31 @@ class ArchiveTest {
       }
     }
   }
+
+  @Test
+  void aLogBehindALinkToAFolderIsNotLeftOut() throws Exception {
+    Path run = Files.createDirectory(scratch.resolve("run"));
+    Path elsewhere = Files.createDirectory(scratch.resolve("elsewhere"));
+    Files.writeString(run.resolve("a.jsonl"), "{}");
+    Files.createSymbolicLink(run.resolve("itself"), run);
+    Files.createSymbolicLink(run.resolve("dangling"), scratch.resolve("nothing"));
+    Files.createSymbolicLink(run.resolve("zone-b"), elsewhere);
+    Files.createSymbolicLink(elsewhere.resolve("back"), run);
+    assertThat(Traces.read(RunSource.of(run)).warnings())
+        .singleElement()
+        .asString()
+        .contains("unsealed");
+
+    Files.writeString(elsewhere.resolve("b.jsonl"), "{}");
+    assertThat(rejection(RunSource.of(run))).containsExactly("malformed zone-b/b.jsonl:0");
+    assertThat(rejection(repacked(RunSource.of(run))))
+        .containsExactly("malformed zone-b/b.jsonl:0");
+  }
+
+  /** Tests run as root too, who can read any folder. So this is the tar that such a run becomes. */
+  @Test
+  void aFolderThatCouldNotBeReadEarnsAWarning() throws Exception {
+    assertThat(Traces.read(tar("run/a.jsonl", "run/zone-b" + Archive.UNREADABLE)).warnings())
+        .contains("\"zone-b\" can't be read, and may be a folder with logs");
+  }
 }

@@ -1,0 +1,23 @@
+# `check` skipped a subfolder that was a link, or unreadable
+
+## How it showed
+
+A run with a log in such a folder passed `--strict` as a run of the other processes.
+
+## Cause
+
+`Archive.list` entered only plain, readable folders, and said nothing of the others.
+
+## Fix
+
+Links to folders are followed, each real folder once. A folder that can't be read becomes an empty stand-in among the ignored files, so that the
+warning also survives packing, and `submit` gives it too.
+
+## Test
+
+`ArchiveTest.aLogBehindALinkToAFolderIsNotLeftOut` and `aFolderThatCouldNotBeReadEarnsAWarning`. The second begins at the tar, since root can read any
+folder.
+
+## Cost
+
+A link to a folder that has logs now rejects the run, and an unreadable folder such as `lost+found` fails `--strict`.

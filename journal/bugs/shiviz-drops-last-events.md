@@ -1,0 +1,22 @@
+# The ShiViz importer lost a host's last events
+
+## How it showed
+
+An entry that the pattern skipped went unnoticed if its hosts had unusual names, and an event whose text was `=== enter ===` lost that text.
+
+## Cause
+
+`LIKE_A_CLOCK` allowed few characters after a clock's first entry, and delimiters were sought before events.
+
+## Fix
+
+Anything that begins as a clock does, with plain or escaped quotes, stops the import if it is skipped. A line inside an event's match is no delimiter,
+unless a host counts from the start again after it.
+
+## Test
+
+`ShiVizImporterTest.aSkippedClockStopsTheImportWhateverItsHostsAreCalled` and `anEventsTextIsNoDelimiter`.
+
+## Cost
+
+More skipped JSON that begins with a count is taken for a clock, and stops the import.
