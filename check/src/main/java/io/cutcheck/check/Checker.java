@@ -19,6 +19,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Binding;
+import io.cutcheck.query.proof.Bindings;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.Verifier;
@@ -231,8 +232,12 @@ public final class Checker {
       return Verdict.of(
           question, new Outcome.Incomplete(decision.method(), coverage, more), warnings);
     }
-    return certifier.complete(
-        Verdict.of(question, outcome, warnings), question, decision, meter, options);
+    Verdict verdict =
+        certifier.complete(
+            Verdict.of(question, outcome, warnings), question, decision, meter, options);
+    return options.proofs() && decision instanceof Decision.Held held && !held.tuple().isEmpty()
+        ? verdict.withDetail(Verifier.BINDINGS, new Bindings(held.tuple()))
+        : verdict;
   }
 
   private Outcome confirmed(

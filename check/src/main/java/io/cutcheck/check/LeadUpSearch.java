@@ -67,21 +67,20 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
   SortedSet<Integer> changesBetweenReads() {
     SortedSet<Integer> found = new TreeSet<>();
     List<StateRead> reads = facts.variableReads().toList();
+    Map<List<Object>, Integer> earliest = new HashMap<>();
+    reads.forEach(read -> earliest.merge(subjectOf(read), read.state().number(), Math::min));
     for (StateRead read : reads) {
       ValueHistory history = read.history();
-      int earliest =
-          reads.stream()
-              .filter(it -> it.history().process() == history.process())
-              .filter(it -> it.history().form().equals(history.form()))
-              .mapToInt(it -> it.state().number())
-              .min()
-              .orElseThrow();
       history
-          .changesBetween(earliest, read.state().number())
+          .changesBetween(earliest.get(subjectOf(read)), read.state().number())
           .limit(LONGEST_STRETCH)
           .forEach(since -> add(history.process(), since, found));
     }
     return found;
+  }
+
+  private static List<Object> subjectOf(StateRead read) {
+    return List.of(read.history().process(), read.history().form());
   }
 
   /** What a process does on its own between two of its deciding events that are close: a crash. */

@@ -28,6 +28,9 @@ import java.util.TreeMap;
  * that the value is reached, and that it is never passed.
  */
 final class PeakMeasurement implements PeakSearch.Engine {
+  /** The climb may ask a hundred questions. Together they get the free steps of so many. */
+  private static final int FREE_QUESTIONS = 3;
+
   private final Checker checker;
   private final SkewAwareDetector detector;
   private final Certifier certifier;
@@ -35,6 +38,8 @@ final class PeakMeasurement implements PeakSearch.Engine {
   private final Fit fit;
   private final CheckOptions options;
   private long stepsLeft;
+  private long freeForPlanning;
+  private long freeForValues;
   private long lastAsked;
 
   PeakMeasurement(
@@ -51,6 +56,8 @@ final class PeakMeasurement implements PeakSearch.Engine {
     this.fit = fit;
     this.options = options;
     this.stepsLeft = question.budget().orElse(options.budget());
+    this.freeForPlanning = FREE_QUESTIONS * Budget.freeSteps(certifier.trace());
+    this.freeForValues = FREE_QUESTIONS * certifier.verifier().freeSteps();
   }
 
   @Override
@@ -64,19 +71,22 @@ final class PeakMeasurement implements PeakSearch.Engine {
             budget,
             options.workers().spillingTo(options.spill()));
     stepsLeft = budget.remaining();
+    freeForPlanning = Math.max(0, freeForPlanning - budget.planning().used());
     return decision;
   }
 
   @Override
   public long valueAt(int[] cut) {
     Meter meter = certifier.meter(stepsLeft, options.safePoint());
+    meter.allowOnly(freeForValues + Math.min(stepsLeft, Long.MAX_VALUE - freeForValues));
     long value = certifier.verifier().valueAt(question, cut, meter);
+    freeForValues = Math.max(0, freeForValues - meter.used());
     stepsLeft = Math.min(stepsLeft, meter.remaining());
     return value;
   }
 
   private Budget budget() {
-    return new Budget(certifier.trace(), stepsLeft, options.safePoint());
+    return new Budget(certifier.trace(), stepsLeft, freeForPlanning, options.safePoint());
   }
 
   private Optional<Decision.Incomplete> climb(PeakSearch search) {
@@ -117,6 +127,9 @@ final class PeakMeasurement implements PeakSearch.Engine {
       long value = search.best().orElseThrow().value();
       Map<String, Json> evidence = new LinkedHashMap<>(proof.details());
       evidence.keySet().retainAll(List.of(Certification.DETAIL, Verifier.PROOF));
+      if (reached.get().details().get(Verifier.BINDINGS) instanceof Json bindings) {
+        evidence.put(Verifier.BINDINGS, bindings);
+      }
       return with(new Outcome.Measured(proof.outcome().method(), value, witness), evidence);
     }
     return incomplete(

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  * @param before evaluates at the witness without it
  */
 record TippingEvent(Trace trace, int event, CutEvaluator before) {
+  /** A crash may empty a map of any size, and a reason shows only a few values. */
+  private static final int MOST_CHANGED_KEYS = 256;
+
   /** Of a witness's tipping events, takes a duplicate delivery if there is one, else the latest. */
   static Optional<TippingEvent> of(
       Trace trace, WitnessMinimizer.Witness witness, CutEvaluator evaluator) {
@@ -54,6 +57,7 @@ record TippingEvent(Trace trace, int event, CutEvaluator before) {
           trace.maps().get(name) instanceof MapVariable map
               ? IntStream.range(map.first(process), map.first(process + 1))
                   .filter(change -> map.state(change) == state.number())
+                  .limit(MOST_CHANGED_KEYS)
                   .mapToObj(change -> map.keyText(map.key(change)))
                   .map(key -> ValueHistory.ofEntry(trace, process, name, key))
               : Stream.of(ValueHistory.ofVariable(trace, process, name));

@@ -29,7 +29,8 @@ import picocli.CommandLine.Spec;
       "  cutcheck check logs/ --suite suite.toml --json --proofs > report.json",
       "  cutcheck verify logs/ report.json",
       "",
-      "Exits 1 if a verdict is false, or if its evidence is wrong or missing."
+      "Exits 1 if a verdict is false, or if its evidence is wrong or missing,",
+      "and 3 if a witness is too costly to evaluate."
     })
 final class VerifyCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -92,6 +93,9 @@ final class VerifyCommand implements Callable<Integer> {
       return ExitCode.UNEXPECTED.number();
     }
     boolean whole = counts.keySet().stream().allMatch(Level.IN_FULL::equals);
-    return (strict && !whole ? ExitCode.INCOMPLETE : ExitCode.OK).number();
+    return (strict && !whole || counts.containsKey(Level.UNDECIDED)
+            ? ExitCode.INCOMPLETE
+            : ExitCode.OK)
+        .number();
   }
 }

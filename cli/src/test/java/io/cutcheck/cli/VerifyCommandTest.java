@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -242,6 +243,91 @@ class VerifyCommandTest {
     Ran verified = verify(run, measured.replaceFirst("\"measured\"", incomplete));
     assertThat(verified.exit()).as(verified.out()).isEqualTo(exit);
     assertThat(verified.out()).contains(key);
+  }
+
+  @Test
+  void aReportThatWasEditedAroundItsEvidenceIsRefused() throws IOException {
+    Path run = runOfOneEvent();
+    String question = "[q]\nquery = 'possibly any(p.x > 0 for p in procs)'";
+    String suite = "--suite=" + Files.writeString(run.resolve("suite.toml"), question);
+    String report = report(run, "--proofs");
+    assertThat(verify(run, report, suite, "--strict").exit()).isZero();
+    String tooLarge = "\"rejected\":[{\"code\":\"too_large\",\"message\":\"\"}],";
+    List<String> edited =
+        List.of(
+            report.replace("\"verdicts\"", "\"rejected\":[],\"verdicts\""),
+            report.replace("\"verdicts\"", tooLarge + "\"verdicts\""),
+            report.replace("\"expect\":\"never_held\"", "\"expect\":\"held\""),
+            report.replace("\"sealed\":false", "\"sealed\":true"),
+            report.replace("\"held\"", "\"invalid\",\"error\":{\"message\":\"\"}"),
+            report.replace("\"held\"", "\"incomplete\"").replace("> 0", "> 1"));
+    assertThat(edited).allSatisfy(it -> assertThat(verify(run, it, suite).exit()).isOne());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soundLogsCanHaveBeenRejectedOnlyForTheirSize(Problem.Code code) throws IOException {
+    String rejection = "{\"run\":\"run\",\"rejected\":[{\"code\":\"%s\",\"message\":\"\"}]}";
+    assertThat(verify(runOfOneEvent(), rejection.formatted(code)).exit())
+        .isEqualTo(code == Problem.Code.TOO_LARGE ? 0 : 1);
+  }
+
+  @Test
+  void aLogThatIsAHardLinkInATarHasItsTargetsEvents() throws Exception {
+    Path run = runOfOneEvent();
+    Files.createLink(run.resolve("n2.jsonl"), run.resolve("n1.jsonl"));
+    Files.createLink(run.resolve("n3.jsonl"), run.resolve("n1.jsonl"));
+    Path tar = scratch.resolve("run.tar");
+    new ProcessBuilder("tar", "-cf", tar.toString(), "-C", run.toString(), ".").start().waitFor();
+    String query = "possibly sum(p.x for p in procs) == 3";
+    String report = cutcheck("check", tar, "--query", query, "--json").out();
+    assertThat(verify(tar, report, "--strict").out()).contains("1 confirmed in full");
+  }
+
+  @Test
+  void keysWithOneHashAreRead() throws IOException {
+    Path run = runOfOneEvent();
+    StringBuilder log = new StringBuilder();
+    for (int number = 1024; number < 2048; number++) {
+      String key =
+          Integer.toBinaryString(number).substring(1).replace("0", "az").replace("1", "bY");
+      log.append("{\"set\":{\"m\":{\"%s\":1}}}\n".formatted(key));
+    }
+    Files.writeString(run.resolve("n1.jsonl"), log);
+    String query = "possibly any(len(p.m) == 1024 for p in procs)";
+    String report = cutcheck("check", run, "--query", query, "--json").out();
+    assertThat(verify(run, report, "--strict").out()).contains("1 confirmed in full");
+  }
+
+  @Test
+  void aWitnessThatOnlyItsBindingsMakeCheapIsConfirmedAndAFalseOneDoesNotPass() throws IOException {
+    Path run = runOfOneEvent();
+    StringBuilder log = new StringBuilder();
+    String line = "{\"send\":[{\"id\":\"m%d\",\"to\":\"n1\",\"data\":{\"a\":%1$d,\"b\":%d}}]}\n";
+    for (int at = 1; at <= 60_000; at++) {
+      log.append(line.formatted(at, at == 60_000 ? 2 * at - 3 : 2 * at));
+    }
+    Files.writeString(run.resolve("n1.jsonl"), log);
+    String query = "possibly any(m.a < n.a and m.b > n.b for m in sent for n in sent)";
+    String report = cutcheck("check", run, "--query", query, "--json", "--proofs").out();
+    assertThat(verify(run, report, "--strict").exit()).isZero();
+    assertThat(verify(run, report.replace("\"n1\":60000", "\"n1\":59999")).exit()).isNotZero();
+  }
+
+  @Test
+  @Tag("long")
+  void aSearchThatWasCertifiedUnderALargerBudgetIsNotRefused() throws IOException {
+    Path run = runOfOneEvent();
+    for (int process = 1; process <= 12; process++) {
+      Files.writeString(
+          run.resolve("n" + process + ".jsonl"),
+          "{\"init\":{\"x\":0}}\n" + "{\"set\":{\"x\":%d}}\n".repeat(4).formatted(2, 4, 6, 8));
+    }
+    String query = "possibly sum(p.x for p in procs) == 25";
+    String report =
+        cutcheck("check", run, "--query", query, "--json", "--proofs", "--budget=4000000000").out();
+    assertThat(report).contains("confirmed in full");
+    assertThat(verify(run, report).exit()).isZero();
   }
 
   private Path runOfOneEvent() throws IOException {

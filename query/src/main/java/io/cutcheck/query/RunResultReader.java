@@ -31,6 +31,9 @@ final class RunResultReader {
 
   private RunResult result(JsonReader json) throws IOException {
     if (problems != null) {
+      if (verdicts != null || problems.isEmpty()) {
+        throw json.error("a rejection has at least one problem, and no verdicts");
+      }
       return new Rejection(run, problems);
     }
     json.required(verdicts, "verdicts");

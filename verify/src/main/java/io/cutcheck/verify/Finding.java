@@ -10,6 +10,8 @@ public record Finding(Level level, String note) {
     IN_FULL("confirmed in full"),
     IN_PART("confirmed in part"),
     UNCONFIRMED("not confirmed"),
+    /** A witness could not be evaluated. It is all the evidence there is, so this is no pass. */
+    UNDECIDED("witness not confirmed"),
     /** The verdict is false, or its evidence is wrong or missing. */
     REFUSED("REFUSED");
 
@@ -36,6 +38,10 @@ public record Finding(Level level, String note) {
     return new Finding(Level.UNCONFIRMED, note);
   }
 
+  static Finding undecided(String note) {
+    return new Finding(Level.UNDECIDED, note);
+  }
+
   static Finding refused(String note) {
     return new Finding(Level.REFUSED, note);
   }
@@ -46,7 +52,7 @@ public record Finding(Level level, String note) {
 
   /** Whether the checker neither confirmed it in full nor refused it. */
   public boolean isOpen() {
-    return level == Level.IN_PART || level == Level.UNCONFIRMED;
+    return level != Level.IN_FULL && !isRefused();
   }
 
   @Override

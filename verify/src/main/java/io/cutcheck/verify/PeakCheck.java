@@ -4,6 +4,7 @@ import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Proof;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,17 +20,20 @@ record PeakCheck(Verifier verifier, Question peak) {
     return BOUNDS.stream().anyMatch(verdict.details()::containsKey);
   }
 
-  Finding of(Verdict verdict, Optional<Proof> proof) {
-    return verdict.outcome() instanceof Outcome.Measured it ? measured(it, proof) : bounds(verdict);
+  Finding of(Verdict verdict, Optional<Proof> proof, List<Binding> hints) {
+    return verdict.outcome() instanceof Outcome.Measured it
+        ? measured(it, proof, hints)
+        : bounds(verdict);
   }
 
   /** A peak is two claims: its value is reached at the witness, and is passed at no cut. */
-  private Finding measured(Outcome.Measured outcome, Optional<Proof> proof) {
+  private Finding measured(Outcome.Measured outcome, Optional<Proof> proof, List<Binding> hints) {
     Finding reached =
         verifier.verify(
             peak.withQuery(peak.query().reaching(outcome.value())),
             new Outcome.Held(outcome.method(), outcome.witness()),
-            Optional.empty());
+            Optional.empty(),
+            hints);
     if (reached.level() != Finding.Level.IN_FULL) {
       return about("that it reaches " + outcome.value(), reached);
     }
@@ -76,7 +80,10 @@ record PeakCheck(Verifier verifier, Question peak) {
 
   private Finding neverPassed(long value, Optional<Proof> proof) {
     return verifier.verify(
-        peak.withQuery(peak.query().passing(value)), new Outcome.NeverHeld("", ""), proof);
+        peak.withQuery(peak.query().passing(value)),
+        new Outcome.NeverHeld("", ""),
+        proof,
+        List.of());
   }
 
   private static Finding about(String claim, Finding finding) {

@@ -4,6 +4,7 @@ import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
@@ -32,6 +33,18 @@ final class QueryValidator {
 
   /** The best that can be said of the verdict whatever its evidence, if that is less than full. */
   Optional<Finding> objection(Verdict verdict) {
+    Optional<Question> asked = askedIn(suite, verdict);
+    if (suite.isPresent()) {
+      Optional<String> difference = difference(asked, verdict);
+      if (difference.isPresent()) {
+        return difference.map(Finding::refused);
+      }
+    }
+    if (verdict.status() == Status.INVALID && asked.isPresent()) {
+      return fitter.fit(asked.get()).error().isPresent()
+          ? Optional.empty()
+          : Optional.of(Finding.refused("it is called invalid, but the query fits this run"));
+    }
     if (!verdict.status().isDecided() && !PeakCheck.hasBounds(verdict)) {
       return Optional.empty();
     }
@@ -41,22 +54,28 @@ final class QueryValidator {
     } catch (QueryError error) {
       return Optional.of(invalid(error));
     }
-    Optional<Question> asked = askedIn(suite, verdict);
-    if (suite.isPresent()
-        && asked
-            .map(Question::query)
-            .filter(it -> it.text().equals(query.text()) && it.written().equals(verdict.query()))
-            .isEmpty()) {
-      return Optional.of(Finding.refused("the suite does not ask this question"));
-    }
-    if (asked.isPresent() && !asked.get().skew().equals(verdict.skew())) {
-      return Optional.of(
-          Finding.refused(
-              "it is for skew = %s, but the suite asks with %s (if check was given --skew, repeat it)"
-                  .formatted(verdict.skew(), asked.get().skew())));
-    }
     Question question = asked.orElse(Question.of(verdict.name(), query)).withSkew(verdict.skew());
     return fitter.fit(question).error().map(error -> excuse(error).orElse(invalid(error)));
+  }
+
+  private static Optional<String> difference(Optional<Question> asked, Verdict verdict) {
+    Question question = asked.orElse(null);
+    if (question == null
+        || !question.query().text().equals(verdict.expanded())
+        || !question.query().written().equals(verdict.query())) {
+      return Optional.of("the suite does not ask this question");
+    }
+    if (!question.skew().equals(verdict.skew())) {
+      return Optional.of(
+          "it is for skew = %s, but the suite asks with %s (if check was given --skew, repeat it)"
+              .formatted(verdict.skew(), question.skew()));
+    }
+    if (question.expect() != verdict.expect()) {
+      return Optional.of(
+          "it expects %s, but the suite expects %s"
+              .formatted(verdict.expect().word(), question.expect().word()));
+    }
+    return Optional.empty();
   }
 
   static Optional<Question> askedIn(Optional<Suite> suite, Verdict verdict) {

@@ -9,6 +9,7 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
@@ -53,11 +54,9 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
     try {
       Trace trace = Traces.read(RunSource.of(logs), HIGHEST_LIMITS);
       LogAudit.confirm(trace, logs);
-      if (result instanceof Report report) {
-        verify(report, trace, findings);
-      } else {
-        findings.accept(
-            REPORT, Finding.unconfirmed("with no limits on their size, the logs are a run"));
+      switch (result) {
+        case Report report -> verify(report, trace, findings);
+        case Rejection rejection -> findings.accept(REPORT, ofSoundLogs(rejection));
       }
     } catch (MisreadLogs misread) {
       findings.accept(REPORT, Finding.refused(misread.getMessage()));
@@ -72,9 +71,16 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
     }
   }
 
+  /** Only a rejection for size can have been true, under lower limits. */
+  private static Finding ofSoundLogs(Rejection rejection) {
+    return rejection.problems().stream().allMatch(it -> it.code() == Problem.Code.TOO_LARGE)
+        ? Finding.unconfirmed("with no limits on their size, the logs are a run")
+        : Finding.refused("it rejects the logs, but they are a run");
+  }
+
   private void verify(Report report, Trace trace, BiConsumer<String, Finding> findings) {
     var validator = new QueryValidator(trace, suite);
-    Run run = new Run(trace);
+    Run run = Run.audited(trace);
     if (report.processes() != run.processes() || report.events() != run.events()) {
       findings.accept(
           REPORT,
@@ -82,6 +88,10 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
               "it is about %d processes and %d events, but the logs have %d and %d"
                   .formatted(report.processes(), report.events(), run.processes(), run.events())));
       return;
+    }
+    if (report.sealed() != trace.sealed()) {
+      findings.accept(
+          REPORT, Finding.refused("\"sealed\" is " + trace.sealed() + " of these logs"));
     }
     Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, budget));
     for (Verdict verdict : report.verdicts()) {

@@ -8,6 +8,7 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.query.proof.Proof;
@@ -18,6 +19,7 @@ import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.CutEvaluator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -52,10 +54,10 @@ final class VerdictCheck {
     this.search = new TrueCutSearch(joins, ground, question.skew(), usualSteps, meter);
   }
 
-  Finding of(Outcome outcome) {
+  Finding of(Outcome outcome, List<Binding> hints) {
     try {
       return switch (outcome) {
-        case Outcome.Held held -> held(held.witness());
+        case Outcome.Held held -> held(held.witness(), hints);
         case Outcome.NeverHeld _ when possibly -> neverHeld();
         case Outcome.Avoidable it when !possibly ->
             it.schedule().map(this::avoidedBy).orElseGet(this::avoidable);
@@ -81,13 +83,15 @@ final class VerdictCheck {
           Finding.inPart("taken on trust that every schedule passes a true cut: " + why);
       case Outcome.Avoidable it when it.schedule().isPresent() ->
           Finding.inPart("taken on trust that the predicate is false along the schedule: " + why);
-      case Outcome.Held _ -> Finding.unconfirmed(why);
+      case Outcome.Held _ ->
+          Finding.undecided(
+              why + "; verify a report that was made with --proofs, or raise --budget");
       default ->
           Finding.unconfirmed("taken on trust that the predicate is false at every cut: " + why);
     };
   }
 
-  private Finding held(Outcome.Witness witness) {
+  private Finding held(Outcome.Witness witness, List<Binding> hints) {
     if (!witness.processes().stream().sorted().toList().equals(run.names())) {
       return Finding.refused("the witness does not name exactly the processes of the run");
     }
@@ -97,7 +101,7 @@ final class VerdictCheck {
     }
     Optional<String> fault;
     try {
-      fault = at(cut).witnessFault(predicate);
+      fault = at(cut).trying(hints).witnessFault(predicate);
     } catch (ArithmeticException _) {
       fault = Optional.of("the predicate overflows at the witness");
     }

@@ -15,6 +15,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Binding;
+import io.cutcheck.query.proof.Bindings;
 import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
@@ -38,6 +39,9 @@ public final class Verifier {
   /** The key of a verdict's proof. */
   public static final String PROOF = "proof";
 
+  /** The key of a witness's {@link Bindings}. */
+  public static final String BINDINGS = "bindings";
+
   /** The steps that verifying one published verdict may take, beyond the free ones. */
   public static final long STEPS = CheckerLimits.STEPS;
 
@@ -57,7 +61,7 @@ public final class Verifier {
   public record Certificate(Finding finding, Proof proof) {}
 
   public Verifier(Trace trace) {
-    this(new Run(trace), STEPS);
+    this(Run.audited(trace), STEPS);
   }
 
   Verifier(Run run, long steps) {
@@ -89,6 +93,7 @@ public final class Verifier {
    */
   public Optional<String> witnessFault(
       Question question, int[] cut, List<Binding> hints, Meter meter) {
+    run.auditOrder();
     return new CutEvaluator(run, cut, question.skew(), meter)
         .trying(hints)
         .witnessFault(UnsetKeys.resolved(question, run).query().predicate());
@@ -112,7 +117,7 @@ public final class Verifier {
   public Certificate certify(Question question, Outcome outcome, Proof proof, Meter meter) {
     Query query = question.query();
     long before = meter.used();
-    Finding finding = check(question, outcome, proof, meter);
+    Finding finding = check(question, outcome, proof, List.of(), meter);
     long used = meter.used() - before;
     boolean isLong = used > freeSteps + steps && !finding.isRefused();
     if (!(finding.isOpen() || isLong) || !needsProof(query, outcome.status())) {
@@ -143,9 +148,11 @@ public final class Verifier {
     }
     Query query;
     Optional<Proof> proof;
+    List<Binding> hints;
     try {
       query = Queries.parse(verdict.expanded());
       proof = proofOf(verdict);
+      hints = hintsOf(verdict);
     } catch (QueryError | IOException e) {
       return Finding.refused(e.getMessage().lines().findFirst().orElse("unreadable"));
     }
@@ -164,29 +171,41 @@ public final class Verifier {
     }
     var question = Question.of(verdict.name(), query).withUnset(unset).withSkew(verdict.skew());
     return isOfPeak
-        ? new PeakCheck(this, question).of(verdict, proof)
-        : verify(question, verdict.outcome(), proof);
+        ? new PeakCheck(this, question).of(verdict, proof, hints)
+        : verify(question, verdict.outcome(), proof, hints);
   }
 
-  Finding verify(Question question, Outcome outcome, Optional<Proof> given) {
+  Finding verify(Question question, Outcome outcome, Optional<Proof> given, List<Binding> hints) {
     Query query = question.query();
     Proof proof = given.orElse(Proof.UNAIDED);
     if (proof.gap() != null && !proof.gap().claim().equals(digest(question))) {
       return Finding.refused("its proof was made for another query or another run");
     }
     boolean hasEvidence =
-        given.isPresent() || outcome instanceof Outcome.Avoidable it && it.schedule().isPresent();
+        given.isPresent()
+            || outcome instanceof Outcome.Held && query.modality() == Modality.POSSIBLY
+            || outcome instanceof Outcome.Avoidable it && it.schedule().isPresent();
     long allowed =
         hasEvidence
             ? (freeSteps + steps) * (proof.gap() == null ? MARGIN : 1)
             : freeSteps + steps / UNAIDED_SHARE;
     Meter meter = Meter.of(allowed, SafePoint.ON_INTERRUPT);
-    Finding finding = check(question, outcome, proof, meter);
+    Finding finding = check(question, outcome, proof, hints, meter);
     if (!finding.isOpen() || given.isEmpty() || !needsProof(query, outcome.status())) {
       return finding;
     }
     if (proof.gap() == null) {
-      return Finding.refused("its proof does not establish it: " + finding.note());
+      if (meter.used() < allowed / 4 * 3) {
+        // A search stops early if it looks too long for what is left, and check may have had more.
+        Meter ample =
+            Meter.of(
+                allowed + CheckerLimits.SEARCH_FACTOR * (steps + steps / 4),
+                SafePoint.ON_INTERRUPT);
+        finding = check(question, outcome, proof, hints, ample);
+      }
+      return finding.isOpen()
+          ? Finding.refused("its proof does not establish it: " + finding.note())
+          : finding;
     }
     return finding.level() == Finding.Level.IN_PART
         ? finding
@@ -197,7 +216,9 @@ public final class Verifier {
     return RunDigest.of(run, question.query().text() + " within " + question.skew());
   }
 
-  private Finding check(Question question, Outcome outcome, Proof proof, Meter meter) {
+  private Finding check(
+      Question question, Outcome outcome, Proof proof, List<Binding> hints, Meter meter) {
+    run.auditOrder();
     ClockSkew skew = question.skew();
     GroundChecker ground =
         bySkew.get(
@@ -210,7 +231,12 @@ public final class Verifier {
                     CheckerLimits.SEARCH_FACTOR * steps));
     return new VerdictCheck(
             run, joins, ground, UnsetKeys.resolved(question, run), proof, freeSteps + steps, meter)
-        .of(outcome);
+        .of(outcome, hints);
+  }
+
+  private static List<Binding> hintsOf(Verdict verdict) throws IOException {
+    Json json = verdict.details().get(BINDINGS);
+    return json == null ? List.of() : Bindings.parse(json.toBytes()).members();
   }
 
   private static Optional<Proof> proofOf(Verdict verdict) throws IOException {

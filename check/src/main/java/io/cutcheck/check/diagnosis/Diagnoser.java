@@ -119,6 +119,12 @@ public final class Diagnoser {
     timestampOrder = timestampOrder == null ? TimestampOrder.of(trace) : timestampOrder;
     List<String> sentences = new ArrayList<>();
     Optional<Boolean> happened = withinLimits(() -> happened(question, meter, sentences));
+    if (withMargin && BeforePolarity.mayMake(question.query().predicate(), true)) {
+      sentences.add(
+          "It has no margin: before(...) follows the bound on skew, so it may hold under a small"
+              + " bound and not under a larger one.");
+      return new Diagnosis(sentences, happened, Optional.empty(), Optional.empty());
+    }
     Optional<BigDecimal> margin =
         withMargin
             ? SkewMargin.of(
@@ -158,7 +164,8 @@ public final class Diagnoser {
       Question tightest = question.withBudget(0).withSkew(ClockSkew.of(LeastSkew.of(trace).skew()));
       certain =
           timestampOrder.isTheOnlyOne()
-              || ask(tightest, question.query(), options).status() == Status.NEVER_HELD;
+              || !BeforePolarity.mayMake(question.query().predicate(), false)
+                  && ask(tightest, question.query(), options).status() == Status.NEVER_HELD;
     }
     sentences.add(
         !certain

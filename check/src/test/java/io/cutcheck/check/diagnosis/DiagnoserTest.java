@@ -124,6 +124,32 @@ class DiagnoserTest {
     assertThat(compared).isGreaterThan(5);
   }
 
+  @Test
+  void aQueryThatBeforeHelpsHasNoMargin() throws Exception {
+    String both = "possibly proc(\"a\").on and proc(\"c\").on";
+    String ordered = "before(proc(\"a\"), proc(\"c\"))";
+    Diagnosis helped = diagnose(both + " or " + ordered, Status.HELD);
+    assertThat(helped.margin()).isEmpty();
+    assertThat(helped.sentences().getLast()).startsWith("It has no margin");
+    assertThat(diagnose(both + " and not " + ordered, Status.HELD).margin()).isPresent();
+  }
+
+  /** In the timestamps' order, with the tie broken the other way, it is true. */
+  @Test
+  void whatATighterBoundHidesThroughBeforeMayHaveHappened() throws Exception {
+    String a =
+        "{\"ts\":1,\"label\":\"w\"}\n"
+            + "{\"ts\":5,\"set\":{\"on\":true}}\n"
+            + "{\"ts\":6,\"set\":{\"on\":false}}";
+    String b = "{\"ts\":6,\"set\":{\"on\":true}}";
+    Trace trace = Traces.read(RunSource.ofLogs("run", Map.of("a.jsonl", a, "b.jsonl", b)));
+    Question question =
+        Question.adHoc(
+            "possibly count(p.on for p in procs) == 2"
+                + " and any(label(w) == \"w\" and not before(w, proc(\"b\")) for w in events)");
+    assertThat(diagnoser(trace).diagnose(question, Status.HELD, false).happened()).isEmpty();
+  }
+
   private static Diagnosis diagnose(String query, Status status) throws Exception {
     Trace trace = Traces.read(RunSource.ofLogs("run", LOGS));
     Question question = Question.adHoc(query);

@@ -125,6 +125,7 @@ final class Accumulator {
 
   /** Adds a member that takes part, with this value, once the process has reached the state. */
   void addFrom(int process, int state, long value) {
+    formulas.meter().charge(state == 0 || value == 0 ? 1 : 0);
     if (state == 0) {
       addConstant(value);
     } else {

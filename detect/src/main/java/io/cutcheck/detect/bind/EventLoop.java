@@ -89,8 +89,13 @@ final class EventLoop extends AggregateLoop {
       }
       Accumulator into = accumulatorFor(outcome);
       int counted = fold == Fold.SUM ? next : state + 1;
-      for (int each = state; each < counted; each++) {
-        into.addFrom(process, last.fixed() ? 0 : last.reaching(each), amountOf(outcome, into));
+      long amount = amountOf(outcome, into);
+      if (last.fixed()) {
+        into.addFrom(process, 0, amount * (counted - state));
+      } else {
+        for (int each = state; each < counted; each++) {
+          into.addFrom(process, last.reaching(each), amount);
+        }
       }
       if (fold == Fold.ANY && into == result) {
         return; // it stays true, whatever this process does later

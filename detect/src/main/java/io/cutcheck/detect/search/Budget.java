@@ -23,10 +23,19 @@ public final class Budget {
   private long searched;
 
   public Budget(Trace trace, long steps, SafePoint safePoint) {
+    this(trace, steps, Long.MAX_VALUE, safePoint);
+  }
+
+  /** For one of several questions that share their free steps, of which so many are left. */
+  public Budget(Trace trace, long steps, long mostFree, SafePoint safePoint) {
     this.steps = steps;
-    this.free =
-        EngineLimits.FREE_STEPS + EngineLimits.FREE_STEPS_PER_EVENT * trace.events().count();
+    this.free = Math.min(mostFree, freeSteps(trace));
     this.planning = Meter.of(free + Math.min(steps, MOST_PAID_FOR_PLANNING), safePoint);
+  }
+
+  /** The planning that any one question on the run may take, beyond its budget. */
+  public static long freeSteps(Trace trace) {
+    return EngineLimits.FREE_STEPS + EngineLimits.FREE_STEPS_PER_EVENT * trace.events().count();
   }
 
   /** A budget for work that only an interrupt stops. */

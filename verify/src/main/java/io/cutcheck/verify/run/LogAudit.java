@@ -1,14 +1,12 @@
 package io.cutcheck.verify.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutcheck.trace.TimestampRanks;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -48,8 +46,11 @@ public final class LogAudit implements LogFiles.LogReader {
     audit.requireOfRun(audit.logsRead.cardinality() == audit.run.processes(), "the processes");
     audit.requireOfRun(audit.values.hasNothingMore(), "fields or keys");
     audit.checkReceipts();
-    audit.checkOrder();
-    audit.checkTimestampRanks();
+    var indexes = new IndexAudit(audit.run);
+    audit.requireOfRun(indexes.agreesOnOrder(), "the order of events");
+    audit.requireOfRun(
+        trace.timestamps().firstIncomparable() >= 0 || indexes.agreesOn(trace.timestampRanks()),
+        "the order of timestamps");
   }
 
   @Override
@@ -130,49 +131,6 @@ public final class LogAudit implements LogFiles.LogReader {
               && (deliveries[message] > 0 || run.receive(message) == Run.LOST),
           "a message's deliveries");
     }
-  }
-
-  /** An event has as many slots as receives, so it is enough that each slot has another of them. */
-  private void checkOrder() throws MisreadLogs {
-    BitSet listed = new BitSet();
-    int[] cut = new int[run.processes()];
-    int rank = 0;
-    for (int event : run.topologicalOrder()) {
-      requireOfRun(run.rank(event) == rank++, "the order of events");
-      for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
-        int message = run.received(slot);
-        requireOfRun(
-            !listed.get(message)
-                && run.receive(message) == event
-                && run.send(message) == run.sendsReceived()[slot],
-            "a receive");
-        requireOfRun(run.isIn(run.send(message), cut), "the order of events");
-        listed.set(message);
-      }
-      requireOfRun(++cut[run.processOf(event)] == run.number(event), "the order of events");
-    }
-    requireOfRun(Arrays.equals(cut, run.fullCut()), "the order of events");
-  }
-
-  private void checkTimestampRanks() throws MisreadLogs {
-    if (trace.timestamps().firstIncomparable() >= 0) {
-      return;
-    }
-    TimestampRanks ranks = run.timestampRanks();
-    for (int event = 0; event < run.events(); event++) {
-      int rank = ranks.of(event);
-      requireOfRun(
-          run.hasTimestamp(event)
-              ? rank > 0
-                  && compare(event, ranks.example(rank)) == 0
-                  && (rank == 1 || compare(event, ranks.example(rank - 1)) > 0)
-              : rank == 0,
-          "the order of timestamps");
-    }
-  }
-
-  private int compare(int event, int other) {
-    return run.timestamp(event).compareTo(run.timestamp(other));
   }
 
   private void require(boolean agree, String what) throws MisreadLogs {

@@ -15,6 +15,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -28,6 +32,8 @@ final class LogFiles {
   private static final ObjectMapper JSON =
       new ObjectMapper(
           JsonFactory.builder()
+              // A map's keys are field names, and may collide in the library's table of those.
+              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
               .streamReadConstraints(
                   StreamReadConstraints.builder()
                       .maxNestingDepth(Integer.MAX_VALUE)
@@ -74,14 +80,50 @@ final class LogFiles {
       }
       return;
     }
-    try (InputStream raw = new BufferedInputStream(Files.newInputStream(folderOrTar));
-        var tar = new TarArchiveInputStream(isZstd(raw) ? new ZstdInputStream(raw) : raw)) {
-      for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
+    // A hard link stands for the latest earlier entry of its target's name, by its place here.
+    Map<List<String>, Integer> places = new HashMap<>();
+    Map<Integer, List<String>> links = new HashMap<>();
+    try (TarArchiveInputStream tar = openTar(folderOrTar)) {
+      for (int place = 0; tar.getNextEntry() instanceof TarArchiveEntry entry; place++) {
+        int content = entry.isLink() ? places.getOrDefault(pathOf(entry.getLinkName()), -1) : place;
+        if (entry.getName().contains(".jsonl") || entry.getName().endsWith("manifest.json")) {
+          places.put(pathOf(entry.getName()), content);
+        }
         if (entry.isFile() && LOG.matcher(entry.getName()).matches()) {
-          readLog(entry.getName(), tar, reader);
+          if (entry.isLink()) {
+            links.computeIfAbsent(content, _ -> new ArrayList<>()).add(entry.getName());
+          } else {
+            readLog(entry.getName(), tar, reader);
+          }
         }
       }
     }
+    if (!links.isEmpty()) {
+      readLinks(folderOrTar, links, reader);
+    }
+  }
+
+  private static void readLinks(Path file, Map<Integer, List<String>> links, LogReader reader)
+      throws IOException, MisreadLogs {
+    try (TarArchiveInputStream tar = openTar(file)) {
+      for (int place = 0; tar.getNextEntry() != null; place++) {
+        if (links.containsKey(place)) {
+          byte[] content = tar.readAllBytes();
+          for (String name : links.get(place)) {
+            readLog(name, new ByteArrayInputStream(content), reader);
+          }
+        }
+      }
+    }
+  }
+
+  private static List<String> pathOf(String name) {
+    return Stream.of(name.split("/")).filter(it -> !it.isEmpty() && !it.equals(".")).toList();
+  }
+
+  private static TarArchiveInputStream openTar(Path file) throws IOException {
+    InputStream raw = new BufferedInputStream(Files.newInputStream(file));
+    return new TarArchiveInputStream(isZstd(raw) ? new ZstdInputStream(raw) : raw);
   }
 
   private static boolean isZstd(InputStream file) throws IOException {

@@ -17,6 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,10 +43,43 @@ public final class Run {
   private final Map<String, Long> foreignCodes = new HashMap<>();
   private final List<String> foreignTexts = new ArrayList<>();
 
+  /** The indexes that have passed their audit, or null if they are taken on trust. */
+  private final Set<Object> audited;
+
+  /** A view for work on which no verdict rests, such as its reason. */
   public Run(Trace trace) {
+    this(trace, null);
+  }
+
+  /**
+   * A view that holds each index against the plain columns before it first hands it out, and throws
+   * {@link IllegalStateException} if the two disagree.
+   */
+  public static Run audited(Trace trace) {
+    return new Run(trace, ConcurrentHashMap.newKeySet());
+  }
+
+  private Run(Trace trace, Set<Object> audited) {
+    this.audited = audited;
     this.trace = trace;
     this.events = trace.events();
     this.messages = trace.messages();
+  }
+
+  /** Audits the order of events, which is read in too many places to be audited on first use. */
+  public void auditOrder() {
+    audit(events, "the order of events", (audit, _) -> audit.agreesOnOrder());
+  }
+
+  /** Threads that race only audit an index twice. */
+  private <T> T audit(T index, String name, BiPredicate<IndexAudit, T> agrees) {
+    if (audited != null && !audited.contains(index)) {
+      if (!agrees.test(new IndexAudit(this), index)) {
+        throw new IllegalStateException("the index of " + name + " disagrees with the run");
+      }
+      audited.add(index);
+    }
+    return index;
   }
 
   public List<String> names() {
@@ -137,7 +173,7 @@ public final class Run {
 
   /** Numbers the different timestamps from 1, in order. They must be short enough to compare. */
   public TimestampRanks timestampRanks() {
-    return trace.timestampRanks();
+    return audit(trace.timestampRanks(), "timestamps", IndexAudit::agreesOn);
   }
 
   /** True only if {@link #timestampFloor} is exact for every event. */
@@ -147,12 +183,14 @@ public final class Run {
 
   /** Nothing, if no process has the variable. */
   public Optional<Variable> variable(String name) {
-    return Optional.ofNullable(trace.variables().get(name));
+    return Optional.ofNullable(trace.variables().get(name))
+        .map(it -> audit(it, name, IndexAudit::agreesOn));
   }
 
   /** Nothing, if no process ever has a key in a map of this name. */
   public Optional<MapVariable> map(String name) {
-    return Optional.ofNullable(trace.maps().get(name));
+    return Optional.ofNullable(trace.maps().get(name))
+        .map(it -> audit(it, name, IndexAudit::agreesOn));
   }
 
   /** The field's value in each message. */

@@ -15,7 +15,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a conjunction rules out one process or one message at a time (Chase and Garg 1998): the
@@ -35,7 +38,7 @@ public final class ConjunctSlice implements CutConstraint {
   public ConjunctSlice(GroundTerm term, Meter meter) {
     this.meter = meter;
     this.terms = new TermBuilder(meter);
-    this.conjuncts = conjunctsOf(term);
+    this.conjuncts = conjunctsOf(term, meter);
     for (GroundTerm conjunct : conjuncts) {
       if (conjunct instanceof Local local) {
         guards.merge(local.process(), local, terms::and);
@@ -64,17 +67,21 @@ public final class ConjunctSlice implements CutConstraint {
   }
 
   /** The conjuncts, and for a disjunction the thresholds that all its disjuncts share. */
-  static List<GroundTerm> conjunctsOf(GroundTerm term) {
+  static List<GroundTerm> conjunctsOf(GroundTerm term, Meter meter) {
     if (term.disjuncts().size() == 1) {
       return term.conjuncts();
     }
-    return term.disjuncts().getFirst().conjuncts().stream()
-        .filter(Threshold.class::isInstance)
-        .filter(
-            shared ->
-                term.disjuncts().stream()
-                    .allMatch(it -> it.conjuncts().stream().anyMatch(part -> part == shared)))
-        .toList();
+    List<GroundTerm> shared = new ArrayList<>(term.disjuncts().getFirst().conjuncts());
+    shared.removeIf(conjunct -> !(conjunct instanceof Threshold));
+    for (GroundTerm disjunct : term.disjuncts()) {
+      if (!shared.isEmpty()) {
+        meter.charge(2L * disjunct.conjuncts().size());
+        Set<GroundTerm> own = Collections.newSetFromMap(new IdentityHashMap<>());
+        own.addAll(disjunct.conjuncts());
+        shared.removeIf(conjunct -> !own.contains(conjunct));
+      }
+    }
+    return shared;
   }
 
   private void tighten(Inequality inequality) {

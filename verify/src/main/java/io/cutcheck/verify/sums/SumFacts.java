@@ -76,7 +76,7 @@ public record SumFacts(List<Fact> facts) {
     if (tightened.max() == 0 || facts.stream().allMatch(fact -> fact.mix().size() == 1)) {
       return tightened;
     }
-    for (GroundTerm conjunct : ConjunctSlice.conjunctsOf(term)) {
+    for (GroundTerm conjunct : ConjunctSlice.conjunctsOf(term, meter)) {
       if (conjunct instanceof Threshold threshold) {
         LinearForm margin = forms.marginOf(threshold);
         narrow(ranges, margin.weights(), Math.negateExact(margin.unit()), margin.high());

@@ -77,6 +77,10 @@ final class AggregateCompiler {
    * @param fold {@code ANY}, which stops at the first body that is not 0; or a sum or an extreme
    */
   CompiledExpr loops(Fold fold, CompiledExpr body) {
+    // Conditions are tested early, but one that no tuple can reach was not checked for overflow.
+    if (unbound.values().stream().anyMatch(DomainScan::isAlwaysEmpty)) {
+      return CompiledExpr.constant(0);
+    }
     List<CompiledExpr> parts = new ArrayList<>(untested);
     parts.add(body);
     unbound.values().forEach(scan -> parts.add(scan.source));

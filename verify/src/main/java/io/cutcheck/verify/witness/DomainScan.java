@@ -68,6 +68,20 @@ final class DomainScan {
     };
   }
 
+  /** True only if the domain has no member at any cut. */
+  boolean isAlwaysEmpty() {
+    return switch (domain) {
+      case Domain.ProcessPairs _ -> processes.length < 2;
+      case Domain.MessageSet it ->
+          it.stage() == MessageStage.RECEIVED
+              ? run.firstReceipts()[run.events()] == 0
+              : run.messages() == 0;
+      case Domain.PresentKeys _ -> map == null;
+      case Domain.AllKeys it -> run.map(it.map()).isEmpty();
+      case Domain.Processes _, Domain.EventStates _, Domain.StateHistory _ -> false;
+    };
+  }
+
   long stateAtCut(int process) {
     return PackedState.of(process, cut[process]);
   }

@@ -107,20 +107,27 @@ record ExprCompiler(
    * own equalities. But hints lead straight to the tuple of an outermost one, so that stays whole.
    */
   private CompiledExpr aggregate(Expr.Aggregate it) {
-    boolean isAny = it.fold() == Expr.Fold.ANY;
-    boolean splits =
-        isAny
-            ? it.body() instanceof Expr.Or
-            : it.fold() == Expr.Fold.ALL && it.body() instanceof Expr.And;
-    List<Expr> parts = it.body().children();
-    if (!splits || parts.size() > MOST_PARTS || scope.isEmpty() && !hints.isEmpty()) {
+    // Each part gets a copy of the filters, so splitting there too would multiply at each level.
+    if (!isSplittable(it)
+        || scope.isEmpty() && !hints.isEmpty()
+        || it.clauses().stream()
+            .flatMap(clause -> clause.filter().stream())
+            .flatMap(Expr::descendants)
+            .anyMatch(ExprCompiler::isSplittable)) {
       return new AggregateCompiler(this, it.clauses()).fold(it.fold(), it.body());
     }
     return junction(
-        isAny,
-        parts.stream()
+        it.fold() == Expr.Fold.ANY,
+        it.body().children().stream()
             .<Expr>map(part -> new Expr.Aggregate(it.fold(), part, it.clauses(), it.span()))
             .toList());
+  }
+
+  private static boolean isSplittable(Expr expr) {
+    return expr instanceof Expr.Aggregate it
+        && (it.fold() == Expr.Fold.ANY && it.body() instanceof Expr.Or
+            || it.fold() == Expr.Fold.ALL && it.body() instanceof Expr.And)
+        && it.body().children().size() <= MOST_PARTS;
   }
 
   CompiledExpr state(StateRef reference) {

@@ -9,6 +9,9 @@ import java.util.stream.Stream;
  * count(...) > 0} or {@code max(...) > x}. As an {@code any}, they can become part of a join.
  */
 final class ScalarComparisons {
+  private static final int MOST_NESTED_EXTREMES = 4;
+  private static final int MOST_NESTED_AGGREGATES = 12;
+
   private ScalarComparisons() {}
 
   static Scalar equal(Scalar left, Scalar right) {
@@ -31,7 +34,7 @@ final class ScalarComparisons {
       return Scalars.not(isPositive(left));
     }
     List<Scalar> aggregates = aggregatesIn(left, right);
-    if (aggregates.size() > 1 && !areTwoExtremes(aggregates) && !isOneNest(aggregates)) {
+    if (aggregates.size() > 1 && !areTwoExtremes(aggregates) && !isOneSmallNest(aggregates)) {
       return Scalars.apply(ScalarOperator.LESS, left, right);
     }
     return byMembers(
@@ -61,8 +64,11 @@ final class ScalarComparisons {
     return aggregates.size() == 2 && aggregates.stream().allMatch(ScalarComparisons::isExtreme);
   }
 
-  private static boolean isOneNest(List<Scalar> aggregates) {
-    return aggregatesIn(aggregates.getFirst(), Scalar.Literal.TRUE).size() == aggregates.size();
+  /** Extremes double the test inside a nest too. Counting all that is in it counts those copies. */
+  private static boolean isOneSmallNest(List<Scalar> aggregates) {
+    return aggregates.size() <= MOST_NESTED_AGGREGATES
+        && aggregates.stream().filter(ScalarComparisons::isExtreme).count() <= MOST_NESTED_EXTREMES
+        && aggregatesIn(aggregates.getFirst(), Scalar.Literal.TRUE).size() == aggregates.size();
   }
 
   /** Outermost first. */

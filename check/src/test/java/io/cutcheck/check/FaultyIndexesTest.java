@@ -1,0 +1,135 @@
+package io.cutcheck.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A slip in an index that engine and checker both read may fail a question, and no more. */
+class FaultyIndexesTest {
+  private static final List<String> TRUTH =
+      List.of("held", "measured 120", "never_held", "measured 120", "never_held");
+  private static final String FAILED = "failed";
+
+  @TempDir Path classes;
+
+  @Test
+  void withoutASlipAllIsRight() throws Exception {
+    assertThat(new Answers().call()).isEqualTo(TRUTH);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TimestampRanks | times.compare(examples.topInt(), event) != 0 | times.floorOf(event) - times.floorOf(examples.topInt()) > 1000
+          MapVariable    | states[change] <= state                      | states[change] < state
+          MapVariable    | holders.set(holder);                         | holders.set(holder, holder != 7);
+          MapVariable    | counts.set(assignments++, size);             | counts.set(assignments++, size - 1);
+          MapVariable    | return index.positionOf(code);               | return index.positionOf(code + 1);
+          Variable       | states[middle] <= state                      | states[middle] < state
+          """)
+  void aSlipGivesNoFalseVerdict(String name, String line, String slip) throws Exception {
+    String source =
+        Files.readString(Path.of("../trace/src/main/java/io/cutcheck/trace", name + ".java"));
+    assertThat(source).containsOnlyOnce(line);
+    List<String> answers = answersWith(name, source.replace(line, slip));
+    for (int at = 0; at < TRUTH.size(); at++) {
+      assertThat(answers.get(at)).as("question " + at).isIn(TRUTH.get(at), FAILED);
+    }
+    assertThat(answers).contains(FAILED);
+  }
+
+  @SuppressWarnings("unchecked")
+  private List<String> answersWith(String name, String source) throws Exception {
+    Path file = Files.writeString(classes.resolve(name + ".java"), source);
+    String classPath = System.getProperty("java.class.path");
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-cp",
+                    classPath,
+                    "-d",
+                    "" + classes,
+                    "" + file))
+        .isZero();
+    List<URL> places = new ArrayList<>(List.of(classes.toUri().toURL()));
+    for (String place : classPath.split(File.pathSeparator)) {
+      places.add(Path.of(place).toUri().toURL());
+    }
+    try (var copy =
+        new URLClassLoader(places.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+      Object answers = copy.loadClass(Answers.class.getName()).getConstructor().newInstance();
+      return ((Callable<List<String>>) answers).call();
+    }
+  }
+
+  /** Two leases that are 5 apart by the clocks, and 40 keys that are each on three processes. */
+  public static final class Answers implements Callable<List<String>> {
+    @Override
+    public List<String> call() throws IOException, RejectedRun {
+      Map<String, String> logs = new HashMap<>();
+      logs.put(
+          "a.jsonl",
+          "{\"ts\":1000,\"set\":{\"lease\":true}}\n{\"ts\":2000,\"set\":{\"lease\":false}}");
+      logs.put("b.jsonl", "{\"ts\":2005,\"set\":{\"lease\":true}}");
+      for (int process = 0; process < 40; process++) {
+        String keys =
+            IntStream.range(process, process + 3)
+                .mapToObj(key -> "\"k" + key % 40 + "\":1")
+                .collect(Collectors.joining(","));
+        logs.put("s%02d.jsonl".formatted(process), "{\"init\":{\"data\":{" + keys + "}}}\n{}");
+      }
+      var checker = new Checker(Traces.read(RunSource.ofLogs("run", logs)));
+      String total = "sum(sum(p.data[k] for p in procs) for k in keys(\"data\"))";
+      return List.of(
+              Question.adHoc("possibly count(p.lease for p in procs) >= 2")
+                  .withSkew(ClockSkew.parse("10")),
+              Question.adHoc("lowest " + total),
+              Question.adHoc("possibly " + total + " < 120"),
+              Question.adHoc("highest sum(len(p.data) for p in procs)"),
+              Question.adHoc("possibly sum(p.data[\"k2\"] for p in procs(\"s0*\")) != 3"))
+          .stream()
+          .map(question -> answer(checker, question))
+          .toList();
+    }
+
+    private static String answer(Checker checker, Question question) {
+      try {
+        Verdict verdict = checker.check(question, CheckOptions.DEFAULT);
+        return verdict.status().word()
+            + (verdict.outcome() instanceof Outcome.Measured it ? " " + it.value() : "");
+      } catch (RuntimeException _) {
+        return FAILED;
+      }
+    }
+  }
+}

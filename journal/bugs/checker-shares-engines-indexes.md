@@ -1,0 +1,23 @@
+# A slip in a shared index gave a false verdict, confirmed in full
+
+## How it showed
+
+Shown with planted faults in the ranks of timestamps, a key's lookup and a key's holders. The real indexes had none.
+
+## Cause
+
+Engine and checker both took what the trace derives on trust.
+
+## Fix
+
+The checker's view of a run (`Run.audited`) holds each index against the plain columns before it first hands it out: the order of events, the ranks of
+timestamps, a variable's lookup, and a map's keys, slots, lookups, holders and sizes (`IndexAudit`). A search is tried on both sides of each place
+where its answer changes. A disagreement fails the question. `verify`'s own audit of the order moved there.
+
+## Test
+
+`FaultyIndexesTest` compiles six slips into the trace, and allows only the truth or `failed`.
+
+## Cost
+
+COST_INDEX
