@@ -6,10 +6,13 @@ import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
+import io.cutcheck.query.Json;
+import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.verify.Verifier;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,11 +24,11 @@ import java.util.stream.IntStream;
  * Adds proofs to a report. They are large and deterministic, so they are made again and not stored.
  */
 public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDemandWork work) {
+  /** The key that says why a verdict has none. Its report then does not claim to have proofs. */
+  private static final String NO_PROOF = "no_proof";
+
   Report withProofs(RunEntry run, CheckEntry check, Report report, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
-    if (!report.engine().equals(Report.ENGINE)) {
-      return report;
-    }
     var verdicts = new ArrayList<>(report.verdicts());
     var unproved =
         new ArrayDeque<>(
@@ -46,19 +49,47 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
           for (; !unproved.isEmpty(); unproved.remove()) {
             int at = unproved.element();
             Verdict proved = checker.check(asked.get(at), work.options().withProofs(true));
-            verdicts.set(at, agreed(check.id(), verdicts.get(at), proved));
+            verdicts.set(at, withEvidence(check.id(), report.engine(), verdicts.get(at), proved));
           }
-          return report.withVerdicts(verdicts).withProofs(true);
+          return report
+              .withVerdicts(verdicts)
+              .withProofs(verdicts.stream().noneMatch(it -> it.details().containsKey(NO_PROOF)));
         });
   }
 
-  private Verdict agreed(CheckId id, Verdict stored, Verdict proved) throws IOException {
-    boolean hasWitness = stored.status() == Status.HELD || stored.status() == Status.MEASURED;
-    if (proved.status() == stored.status()
-        && (!hasWitness || proved.outcome().equals(stored.outcome()))) {
-      return proved.withStats(stored.stats());
+  /** Evidence states facts about the run, so this engine's serves for another's verdict too. */
+  Verdict withEvidence(CheckId id, String engine, Verdict stored, Verdict proved)
+      throws IOException {
+    boolean isOwn = engine.equals(Report.ENGINE);
+    if (isOwn ? !isSame(stored, proved) : !claimsTheSame(stored, proved)) {
+      // Another engine may have decided what this one leaves open, but never the other way.
+      if (isOwn || proved.status().isDecided()) {
+        publisher.alarm(id, stored.status(), proved);
+      }
+      String why = "engine %s decided it, and asked again, engine %s says %s";
+      return stored.withDetail(
+          NO_PROOF, Json.string(why.formatted(engine, Report.ENGINE, proved.status().word())));
     }
-    publisher.alarm(id, stored.status(), proved);
-    return stored;
+    Verdict verdict =
+        proved.outcome() instanceof Outcome.Avoidable it
+            ? stored.withOutcome(new Outcome.Avoidable(stored.outcome().method(), it.schedule()))
+            : stored;
+    for (String key : List.of(Verifier.PROOF, Verifier.BINDINGS)) {
+      if (proved.details().get(key) instanceof Json evidence) {
+        verdict = verdict.withDetail(key, evidence);
+      }
+    }
+    return verdict;
+  }
+
+  private static boolean isSame(Verdict stored, Verdict proved) {
+    boolean hasWitness = stored.status() == Status.HELD || stored.status() == Status.MEASURED;
+    return hasWitness ? proved.outcome().equals(stored.outcome()) : claimsTheSame(stored, proved);
+  }
+
+  private static boolean claimsTheSame(Verdict stored, Verdict proved) {
+    return stored.outcome() instanceof Outcome.Measured peak
+        ? proved.outcome() instanceof Outcome.Measured again && again.value() == peak.value()
+        : proved.status() == stored.status();
   }
 }
