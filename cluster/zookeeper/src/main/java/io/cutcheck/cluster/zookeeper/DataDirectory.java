@@ -1,9 +1,22 @@
 package io.cutcheck.cluster.zookeeper;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static org.apache.zookeeper.server.util.ZxidUtils.getEpochFromZxid;
 import static org.apache.zookeeper.server.util.ZxidUtils.makeZxid;
 
+import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.Util;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -24,10 +37,12 @@ final class DataDirectory implements AutoCloseable {
 
   private final Path folder;
   private final CheckedTxnLog log;
-  private final ZKDatabase database;
+  private final Database database;
   private final AtomicReference<Exception> failure = new AtomicReference<>();
   private volatile EpochFile epochs;
   private volatile RestartMarker marker;
+  private volatile boolean current;
+  private volatile boolean foreign;
 
   private DataDirectory(Path folder) throws IOException {
     this.folder = folder;
@@ -38,30 +53,79 @@ final class DataDirectory implements AutoCloseable {
   /**
    * Reads the folder, or makes a blank one.
    *
-   * @throws IOException if anything in it is damaged
+   * @throws DamagedDisk if what it holds is wrong. Any other failure says nothing about that.
    */
   static DataDirectory open(Path folder, Ensemble founders) throws IOException {
+    try {
+      return read(folder, founders);
+    } catch (DamagedDisk suspicion) {
+      // ZooKeeper takes a snapshot that it can't read for a bad one, and a folder that it can't
+      // list for an empty one. So the verdict must come again while everything can be read.
+      readEveryByte(folder);
+      try {
+        return read(folder, founders);
+      } catch (DamagedDisk damage) {
+        readEveryByte(folder);
+        throw damage;
+      }
+    }
+  }
+
+  private static DataDirectory read(Path folder, Ensemble founders) throws IOException {
     DataDirectory disk = new DataDirectory(Files.createDirectories(folder));
     try {
       disk.load(founders);
       return disk;
     } catch (IOException | RuntimeException e) {
       disk.close();
-      throw new IOException(folder + ": " + e, e);
+      String message = folder + ": " + e;
+      throw isFromTheSystem(e) ? new IOException(message, e) : new DamagedDisk(message, e);
+    }
+  }
+
+  /** A failed read is a plain IOException, like a failed checksum, but a native method threw it. */
+  private static boolean isFromTheSystem(Exception e) {
+    StackTraceElement[] trace = e.getStackTrace();
+    return e instanceof FileSystemException && !(e instanceof NoSuchFileException)
+        || e instanceof IOException && trace.length > 0 && trace[0].isNativeMethod();
+  }
+
+  private static void readEveryByte(Path folder) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path parent : List.of(folder, folder.resolve("version-2"))) {
+      try (Stream<Path> listing = Files.list(parent)) {
+        listing.filter(file -> !Files.isDirectory(file)).forEach(files::add);
+      }
+    }
+    for (Path file : files) {
+      try (InputStream in = Files.newInputStream(file)) {
+        IOUtils.consume(in);
+      }
     }
   }
 
   /** Makes way for a blank folder, and keeps the last damaged one to be looked into. */
-  static void setAside(Path folder) throws IOException {
-    Path aside = folder.resolveSibling(folder.getFileName() + ".damaged");
-    FileUtils.deleteQuietly(aside.toFile());
+  static void setAsideDamaged(Path folder) throws IOException {
+    FileUtils.deleteQuietly(folder.resolveSibling(folder.getFileName() + ".damaged").toFile());
+    setAside(folder, "damaged");
+  }
+
+  /** Makes way for a blank folder, and returns where this one is kept. */
+  static Path setAside(Path folder, String why) throws IOException {
+    String name = folder.getFileName() + "." + why;
+    Path aside = folder.resolveSibling(name);
+    for (int n = 2; Files.exists(aside, NOFOLLOW_LINKS); n++) {
+      aside = folder.resolveSibling(name + "-" + n);
+    }
     Files.move(folder, aside);
+    EpochFile.sync(folder.toAbsolutePath().getParent());
+    return aside;
   }
 
   private void load(Ensemble founders) throws IOException {
     long zxid = database.loadDataBase();
     EpochFile read =
-        zxid == 0 && !Files.exists(epochFile())
+        zxid == 0 && Files.notExists(epochFile())
             ? EpochFile.blank(founders)
             : EpochFile.read(epochFile());
     if (zxid < read.epochZxid()) {
@@ -71,7 +135,7 @@ final class DataDirectory implements AutoCloseable {
       // It died while catching up, but after it had all that this epoch began with.
       read = read.inEpoch(getEpochFromZxid(zxid), zxid);
     }
-    boolean alone = founders.servers().size() == 1 && read.proposed().servers().size() == 1;
+    boolean alone = founders.hasOneServer() && read.proposed().hasOneServer();
     if (alone || read.proposed().version() == 0) {
       Ensemble here = new Ensemble(read.proposed().version(), founders.servers());
       read = read.among(here, here); // Nobody else depends on the addresses, so they may change.
@@ -129,7 +193,23 @@ final class DataDirectory implements AutoCloseable {
         now.acceptedEpoch(),
         now.committed(),
         now.proposed(),
-        database.getNodeCount());
+        database.getNodeCount(),
+        database.history(now.currentEpoch()),
+        current);
+  }
+
+  /** From now on the disk is known to hold all that the server has acknowledged. */
+  void setCurrent() {
+    current = true;
+  }
+
+  boolean isCurrent() {
+    return current;
+  }
+
+  /** Whether a leader's history has turned out to lack writes that this disk can't take back. */
+  boolean isForeign() {
+    return foreign;
   }
 
   void purge() throws IOException {
@@ -168,11 +248,37 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private final class Database extends ZKDatabase {
+  private final class Database extends BoundedDatabase {
+    private final Object replacingTree = new Object();
+    private History history = new History(List.of(), 0);
+    private byte[] decoded;
+
     Database() {
       super(log);
       // A follower catches up from memory or a snapshot, never from logs that may have rotted.
       setSnapshotSizeFactor(-1);
+    }
+
+    /** As the tree has it, or had it before it began to be replaced. */
+    History history(long epoch) {
+      synchronized (replacingTree) {
+        if (isInitialized()) {
+          long reach = Math.max(makeZxid(epoch, 0), getDataTreeLastProcessedZxid());
+          DataNode node = getNode(History.PATH); // Only now, or a mark could fall in between.
+          byte[] data = node == null ? null : node.getData();
+          boolean same = Arrays.equals(data, decoded);
+          history = new History(same ? history.marks() : History.decode(data), reach);
+          decoded = data;
+        }
+        return history;
+      }
+    }
+
+    @Override
+    public void clear() {
+      synchronized (replacingTree) {
+        super.clear();
+      }
     }
 
     @Override
@@ -182,10 +288,28 @@ final class DataDirectory implements AutoCloseable {
 
     @Override
     public boolean truncateLog(long zxid) throws IOException {
+      File newest = log.findMostRecentSnapshot();
+      requireBefore(zxid, newest == null ? 0 : Util.getZxidFromName(newest.getName(), "snapshot"));
       updateEpochs(old -> old.inEpoch(old.currentEpoch(), Math.min(old.epochZxid(), zxid)));
       boolean truncated = super.truncateLog(zxid);
       log.syncEverything();
+      // A snapshot also has some of the writes that were made while it was taken.
+      DataTree.ZxidDigest end = getDataTree().getDigestFromLoadedSnapshot();
+      requireBefore(zxid, end == null ? 0 : end.getZxid());
       return truncated;
+    }
+
+    /** ZooKeeper truncates only logs, and would keep what a snapshot has of the writes in them. */
+    private void requireBefore(long zxid, long snapshot) throws IOException {
+      if (snapshot > zxid) {
+        foreign = true;
+        IOException e =
+            new IOException(
+                "a snapshot is at 0x%x, but the leader's history left it at 0x%x"
+                    .formatted(snapshot, zxid));
+        fail(e);
+        throw e;
+      }
     }
   }
 }

@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.zookeeper.util.ServiceUtils;
@@ -24,6 +27,18 @@ public final class EmbeddedServer implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final Duration STOP_WAIT = Duration.ofSeconds(10);
+  private static final Duration PAUSE_BETWEEN_READINGS = Duration.ofSeconds(5);
+
+  /** After so long a file that can't be read is given up, if the others work without it. */
+  private static final Duration LASTING_READ_ERROR = Duration.ofMinutes(5);
+
+  /** A server without a quorum announces itself this often. */
+  private static final Duration ANNOUNCING = Duration.ofMillis(500);
+
+  /** Blank servers listen for that so long, before they begin a history of their own. */
+  private static final Duration LISTENING = ANNOUNCING.multipliedBy(4);
+
+  private static final int POLLS_BETWEEN_SURVEYS = 5;
   private static final long LEAST_FREE_MIB = 64;
   private static final int POLLS_BETWEEN_PURGES = 300;
 
@@ -33,8 +48,12 @@ public final class EmbeddedServer implements AutoCloseable {
   private final ServerSocket statusPort;
   private final Thread thread =
       Thread.ofPlatform().name("zookeeper-server").daemon().unstarted(this::run);
+  private final Thread announcer =
+      Thread.ofPlatform().name("zookeeper-announcer").daemon().unstarted(this::announce);
+  private final long started = System.nanoTime();
   private volatile Supplier<ServerStatus> status = () -> null;
   private volatile boolean retired;
+  private volatile boolean everRetired;
   private volatile Runnable onRoleChange = () -> {};
   private volatile boolean closed;
   private String lastSaid = "";
@@ -53,12 +72,13 @@ public final class EmbeddedServer implements AutoCloseable {
     ServerTuning.applyToProcess(options);
     EmbeddedServer server = new EmbeddedServer(options);
     server.thread.start();
+    server.announcer.start();
     return server;
   }
 
   /** Whether it has caught up with a quorum, or has learnt that it is no server any more. */
   public boolean isSettled() {
-    return retired || status().filter(s -> s.phase().compareTo(Phase.FOLLOWING) >= 0).isPresent();
+    return retired || status().filter(ServerStatus::serving).isPresent();
   }
 
   /** Whether it has learnt that another server has taken its place. */
@@ -86,10 +106,13 @@ public final class EmbeddedServer implements AutoCloseable {
   private void run() {
     try {
       while (!closed) {
-        try (DataDirectory disk = openOrReplace()) {
-          boolean provenCurrent = disk.marker(options.self()).holds();
-          awaitRoom(disk);
-          serve(disk, awaitAdmission(() -> disk.status(Phase.WAITING), provenCurrent));
+        try {
+          serveUntilFoundForeign();
+          Path aside = DataDirectory.setAside(options.folder(), "foreign");
+          LOG.error(
+              "the ZooKeeper server's disk is of another history than the cluster's, and is kept in"
+                  + " {}",
+              aside);
         } catch (IOException | RuntimeException e) {
           LOG.error("the ZooKeeper server stopped, and will start again: {}", e.toString());
           LOG.debug("the ZooKeeper server's failure", e);
@@ -101,16 +124,64 @@ public final class EmbeddedServer implements AutoCloseable {
     }
   }
 
-  private DataDirectory openOrReplace() throws IOException, InterruptedException {
-    status = () -> null;
-    try {
-      return DataDirectory.open(options.folder(), founders);
-    } catch (IOException damage) {
-      LOG.error("the ZooKeeper server's disk is damaged: {}", damage.getMessage());
-      awaitAdmission(() -> new ServerStatus(Phase.DAMAGED, 0, 0, founders, founders, 0), false);
-      DataDirectory.setAside(options.folder());
-      return DataDirectory.open(options.folder(), founders);
+  private void serveUntilFoundForeign() throws IOException, InterruptedException {
+    try (DataDirectory disk = openOrReplace()) {
+      if (disk.marker(options.self()).holds()) {
+        disk.setCurrent();
+      }
+      awaitRoom(disk);
+      while (true) {
+        Survey survey = survey(disk.status(Phase.WAITING));
+        if (survey.mustGiveWay()) {
+          return;
+        }
+        if (admits(survey)) {
+          serve(disk, survey.check());
+          return;
+        }
+      }
     }
+  }
+
+  private DataDirectory openOrReplace() throws IOException, InterruptedException {
+    ServerStatus damaged = ServerStatus.blank(Phase.DAMAGED, founders);
+    long began = System.nanoTime();
+    boolean replaceable = false;
+    String lastFailure = "";
+    status = () -> null;
+    while (true) {
+      try {
+        return DataDirectory.open(options.folder(), founders);
+      } catch (DamagedDisk damage) {
+        status = () -> damaged;
+        if (!damage.getMessage().equals(lastFailure)) {
+          LOG.error("the ZooKeeper server's disk is damaged: {}", damage.getMessage());
+          lastFailure = damage.getMessage();
+        } else if (replaceable) {
+          DataDirectory.setAsideDamaged(options.folder());
+          continue;
+        }
+        began = System.nanoTime();
+        replaceable = false;
+        while (!replaceable && !hasPassed(PAUSE_BETWEEN_READINGS, began)) {
+          replaceable = admits(survey(damaged));
+        }
+      } catch (IOException e) {
+        status = () -> null; // The disk may have writes that no other has, so it is no blank one.
+        replaceable = false;
+        say("waits: it can't read its folder: " + e);
+        if (hasPassed(LASTING_READ_ERROR, began) && survey(damaged).othersWork()) {
+          Path aside = DataDirectory.setAside(options.folder(), "unreadable");
+          LOG.error("the ZooKeeper server has given up its folder, which is kept in {}", aside);
+          began = System.nanoTime();
+        }
+        Thread.sleep(PAUSE_AFTER_FAILURE);
+      }
+    }
+  }
+
+  private static boolean hasPassed(Duration time, long sinceNanos) {
+    return System.nanoTime() - sinceNanos > time.toNanos();
   }
 
   /** Meanwhile it answers the others, who can't restart without its word. */
@@ -122,31 +193,59 @@ public final class EmbeddedServer implements AutoCloseable {
     }
   }
 
-  private RecoveryCheck awaitAdmission(Supplier<ServerStatus> own, boolean provenCurrent)
-      throws InterruptedException {
-    status = own;
-    while (true) {
-      RecoveryCheck check =
-          statuses
-              .compare(options.self(), own.get(), options.founders())
-              .provenCurrentIf(provenCurrent);
-      Ensemble ensemble = check.ensemble();
-      boolean outsider = ensemble.idOf(options.self()).isEmpty();
-      boolean wasRetired = retired;
-      retired = outsider && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isEmpty();
-      if (retired != wasRetired) {
-        onRoleChange.run();
-      }
-      Optional<String> obstacle =
-          outsider ? Optional.of("it is not among " + ensemble.addresses()) : check.obstacle();
-      if (obstacle.isEmpty()) {
-        return check;
-      }
+  private Survey survey(ServerStatus own) {
+    Set<ServerAddress> known = new HashSet<>(options.founders());
+    if (!founders.hasOneServer()) {
+      known.addAll(statuses.callers());
+    }
+    return statuses.survey(options.self(), own, founders, known);
+  }
+
+  /** If the server may not start yet, this says why and pauses. */
+  private boolean admits(Survey survey) throws InterruptedException {
+    RecoveryCheck check = survey.check();
+    Ensemble ensemble = check.ensemble();
+    boolean outsider = !ensemble.has(options.self());
+    boolean wasRetired = retired;
+    retired = outsider && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isEmpty();
+    everRetired |= retired;
+    if (retired != wasRetired) {
+      onRoleChange.run();
+    }
+    Optional<String> obstacle =
+        outsider
+            ? Optional.of("it is not among " + ensemble.addresses())
+            : survey.obstacle().or(check::obstacle).or(() -> listening(check));
+    if (obstacle.isPresent()) {
       say("waits: " + obstacle.get());
       Thread.sleep(retired ? POLL.multipliedBy(25) : POLL);
     }
+    return obstacle.isEmpty();
   }
 
+  /** Servers that were added later may still have the catalog, though --keepers lacks them. */
+  private Optional<String> listening(RecoveryCheck check) {
+    boolean first = check.founds() && check.others().values().stream().noneMatch(ServerStatus::running);
+    return first && !founders.hasOneServer() && !hasPassed(LISTENING, started)
+        ? Optional.of("all disks are blank, so it listens for servers that --keepers lacks")
+        : Optional.empty();
+  }
+
+  private void announce() {
+    try {
+      while (!closed) {
+        Thread.sleep(ANNOUNCING);
+        status()
+            .filter(own -> !own.serving() && !own.blank() && !everRetired)
+            .filter(own -> own.committed().has(options.self()))
+            .ifPresent(own -> statuses.announce(options.self(), own.committed()));
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("the ZooKeeper server was closed");
+    }
+  }
+
+  /** Returns only if the disk turns out to be of another history. */
   private void serve(DataDirectory disk, RecoveryCheck check)
       throws IOException, InterruptedException {
     RestartMarker marker = disk.marker(options.self());
@@ -156,7 +255,7 @@ public final class EmbeddedServer implements AutoCloseable {
       marker.issue();
     } else {
       say("is at 0x%x, and needs a leader at 0x%x or later".formatted(position, check.floor()));
-      marker.revoke();
+      marker.revokeWithId();
     }
     disk.prepare(check);
     ServiceUtils.setSystemExitProcedure(
@@ -165,7 +264,7 @@ public final class EmbeddedServer implements AutoCloseable {
           disk.fail(fatal);
           throw fatal;
         });
-    GuardedQuorumPeer peer = new GuardedQuorumPeer(disk, statuses, check);
+    GuardedQuorumPeer peer = new GuardedQuorumPeer(disk, statuses, founders, check);
     ServerTuning.apply(peer, options);
     try {
       peer.start();
@@ -181,10 +280,18 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private void watch(GuardedQuorumPeer peer, DataDirectory disk)
       throws IOException, InterruptedException {
+    int pollsWithoutQuorum = 0;
     for (int polls = 1; peer.isAlive() && disk.failure().isEmpty(); polls++) {
       ServerStatus now = peer.status();
-      if (now.committed().idOf(options.self()).isEmpty()) {
+      if (!now.committed().has(options.self())) {
         throw new IOException("another node has taken its place");
+      }
+      // The cluster may have gone on with another history while this server was cut off.
+      pollsWithoutQuorum = now.serving() ? 0 : pollsWithoutQuorum + 1;
+      if (!now.serving()
+          && pollsWithoutQuorum % POLLS_BETWEEN_SURVEYS == 0
+          && survey(now).isForeign()) {
+        throw new IOException("its disk seems to be of another history than the cluster's");
       }
       say("is %s in epoch %d".formatted(now.phase(), disk.epochs().currentEpoch()));
       disk.marker(options.self()).renew();
@@ -193,7 +300,9 @@ public final class EmbeddedServer implements AutoCloseable {
       }
       Thread.sleep(POLL);
     }
-    throw new IOException(disk.failure().map(Object::toString).orElse("ZooKeeper ended"));
+    if (!disk.isForeign()) {
+      throw new IOException(disk.failure().map(Object::toString).orElse("ZooKeeper ended"));
+    }
   }
 
   private void say(String state) {
@@ -207,6 +316,7 @@ public final class EmbeddedServer implements AutoCloseable {
   public void close() {
     closed = true;
     thread.interrupt();
+    announcer.interrupt();
     try {
       thread.join(STOP_WAIT);
       statusPort.close();

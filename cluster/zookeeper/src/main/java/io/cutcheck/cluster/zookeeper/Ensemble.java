@@ -76,6 +76,18 @@ public record Ensemble(long version, @JsonProperty("keepers") Map<Long, ServerAd
     return servers.keySet().stream().filter(id -> servers.get(id).equals(server)).findFirst();
   }
 
+  boolean has(ServerAddress server) {
+    return servers.containsValue(server);
+  }
+
+  boolean hasMajorityIn(Collection<ServerAddress> some) {
+    return addresses().stream().filter(some::contains).count() > servers.size() / 2;
+  }
+
+  boolean hasOneServer() {
+    return servers.size() == 1;
+  }
+
   Ensemble orNewer(Ensemble other) {
     return other.version > version ? other : this;
   }

@@ -18,24 +18,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * ZooKeeper's server, with two changes. Until it has caught up once, it accepts the result of an
- * election only if the winner has reached the floor of a {@link RecoveryCheck}. And it keeps its
- * epochs and ensemble in the {@link EpochFile}.
+ * ZooKeeper's server, with three changes. It accepts the result of an election only if the winner's
+ * disk is of its own {@link History} and, until it has caught up once, has reached the floor of a
+ * {@link RecoveryCheck}. As a leader it marks that history. And it keeps its epochs and ensemble in
+ * the {@link EpochFile}.
  */
 final class GuardedQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
 
   private final DataDirectory disk;
   private final StatusProtocol statuses;
+  private final Ensemble founders;
   private volatile RecoveryCheck check;
-  private volatile boolean caughtUp;
 
-  GuardedQuorumPeer(DataDirectory disk, StatusProtocol statuses, RecoveryCheck check)
+  GuardedQuorumPeer(
+      DataDirectory disk, StatusProtocol statuses, Ensemble founders, RecoveryCheck check)
       throws IOException {
     this.disk = disk;
     this.statuses = statuses;
+    this.founders = founders;
     this.check = check;
-    caughtUp = check.provenCurrent();
     setDaemon(true);
     setMyid(check.ensemble().idOf(check.self()).orElseThrow());
     setTxnFactory(disk.log());
@@ -58,7 +60,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       @Override
       public Vote lookForLeader() throws InterruptedException {
         Vote winner = election.lookForLeader();
-        if (winner == null || disk.failure().isEmpty() && (caughtUp || accepts(winner.getId()))) {
+        if (winner == null || disk.failure().isEmpty() && accepts(winner.getId())) {
           return winner;
         }
         Thread.sleep(getTickTime());
@@ -80,18 +82,24 @@ final class GuardedQuorumPeer extends QuorumPeer {
             : Optional.ofNullable(known.servers().get(winner))
                 .or(() -> Optional.ofNullable(disk.epochs().committed().servers().get(winner)))
                 .flatMap(statuses::ask);
-    long floor = check.floor();
-    if (status.isPresent() && status.get().position() >= floor) {
+    if (status.isEmpty() || status.get().contradicts(status())) {
+      LOG.warn(
+          "ZooKeeper server {} won an election, but {}",
+          winner,
+          status.isEmpty() ? "does not answer" : "its disk is of another history");
+      return false;
+    }
+    if (disk.isCurrent() || check.admits(status.get())) {
       return true;
     }
     LOG.warn(
         "ZooKeeper server {} won an election, but may lack writes up to 0x{}",
         winner,
-        Long.toHexString(floor));
+        Long.toHexString(check.floor()));
     // The floor may have been an uncommitted tail that is gone by now. Any full comparison will do.
-    RecoveryCheck again = statuses.compare(check.self(), status(), known.addresses());
-    if (again.heardEnough()) {
-      check = again;
+    Survey again = statuses.survey(check.self(), status(), founders, known.addresses());
+    if (again.obstacle().isEmpty() && again.check().heardEnough()) {
+      check = again.check();
     }
     return false;
   }
@@ -132,13 +140,16 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public void setZabState(ZabState state) {
-    if (state == ZabState.BROADCAST && !caughtUp) {
-      caughtUp = true;
+    if (state == ZabState.BROADCAST && !disk.isCurrent()) {
+      disk.setCurrent();
       try {
         disk.marker(check.self()).issue();
       } catch (IOException e) {
         disk.fail(e);
       }
+    }
+    if (state == ZabState.BROADCAST && leader != null) {
+      HistoryWriter.mark(getActiveServer());
     }
     super.setZabState(state);
   }

@@ -36,10 +36,6 @@ record RecoveryCheck(
     this(self, own, others, false);
   }
 
-  RecoveryCheck provenCurrentIf(boolean current) {
-    return new RecoveryCheck(self, own, others, current);
-  }
-
   /** An old disk may also have an old idea of who the servers are. */
   Ensemble ensemble() {
     return all().map(ServerStatus::committed).reduce(own.committed(), Ensemble::orNewer);
@@ -65,6 +61,16 @@ record RecoveryCheck(
     return all().mapToInt(ServerStatus::znodes).max().orElseThrow();
   }
 
+  /** Whether no disk has anything, so that the servers would begin a new history. */
+  boolean founds() {
+    return all().allMatch(ServerStatus::blank);
+  }
+
+  /** Whether a leader with this disk has all that this server may have acknowledged. */
+  boolean admits(ServerStatus leader) {
+    return leader.position() >= floor() && others.values().stream().noneMatch(leader::contradicts);
+  }
+
   /** Why the server may not start yet, if there is a reason. */
   Optional<String> obstacle() {
     if (provenCurrent) {
@@ -79,11 +85,18 @@ record RecoveryCheck(
               .toList();
       return Optional.of("this disk may be old, and there is no word from " + silent);
     }
-    if (all().allMatch(ServerStatus::blank)
-        && all().anyMatch(server -> server.phase() == ServerStatus.Phase.DAMAGED)) {
+    List<ServerAddress> damaged = damaged();
+    if (founds() && !damaged.isEmpty()) {
       return Optional.of(
           "no ZooKeeper server has a sound copy of the catalog. Move their \"keeper\" folders away,"
               + " start all nodes, and run \"cutcheck cluster rebuild\"");
+    }
+    // The sound disks may all lag, and then only the damaged ones have the last writes.
+    if (2 * damaged.size() >= ensemble().servers().size()) {
+      return Optional.of(
+          "too many disks are damaged: %s. Mend them. Or move their \"keeper\" folders away, start"
+                  .formatted(damaged)
+              + " all nodes, and run \"cutcheck cluster rebuild\"");
     }
     // Only to save time: an election without the furthest server would be refused.
     if (own.position() < floor()
@@ -91,6 +104,16 @@ record RecoveryCheck(
       return Optional.of("the ZooKeeper server with the newest disk starts first");
     }
     return Optional.empty();
+  }
+
+  private List<ServerAddress> damaged() {
+    return ensemble().addresses().stream()
+        .filter(
+            server ->
+                Optional.ofNullable(server.equals(self) ? own : others.get(server))
+                    .filter(status -> status.phase() == ServerStatus.Phase.DAMAGED)
+                    .isPresent())
+        .toList();
   }
 
   boolean heardEnough() {

@@ -144,6 +144,15 @@ final class RestartMarker implements AutoCloseable {
     }
   }
 
+  /**
+   * For a disk that may be an old copy. It gets a new id, or the next marker would also vouch for
+   * the disk that it was copied from, which may be further along a history that was given up.
+   */
+  void revokeWithId() throws IOException {
+    revoke();
+    Files.deleteIfExists(diskIdFile);
+  }
+
   /** Every user may write to that folder. */
   private boolean isOurs() throws IOException {
     return Files.isRegularFile(file, NOFOLLOW_LINKS)

@@ -7,6 +7,8 @@ package io.cutcheck.cluster.zookeeper;
  *     epoch if that is later. This is the order in which ZooKeeper elects. 0 is a blank disk.
  * @param acceptedEpoch it has promised to follow no leader of an earlier epoch
  * @param proposed the newest ensemble that it has heard of, committed or not
+ * @param history null if the disk is damaged, or the server is of an earlier version
+ * @param current whether the disk is known to be where the server's last life left it
  */
 record ServerStatus(
     Phase phase,
@@ -14,7 +16,20 @@ record ServerStatus(
     long acceptedEpoch,
     Ensemble committed,
     Ensemble proposed,
-    int znodes) {
+    int znodes,
+    History history,
+    boolean current) {
+
+  /** As the earlier versions have it. */
+  ServerStatus(
+      Phase phase,
+      long position,
+      long acceptedEpoch,
+      Ensemble committed,
+      Ensemble proposed,
+      int znodes) {
+    this(phase, position, acceptedEpoch, committed, proposed, znodes, null, false);
+  }
 
   enum Phase {
     /** Its disk failed the checks, and counts as blank. */
@@ -27,8 +42,33 @@ record ServerStatus(
     LEADING
   }
 
+  static ServerStatus blank(Phase phase, Ensemble founders) {
+    return new ServerStatus(phase, 0, 0, founders, founders, 0);
+  }
+
+  /** Whether the two disks can't be states of one history. */
+  boolean contradicts(ServerStatus other) {
+    if (blank() || other.blank()) {
+      return false;
+    }
+    boolean named = history != null && other.history != null;
+    if (named && history.contradicts(other.history)) {
+      return true;
+    }
+    if (named && history.sharesAMarkWith(other.history)) {
+      return false;
+    }
+    // Disks of earlier versions have no marks, but their ensembles may give them away.
+    return committed.hasOneServer() != other.committed.hasOneServer()
+        || committed.addresses().stream().noneMatch(other.committed::has);
+  }
+
   boolean blank() {
     return position == 0;
+  }
+
+  boolean serving() {
+    return phase.compareTo(Phase.FOLLOWING) >= 0;
   }
 
   boolean running() {

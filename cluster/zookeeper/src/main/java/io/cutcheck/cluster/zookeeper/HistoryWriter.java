@@ -1,0 +1,93 @@
+package io.cutcheck.cluster.zookeeper;
+
+import io.cutcheck.cluster.zookeeper.History.Mark;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.jute.Record;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException.NoNodeException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.proto.CreateRequest;
+import org.apache.zookeeper.proto.SetDataRequest;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.RequestRecord;
+import org.apache.zookeeper.server.ZooKeeperServer;
+
+/**
+ * Adds a new leader's mark to the {@link History}, in two writes: the mark, and once that is
+ * committed, its zxid. They are made from inside the server, so that no client need be waited for.
+ */
+final class HistoryWriter {
+  /** A disk that has missed more elections than this is taken for one of another history. */
+  private static final int MARKS_KEPT = 500;
+
+  private static final Duration POLL = Duration.ofMillis(2);
+
+  private final ZooKeeperServer leader;
+  private final long session;
+  private final long id = new SecureRandom().nextLong();
+  private int requests;
+
+  private HistoryWriter(ZooKeeperServer leader) {
+    this.leader = leader;
+    // Only the leader knows of this session, and lets it expire.
+    session = leader.getSessionTracker().createSession(leader.getMaxSessionTimeout());
+  }
+
+  /** For a leader that has just got its quorum, and so has committed all that it holds. */
+  static void mark(ZooKeeperServer leader) {
+    HistoryWriter writer = new HistoryWriter(leader);
+    List<Mark> marks = writer.committed();
+    marks.add(new Mark(writer.id, 0));
+    writer.write(marks.subList(Math.max(0, marks.size() - MARKS_KEPT), marks.size()));
+    Thread.ofPlatform().name("zookeeper-history").daemon().start(writer::confirm);
+  }
+
+  private void confirm() {
+    try {
+      while (leader.isRunning()) {
+        List<Mark> marks = committed();
+        if (!marks.isEmpty() && marks.getLast().id() == id) {
+          write(marks);
+          return;
+        }
+        Thread.sleep(POLL);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The marks, each with its zxid. */
+  private List<Mark> committed() {
+    try {
+      Stat stat = new Stat();
+      byte[] data = leader.getZKDatabase().getData(History.PATH, stat, null);
+      List<Mark> marks = new ArrayList<>(History.decode(data));
+      marks.replaceAll(mark -> mark.zxid() == 0 ? new Mark(mark.id(), stat.getMzxid()) : mark);
+      return marks;
+    } catch (NoNodeException e) {
+      return new ArrayList<>();
+    }
+  }
+
+  private void write(List<Mark> marks) {
+    byte[] data = History.encode(marks);
+    if (leader.getZKDatabase().getNode(History.PATH) == null) {
+      int flags = CreateMode.PERSISTENT.toFlag();
+      submit(
+          OpCode.create, new CreateRequest(History.PATH, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, flags));
+    } else {
+      submit(OpCode.setData, new SetDataRequest(History.PATH, data, -1));
+    }
+  }
+
+  private void submit(int type, Record body) {
+    leader.submitRequest(
+        new Request(null, session, ++requests, type, RequestRecord.fromRecord(body), List.of()));
+  }
+}
