@@ -81,14 +81,25 @@ final class TestEnsemble implements AutoCloseable {
     return index;
   }
 
+  /** The same machine, not started yet, with no --keepers on its command line. */
+  Machine alone(int index) {
+    Path data = get(index).data();
+    String port = "" + address(index).port();
+    return java(data, List.of(BareNode.class.getName(), data.toString(), "--keeper-port", port));
+  }
+
   private void addJava(Path data, List<String> arguments) {
+    machines.add(java(data, arguments));
+  }
+
+  private static Machine java(Path data, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx128m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1"));
     command.add("-Dzookeeper.snapCount=100"); // So that a few writes make several files.
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(arguments);
-    machines.add(new Machine(command, data, Path.of(data + ".log")));
+    return new Machine(command, data, Path.of(data + ".log"));
   }
 
   Machine get(int index) {
@@ -165,6 +176,28 @@ final class TestEnsemble implements AutoCloseable {
               return true;
             })
         .isPresent();
+  }
+
+  /** The operator gives up the writes so far. Returns them. */
+  Set<String> forgetWrites() {
+    Set<String> forgotten = Set.copyOf(acknowledged);
+    acknowledged.clear();
+    return forgotten;
+  }
+
+  /** All that the server has at the root, once it serves. */
+  Set<String> namesAt(int index) {
+    Set<String> names = new TreeSet<>();
+    Eventually.holds(
+        index + " to serve",
+        () ->
+            inSession(new int[] {index}, session -> names.addAll(session.getChildren("/", false)))
+                .isPresent());
+    return names;
+  }
+
+  void awaitInLog(int index, String words) {
+    Eventually.holds(index + " to say " + words, () -> get(index).log().contains(words));
   }
 
   /** The acknowledged writes that the server lacks, or empty if it doesn't serve. */

@@ -1,0 +1,150 @@
+package io.cutcheck.cluster.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
+import io.cutcheck.testkit.Machine;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Servers come back with disks that are whole, but of another history. */
+@Execution(ExecutionMode.CONCURRENT)
+class ForeignDiskTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  /** Starts all three, which takes an election, and kills them after so many writes. */
+  private static void live(TestEnsemble servers, int writes) throws Exception {
+    servers.start(0, 1, 2);
+    servers.write(writes, 0, 1, 2);
+    servers.assertNothingLost(0, 1, 2);
+    servers.kill(0, 1, 2);
+  }
+
+  private static void assertGaveWay(TestEnsemble servers, int index, Set<String> itsOwnWrites) {
+    servers.assertNothingLost(0, 1, 2);
+    for (int k = 0; k < 3; k++) {
+      assertThat(servers.namesAt(k)).doesNotContainAnyElementsOf(itsOwnWrites);
+    }
+    assertThat(servers.get(index).data().resolve("keeper.foreign/seal")).exists();
+  }
+
+  @Test
+  void aServerThatOnceRanAloneJoinsTheOthers() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      live(servers, 5);
+      servers.get(2).wipeDisk();
+      try (Machine alone = servers.alone(2)) {
+        alone.start();
+        servers.awaitPhase(2, Phase.LEADING);
+      }
+      servers.start(2);
+      servers.awaitPhase(2, Phase.WAITING);
+      assertThat(servers.missingAt(2)).as("it serves by itself").isEmpty();
+      servers.start(0, 1);
+      servers.assertNothingLost(0, 1, 2);
+      assertThat(servers.get(2).data().resolve("keeper.foreign/seal")).exists();
+    }
+  }
+
+  /** All start at once, so no quorum is at work that could show the way. */
+  @Test
+  void disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      live(servers, 5);
+      live(servers, 5);
+      List<Path> old = List.of(servers.get(0).copyDisk(), servers.get(1).copyDisk());
+      Set<String> abandoned = servers.forgetWrites();
+      for (int k = 0; k < 3; k++) {
+        servers.get(k).wipeDisk();
+      }
+      live(servers, 5);
+      servers.get(0).restoreDisk(old.get(0));
+      servers.start(0, 1, 2);
+      assertGaveWay(servers, 0, abandoned);
+
+      servers.kill(0, 1);
+      servers.get(0).restoreDisk(old.get(0));
+      servers.get(1).restoreDisk(old.get(1));
+      servers.start(0, 1);
+      servers.awaitInLog(0, "the disks are of different histories");
+      servers.awaitInLog(1, "the disks are of different histories");
+      servers.kill(1);
+      servers.get(1).wipeDisk();
+      servers.start(1);
+      assertGaveWay(servers, 0, abandoned);
+    }
+  }
+
+  @Test
+  void anEpochThatWasUsedTwiceIsToldApart() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      live(servers, 5);
+      Path early = servers.get(2).copyDisk();
+      servers.forgetWrites();
+      live(servers, 10);
+      Path late = servers.get(0).copyDisk();
+      Set<String> abandoned = servers.forgetWrites();
+      servers.get(0).wipeDisk();
+      servers.get(1).wipeDisk();
+      servers.get(2).restoreDisk(early);
+      servers.start(0, 1, 2);
+      servers.write(60, 0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      servers.kill(0);
+      servers.get(0).restoreDisk(late);
+      servers.start(0);
+      assertGaveWay(servers, 0, abandoned);
+    }
+  }
+
+  /** It has no mark of its own, and a truncation would leave its later snapshots in force. */
+  @Test
+  void aDiskThatWentFurtherInTheEpochThatWasRestoredKeepsNoneOfIt() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.write(5, 0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      Path early = servers.get(2).copyDisk();
+      servers.forgetWrites();
+      servers.write(250, 0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      servers.kill(0, 1, 2);
+      Path late = servers.get(0).copyDisk();
+      Set<String> abandoned = servers.forgetWrites();
+      servers.get(0).wipeDisk();
+      servers.get(1).wipeDisk();
+      servers.get(2).restoreDisk(early);
+      servers.start(0, 1, 2);
+      servers.write(5, 0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      servers.kill(0);
+      servers.get(0).restoreDisk(late);
+      servers.start(0);
+      assertGaveWay(servers, 0, abandoned);
+    }
+  }
+
+  @Test
+  void blankFoundersJoinTheServersThatWereAddedLater() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2, servers.add("--add-keeper"), servers.add("--add-keeper"));
+      servers.write(20, 0, 1, 2);
+      servers.assertNothingLost(0, 1, 2, 3, 4);
+      servers.kill(0, 1, 2);
+      servers.awaitPhase(3, Phase.JOINING);
+      servers.awaitPhase(4, Phase.JOINING);
+      for (int k = 0; k < 3; k++) {
+        servers.get(k).wipeDisk();
+      }
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2, 3, 4);
+    }
+  }
+}
