@@ -65,6 +65,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +75,7 @@ public final class Node implements AutoCloseable {
   private static final int RETRY_MILLIS = 100;
 
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
-  private final Readiness readiness = new Readiness();
+  private final Readiness readiness = new Readiness(this::knowsItsCatalog);
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final NodeSettings settings;
@@ -87,7 +88,7 @@ public final class Node implements AutoCloseable {
   private final RunStore store;
   private final NodeServices jobs;
   private final Routes routes = new Routes();
-  private long openedInSession;
+  private volatile long openedInSession;
 
   /** Returns as soon as the node listens. It serves clients after {@link #catchUp}. */
   public Node(NodeSettings settings) throws IOException {
@@ -217,6 +218,11 @@ public final class Node implements AutoCloseable {
 
   private void openCatalog() throws IOException {
     long session = peers.self().incarnation();
+    Optional<String> stray = coordination.strayServer();
+    if (stray.isPresent()) {
+      readiness.block(stray.get());
+      throw new IOException(stray.get());
+    }
     catalog.open();
     catalog.queues().open(peers.self().id());
     try {
@@ -228,22 +234,31 @@ public final class Node implements AutoCloseable {
     openedInSession = session;
   }
 
+  private boolean knowsItsCatalog() {
+    return coordination.isInSession(openedInSession);
+  }
+
   /**
    * ZooKeeper may have come back with an older catalog, or with none, and another cluster may have
    * taken the bucket over.
    */
   private void reopenIfNeeded() throws InterruptedException {
     if (peers.self().incarnation() != openedInSession || !store.isBound()) {
-      persist(this::openCatalog);
+      persist(this::openCatalog, coordination::isMember);
       readiness.open();
     }
   }
 
   private void persist(BackgroundTasks.Task step) throws InterruptedException {
+    persist(step, coordination::ready);
+  }
+
+  private void persist(BackgroundTasks.Task step, BooleanSupplier possible)
+      throws InterruptedException {
     String lastReason = null;
     while (true) {
       try {
-        if (coordination.ready()) {
+        if (possible.getAsBoolean()) {
           step.run();
           return;
         }

@@ -92,7 +92,7 @@ public final class Neighbour implements AutoCloseable {
             () -> NodeStatus.of(true, coordination, store, jobs),
             metrics)
         .addTo(real);
-    var readiness = new Readiness();
+    var readiness = new Readiness(() -> true);
     readiness.open();
     server = new HttpServer(place, List.of(), overABadLink(real), readiness, metrics);
   }

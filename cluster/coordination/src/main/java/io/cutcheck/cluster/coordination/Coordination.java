@@ -48,10 +48,12 @@ public final class Coordination implements Membership, AutoCloseable {
   private final MembershipWatcher watcher;
   private final Optional<Thread> reconfiguring;
   private final boolean external;
+  private final boolean expectsSeveralServers;
 
   private Coordination(CoordinationOptions options, Optional<EmbeddedServer> server) {
     this.server = server;
     external = options.externalEnsemble();
+    expectsSeveralServers = !external && options.ensemble().contains(",");
     curator =
         client(options)
             .zookeeperFactory(
@@ -122,6 +124,34 @@ public final class Coordination implements Membership, AutoCloseable {
    */
   public boolean ready() {
     return watcher.isPresent() && server.map(EmbeddedServer::isSettled).orElse(true);
+  }
+
+  /** Whether the node is connected and a member, whatever its own ZooKeeper server does. */
+  public boolean isMember() {
+    return watcher.isPresent();
+  }
+
+  /** Whether the session of this {@link Member#incarnation} goes on, and so has the same catalog. */
+  public boolean isInSession(long incarnation) {
+    return watcher.isInSession(incarnation);
+  }
+
+  /** Why the session's server is not the cluster's, though it has one of their addresses. */
+  public Optional<String> strayServer() throws IOException {
+    try {
+      return Optional.ofNullable(expectsSeveralServers ? Ensemble.servedTo(curator) : null)
+          .filter(Ensemble::hasOneServer)
+          .map(
+              alone ->
+                  "this node has reached the ZooKeeper server %s, which runs alone, but --keepers"
+                          .formatted(alone.addresses())
+                      + " names several. Restart that node with the same --keepers");
+    } catch (Exception e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw new IOException("can't read the list of ZooKeeper servers: " + e, e);
+    }
   }
 
   @Override

@@ -115,6 +115,15 @@ final class MembershipWatcher implements AutoCloseable {
     }
   }
 
+  /** Whether the session is still this one. An election does not end it. */
+  boolean isInSession(long session) {
+    try {
+      return session() == session;
+    } catch (Exception e) {
+      return false;
+    }
+  }
+
   private void run() {
     try {
       while (!closed) {

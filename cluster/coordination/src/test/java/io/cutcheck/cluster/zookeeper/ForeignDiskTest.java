@@ -104,7 +104,7 @@ class ForeignDiskTest {
     }
   }
 
-  /** It has no mark of its own, and a truncation would leave its later snapshots in force. */
+  /** It has no mark of its own, so its writes pass for a tail that was never committed. */
   @Test
   void aDiskThatWentFurtherInTheEpochThatWasRestoredKeepsNoneOfIt() throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
@@ -127,7 +127,8 @@ class ForeignDiskTest {
       servers.kill(0);
       servers.get(0).restoreDisk(late);
       servers.start(0);
-      assertGaveWay(servers, 0, abandoned);
+      servers.assertNothingLost(0, 1, 2);
+      assertThat(servers.namesAt(0)).doesNotContainAnyElementsOf(abandoned);
     }
   }
 

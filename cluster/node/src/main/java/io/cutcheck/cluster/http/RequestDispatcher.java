@@ -148,6 +148,11 @@ final class RequestDispatcher extends Handler.Abstract {
     try {
       readiness.require(WAIT_FOR_CATCH_UP);
       route.handler().handle(call);
+    } catch (HttpProblem problem) {
+      if (problem.status() == 404) {
+        readiness.require(Duration.ZERO); // The call may have waited its way into another catalog.
+      }
+      throw problem;
     } finally {
       clientCalls.release();
     }

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.zookeeper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.io.StringReader;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
@@ -44,6 +47,11 @@ public record Ensemble(long version, @JsonProperty("keepers") Map<Long, ServerAd
               servers.put(id, new ServerAddress(host, port));
             });
     return new Ensemble(verifier.getVersion(), servers);
+  }
+
+  /** That of the server which has this client's session. */
+  public static Ensemble servedTo(CuratorFramework client) throws Exception {
+    return of(parse(new String(client.getConfig().forEnsemble(), UTF_8)));
   }
 
   /** Reads ZooKeeper's own notation. */
@@ -84,7 +92,7 @@ public record Ensemble(long version, @JsonProperty("keepers") Map<Long, ServerAd
     return addresses().stream().filter(some::contains).count() > servers.size() / 2;
   }
 
-  boolean hasOneServer() {
+  public boolean hasOneServer() {
     return servers.size() == 1;
   }
 

@@ -30,6 +30,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private final StatusProtocol statuses;
   private final Ensemble founders;
   private volatile RecoveryCheck check;
+  private volatile boolean wantsSnapshot;
 
   GuardedQuorumPeer(
       DataDirectory disk, StatusProtocol statuses, Ensemble founders, RecoveryCheck check)
@@ -90,6 +91,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       return false;
     }
     if (disk.isCurrent() || check.admits(status.get())) {
+      wantsSnapshot = !disk.isCurrent() && status().endsBeforeTheMarksOf(status.get());
       return true;
     }
     LOG.warn(
@@ -102,6 +104,16 @@ final class GuardedQuorumPeer extends QuorumPeer {
       check = again.check();
     }
     return false;
+  }
+
+  /**
+   * A disk from before the first mark can't show whose it is, and a leader would add its writes to
+   * any tree with a zxid that it knows. A follower that claims to have nothing gets the whole tree.
+   */
+  @Override
+  public long getLastLoggedZxid() {
+    long zxid = super.getLastLoggedZxid();
+    return wantsSnapshot && getZabState() == ZabState.DISCOVERY ? 0 : zxid;
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.zookeeper;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -39,8 +37,7 @@ public record Reconfiguration(ServerAddress newcomer, Optional<ServerAddress> re
 
   private boolean attempt(CuratorFramework curator) throws InterruptedException {
     try {
-      Ensemble now =
-          Ensemble.of(Ensemble.parse(new String(curator.getConfig().forEnsemble(), UTF_8)));
+      Ensemble now = Ensemble.servedTo(curator);
       if (now.idOf(newcomer).isPresent()) {
         return true;
       }

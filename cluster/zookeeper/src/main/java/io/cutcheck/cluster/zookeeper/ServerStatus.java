@@ -63,6 +63,15 @@ record ServerStatus(
         || committed.addresses().stream().noneMatch(other.committed::has);
   }
 
+  /** Whether only the other's disk has marks, so that nothing shows the two to be related. */
+  boolean endsBeforeTheMarksOf(ServerStatus other) {
+    return position < other.position
+        && history != null
+        && other.history != null
+        && !other.history.marks().isEmpty()
+        && !history.sharesAMarkWith(other.history);
+  }
+
   boolean blank() {
     return position == 0;
   }
