@@ -56,9 +56,9 @@ These were weighed on paper; only the last was built.
 With three keepers, **one whose machine restarts while another is down waits for it**, though two are up. No protocol can do
 better without a further witness (see below): "B is current" and "B is old and C lags" look exactly alike to B and C. Five
 keepers bear one that is down and any number of restarts. The protection is for one stale disk at a time; several that
-are visibly blank or damaged are survived too, as long as some keeper has the writes.
+are visibly blank are survived too, as long as some keeper has the writes. A damaged majority waits for the operator.
 
-Not covered: a whole and newer disk from a *different* cluster at the same addresses would win. And of five keepers,
+A disk of another history is [told apart by marks](bugs/keeper-from-before-a-rebuild-takes-over.md). Not covered: of five keepers,
 a promise made to a would-be leader that doesn't answer is not recovered; that matters only for the seconds until
 that leader gives up.
 
@@ -113,9 +113,9 @@ The audit's logs showed two more things. After a failed `fsync`, a keeper re-rea
 on, and had a hole on disk that only its next power cut revealed (it was found, and mended from the others). The newest
 logs are now written again at each start. And ZooKeeper logs "First digest mismatch" when a follower is sent a snapshot
 under load. That snapshot already has some of the transactions that follow it, so the digests differ for a moment; the
-same keepers later replayed their logs with no mismatch. It is a false alarm.
+same keepers later replayed their logs with no mismatch. There it is a false alarm, but [it was not always](bugs/returning-keeper-splits-catalog.md).
 
 My first fix of the power cut synced the folder while reading it. So an `fsync` that failed for five seconds on all
 keepers made each call its sound disk damaged (audit seed 11). Syncing now comes after the verdict on the disk, and a
-failure there is only retried (`SyncTest.aSoundFolderIsJudgedWithoutSyncingIt`). A failure to *read* still counts as
-damage; if that strikes every keeper and then passes, they need a restart.
+failure there is only retried (`SyncTest.aSoundFolderIsJudgedWithoutSyncingIt`). A failure to *read* is
+[no damage either](bugs/passing-read-error-discards-catalog.md).

@@ -70,7 +70,7 @@ class DamagedDiskTest {
     }
   }
 
-  private static List<Path> files(Path serverFolder, String kind) throws IOException {
+  static List<Path> files(Path serverFolder, String kind) throws IOException {
     try (Stream<Path> files = Files.list(serverFolder.resolve("version-2"))) {
       return files
           .filter(file -> file.getFileName().toString().startsWith(kind + "."))

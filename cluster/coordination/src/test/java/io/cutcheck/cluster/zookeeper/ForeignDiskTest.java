@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import io.cutcheck.testkit.Machine;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -130,6 +133,44 @@ class ForeignDiskTest {
       servers.assertNothingLost(0, 1, 2);
       assertThat(servers.namesAt(0)).doesNotContainAnyElementsOf(abandoned);
     }
+  }
+
+  /** Its last zxid is one that the leader knows, and no mark says that it means something else. */
+  @Test
+  void aDiskFromBeforeTheFirstMarkIsNotBuiltUpon() throws Exception {
+    try (TestEnsemble ours = TestEnsemble.stock(folder.resolve("ours"), 2);
+        TestEnsemble theirs = TestEnsemble.stock(folder.resolve("theirs"), 2);
+        TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      ours.start(0, 1);
+      ours.write(20, 0);
+      ours.kill(0, 1);
+      theirs.start(0, 1);
+      theirs.namesAt(0);
+      theirs.namesAt(0);
+      theirs.kill(0, 1);
+      servers.inherit(ours);
+      for (int k = 0; k < 3; k++) {
+        giveUnmarkedDisk(servers, k, ours.get(0));
+      }
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      servers.kill(0);
+      servers.get(0).wipeDisk();
+      giveUnmarkedDisk(servers, 0, theirs.get(0));
+      servers.start(0);
+      servers.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  /** As the earlier versions left it. */
+  private static void giveUnmarkedDisk(TestEnsemble servers, int index, Machine stock)
+      throws Exception {
+    Path keeper = servers.get(index).data().resolve("keeper");
+    Path files = stock.data().resolve("version-2");
+    FileUtils.copyDirectory(files.toFile(), keeper.resolve("version-2").toFile());
+    long epoch = Long.parseLong(Files.readString(files.resolve("currentEpoch")).strip());
+    Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
+    EpochFile.blank(founders).inEpoch(epoch, 0).write(keeper.resolve("seal"));
   }
 
   @Test

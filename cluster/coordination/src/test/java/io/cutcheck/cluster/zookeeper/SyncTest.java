@@ -55,9 +55,7 @@ class SyncTest {
     }
   }
 
-  /**
-   * Any failure to open a disk counts as damage, so a sync that fails for a while must not be one.
-   */
+  /** A sync that fails for a while must not keep a server from saying how far its disk is. */
   @Test
   void aSoundFolderIsJudgedWithoutSyncingIt() throws Exception {
     Path folder = scratch.resolve("keeper");

@@ -185,6 +185,12 @@ final class TestEnsemble implements AutoCloseable {
     return forgotten;
   }
 
+  /** Counts the other's writes as this one's, which has been given its disks. */
+  void inherit(TestEnsemble other) {
+    acknowledged.addAll(other.acknowledged);
+    writes.set(other.writes.get());
+  }
+
   /** All that the server has at the root, once it serves. */
   Set<String> namesAt(int index) {
     Set<String> names = new TreeSet<>();

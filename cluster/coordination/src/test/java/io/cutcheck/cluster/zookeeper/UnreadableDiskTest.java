@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,9 +40,8 @@ class UnreadableDiskTest {
   void aFileThatCannotBeReadIsNotDamaged() throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
       leaveServerZeroBehind(servers);
-      Path[] files = {
-        file(servers, 1, "version-2/log.100000001"), file(servers, 2, "version-2/snapshot.0")
-      };
+      List<Path> files = new ArrayList<>(DamagedDiskTest.files(file(servers, 1, ""), "log"));
+      files.addAll(DamagedDiskTest.files(file(servers, 2, ""), "snapshot"));
       for (Path file : files) {
         Files.move(file, folder.resolve(file.getFileName()));
         Files.createSymbolicLink(file, FAILS_EVERY_READ);

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The transactions that a server keeps in memory for followers that lag. */
+/** The transactions that a server keeps in memory for followers that lag, and those that it drops. */
 class BoundedDatabaseTest {
   private static final Ensemble ALONE = Ensemble.foundedBy(List.of(new ServerAddress("k", 1)));
 
@@ -31,6 +32,18 @@ class BoundedDatabaseTest {
       database.clear();
       commit(database, 101, 500, 10);
       assertThat(database.getCommittedLog()).hasSize(400);
+    }
+  }
+
+  /** ZooKeeper would remove the transaction from its log, and read it back from the snapshot. */
+  @Test
+  void aTruncationBeforeASnapshotShowsAnotherHistory() throws Exception {
+    try (DataDirectory disk = DataDirectory.open(folder, ALONE)) {
+      ZKDatabase database = disk.database();
+      database.setlastProcessedZxid(9);
+      disk.log().save(database.getDataTree(), database.getSessionWithTimeOuts(), false);
+      assertThatIOException().isThrownBy(() -> database.truncateLog(8)).withMessageContaining("0x9");
+      assertThat(disk.isForeign()).isTrue();
     }
   }
 

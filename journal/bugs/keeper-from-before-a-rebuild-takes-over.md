@@ -1,0 +1,42 @@
+# A disk from before a rebuild overruled the live catalog
+
+## How it showed
+
+After a rebuild, one node came back with its earlier disk. At the next election it won, and the others took its catalog, or mixed it into theirs.
+
+## Cause
+
+Disks were compared by zxid alone. Zxids start again after a rebuild, and are used twice after a restore.
+
+## Fix
+
+One design, for this bug and its three relatives.
+
+- **Marks** (`History`, `HistoryWriter`). Each leader first commits a random number to the znode `/cutcheck-history`, and then that write's zxid, which shows
+  that it was committed. Whoever is past a committed write holds it, so a disk that is past another's mark and lacks it is of another history.
+  One id for a cluster would not do: restored folders have the same id as the branch that was given up.
+  The marks are in the tree and not in `seal`, so ZooKeeper agrees on them, they are atomic with the data, and old servers copy them without knowing.
+  An upgraded cluster gets its first from its first new leader.
+- **Whose history it is** (`Survey`): that of a working quorum; or else of a majority of the disks, unless only another was in use just now (it runs,
+  or has its restart marker); or else the only one in use. Otherwise all wait for the operator. To `RecoveryCheck` a foreign disk is a blank one.
+- A foreign disk gives way only to a majority. It is moved to `keeper.foreign`, `keeper.foreign-2` and so on, which nothing deletes.
+- After every election a server asks the winner for its marks, and refuses one of another history. A running server without a quorum surveys the others each second.
+- Disks with no marks: one that is ahead of a working quorum is foreign, and so is one whose ensemble can't be this one. Any other gets a whole snapshot.
+- A disk gets a new id whenever it starts without its restart marker, so that a marker can't vouch for another branch's disk.
+
+What is left:
+
+- A server of an earlier version checks nothing, and can't be checked while it runs. A cluster that an earlier version had already split is not noticed: no digests are compared.
+- Writes that were given up *within* the epoch that was restored look like an uncommitted tail. The leader's snapshot replaces them, and they are not set aside.
+- If most disks are foreign, of one history, and the other server has lost its restart marker too, they win. The other disk is kept.
+- A foreign server that was cut off and still runs takes up to a second to stop. In an election during that second, ZooKeeper could take over its list of servers.
+
+## Test
+
+`ForeignDiskTest.disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk` and `aDiskFromBeforeTheFirstMarkIsNotBuiltUpon`, with real servers. `SurveyTest` has the table of decisions.
+
+## Cost
+
+Two writes of up to 25 KB, and one call to the winner from each server, for each election (not measured). A winner whose status port doesn't answer is refused.
+With two histories and no majority the cluster is down until the operator chooses. A disk that has missed 500 elections is set aside.
+Formats: one znode, and two more keys in a server's status, which 1.0 and 54240ace ignore. `seal` and the restart marker are unchanged.

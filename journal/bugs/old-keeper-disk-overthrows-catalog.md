@@ -1,0 +1,21 @@
+# An old disk never caught up after a rebuild, and then won
+
+## How it showed
+
+A machine was restored from before a rebuild. It could not follow a leader of a lower epoch, and won the next election.
+
+## Cause
+
+As in [keeper-from-before-a-rebuild-takes-over](keeper-from-before-a-rebuild-takes-over.md).
+
+## Fix
+
+See there. The disk is set aside as soon as the others have answered.
+
+## Test
+
+`ForeignDiskTest.disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk`, and `SurveyTest`.
+
+## Cost
+
+See there.

@@ -1,0 +1,21 @@
+# An epoch was used twice, and one server kept its own catalog
+
+## How it showed
+
+Two blank servers and one that lagged began epoch 2 again. A disk of the first epoch 2 returned, and the new writes were added to its tree.
+
+## Cause
+
+As in [keeper-from-before-a-rebuild-takes-over](keeper-from-before-a-rebuild-takes-over.md).
+
+## Fix
+
+See there. The two epochs have different marks.
+
+## Test
+
+`ForeignDiskTest.anEpochThatWasUsedTwiceIsToldApart`.
+
+## Cost
+
+See there.

@@ -1,0 +1,21 @@
+# The transactions kept for followers filled the heap
+
+## How it showed
+
+About 1,500 pins of a run with 100 KB of tags exhausted heaps of 600 MiB.
+
+## Cause
+
+ZooKeeper keeps its last 20,000 transactions whatever their size, each with the request that caused it.
+
+## Fix
+
+`BoundedDatabase` keeps them without their requests, and at most 32 MiB of them, or a 32nd of the heap.
+
+## Test
+
+`BoundedDatabaseTest`.
+
+## Cost
+
+Each transaction is serialised once more, to learn its size (not measured). A follower that is further behind gets a snapshot.
