@@ -131,7 +131,9 @@ public final class Coordination implements Membership, AutoCloseable {
     return watcher.isPresent();
   }
 
-  /** Whether the session of this {@link Member#incarnation} goes on, and so has the same catalog. */
+  /**
+   * Whether the session of this {@link Member#incarnation} goes on, and so has the same catalog.
+   */
   public boolean isInSession(long incarnation) {
     return watcher.isInSession(incarnation);
   }

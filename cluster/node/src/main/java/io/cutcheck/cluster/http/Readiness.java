@@ -35,10 +35,14 @@ public final class Readiness {
             () ->
                 knowsItsCatalog.getAsBoolean()
                     ? Optional.empty()
-                    : Optional.of("this node has lost its ZooKeeper session, and is joining again"));
+                    : Optional.of(
+                        "this node has lost its ZooKeeper session, and is joining again"));
   }
 
-  /** Fails unless the node is ready. One that is starting, or joining again, gets this long to become so. */
+  /**
+   * Fails unless the node is ready. One that is starting, or joining again, gets this long to
+   * become so.
+   */
   void require(Duration patience) throws Unavailable, InterruptedException {
     Clock.SYSTEM.<Boolean>await(patience, firstReady::await);
     long polls = patience.dividedBy(POLL);

@@ -8,8 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.slf4j.Logger;
@@ -225,7 +225,8 @@ public final class EmbeddedServer implements AutoCloseable {
 
   /** Servers that were added later may still have the catalog, though --keepers lacks them. */
   private Optional<String> listening(RecoveryCheck check) {
-    boolean first = check.founds() && check.others().values().stream().noneMatch(ServerStatus::running);
+    boolean first =
+        check.founds() && check.others().values().stream().noneMatch(ServerStatus::running);
     return first && !founders.hasOneServer() && !hasPassed(LISTENING, started)
         ? Optional.of("all disks are blank, so it listens for servers that --keepers lacks")
         : Optional.empty();

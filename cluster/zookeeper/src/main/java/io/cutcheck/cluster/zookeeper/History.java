@@ -9,11 +9,11 @@ import java.util.List;
 /**
  * Which history a disk belongs to. Zxids can't say: they start again after a rebuild, and are used
  * a second time after old folders were restored. So each leader first commits a random <b>mark</b>
- * to a znode ({@link HistoryWriter}). It is a write like any other, so ZooKeeper decides it, servers
- * of earlier versions copy it, and no crash can part it from the data.
+ * to a znode ({@link HistoryWriter}). It is a write like any other, so ZooKeeper decides it,
+ * servers of earlier versions copy it, and no crash can part it from the data.
  *
- * <p>By Zab's invariant, whoever is at or past a committed write holds that write. So a disk that is
- * past another's mark, and lacks it, is of another history.
+ * <p>By Zab's invariant, whoever is at or past a committed write holds that write. So a disk that
+ * is past another's mark, and lacks it, is of another history.
  *
  * @param marks the latest ones, oldest first
  * @param reach the zxid up to which the disk has every mark of its history

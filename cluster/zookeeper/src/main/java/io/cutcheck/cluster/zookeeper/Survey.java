@@ -112,7 +112,8 @@ final class Survey {
   private boolean isAheadOfAQuorum() {
     return !own.blank()
         && sides.stream().noneMatch(side -> side.works() && !side.furthest.contradicts(own))
-        && hasQuorumOfOthers(other -> other.serving() && other.acceptedEpoch() < own.acceptedEpoch());
+        && hasQuorumOfOthers(
+            other -> other.serving() && other.acceptedEpoch() < own.acceptedEpoch());
   }
 
   private boolean hasQuorumOfOthers(Predicate<ServerStatus> test) {

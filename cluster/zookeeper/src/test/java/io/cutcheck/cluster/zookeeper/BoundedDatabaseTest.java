@@ -13,7 +13,9 @@ import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The transactions that a server keeps in memory for followers that lag, and those that it drops. */
+/**
+ * The transactions that a server keeps in memory for followers that lag, and those that it drops.
+ */
 class BoundedDatabaseTest {
   private static final Ensemble ALONE = Ensemble.foundedBy(List.of(new ServerAddress("k", 1)));
 
@@ -42,7 +44,9 @@ class BoundedDatabaseTest {
       ZKDatabase database = disk.database();
       database.setlastProcessedZxid(9);
       disk.log().save(database.getDataTree(), database.getSessionWithTimeOuts(), false);
-      assertThatIOException().isThrownBy(() -> database.truncateLog(8)).withMessageContaining("0x9");
+      assertThatIOException()
+          .isThrownBy(() -> database.truncateLog(8))
+          .withMessageContaining("0x9");
       assertThat(disk.isForeign()).isTrue();
     }
   }

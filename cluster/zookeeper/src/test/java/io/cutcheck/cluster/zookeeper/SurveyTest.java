@@ -15,9 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * What each server does, given all disks. A disk is written as a letter for each epoch: the mark of
- * its leader, a capital if that may be uncommitted, or a dot for none. After it come ! if it is known
- * to be current, * if it serves, 1 if it ran alone, @ if it is from other addresses, and ? if its
- * server is of an earlier version. 0 is blank, and - is silent.
+ * its leader, a capital if that may be uncommitted, or a dot for none. After it come ! if it is
+ * known to be current, * if it serves, 1 if it ran alone, @ if it is from other addresses, and ? if
+ * its server is of an earlier version. 0 is blank, and - is silent.
  */
 class SurveyTest {
   @ParameterizedTest(name = "{0}: {1}")
