@@ -1,5 +1,9 @@
 package io.cutcheck.check;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.cutcheck.query.fit.Fitter;
+import io.cutcheck.query.meter.SafePoint;
+import java.util.concurrent.CancellationException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.query.Question;
@@ -66,6 +70,30 @@ class LargeRunWarningsTest {
         .singleElement()
         .asString()
         .contains("never selects");
+  }
+
+  @Test
+  void aLongQueryTakesWorkInProportionAndCanBeStopped() {
+    String reads = "p.balance > 0 and ".repeat(10_000);
+    assertThat(warnings("any(" + reads + "true for p in procs)"))
+        .satisfiesExactly(
+            first -> assertThat(first).contains("reads as 0 for gw"),
+            second -> assertThat(second).contains("too much work"));
+    SafePoint cancelled =
+        () -> {
+          throw new CancellationException();
+        };
+    assertThatThrownBy(() -> new Fitter(payments().trace()).fit(Question.adHoc("possibly " + JOIN), cancelled))
+        .isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void eachOfManyStringsIsLookedFor() {
+    String kinds = "\"commit\", ".repeat(5_000);
+    assertThat(warnings("any(m.amount < 0 and m.kind in [" + kinds + "\"amount\", \"prepare\"] for m in sent)"))
+        .singleElement()
+        .asString()
+        .contains("is never \"amount\"");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.cutcheck.query.fit;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.trace.Field;
@@ -17,7 +20,23 @@ import java.util.stream.IntStream;
  * which is what a wrong glob or a wrong kind of message leads to. It goes by the domain of the name
  * that is read, and by the filters that depend on that name alone.
  */
-record EmptyReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
+final class EmptyReads {
+  /** A column, read through a name. The kind tells a field from the sender's or receiver's. */
+  private record ColumnRead(ScopedName chooser, Class<?> kind, String column) {}
+
+  private final RunSchema schema;
+  private final Trace trace;
+  private final IntervalEvaluator evaluator;
+
+  /** All the reads in one aggregate share its list of filters, and so their answers. */
+  private final Map<List<Guard>, Map<ColumnRead, ValueBounds>> known = new IdentityHashMap<>();
+
+  EmptyReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
+    this.schema = schema;
+    this.trace = trace;
+    this.evaluator = evaluator;
+  }
+
   /** The processes that have a variable or map of the run. */
   BitSet owners(String name) {
     Variable variable = trace.variables().get(name);
@@ -38,12 +57,13 @@ record EmptyReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
       return ValueBounds.FALSE;
     }
     BitSet owners = owners(name);
-    ScopedName chooser = ScopedName.origin(state, scope).chooser();
+    ScopedName.Origin origin = ScopedName.origin(state, scope);
+    ScopedName chooser = origin.chooser();
     if (chooser == null) {
       return ValueBounds.of(IntStream.of(schema.processes(state, scope)).noneMatch(owners::get));
     }
     return selectsOnlyOthers(
-        chooser, name, filters, () -> owners.get(ScopedName.process(state, scope, trace)));
+        new ColumnRead(chooser, origin.reference().getClass(), name), filters, () -> owners.get(ScopedName.process(state, scope, trace)));
   }
 
   /** Whether the message is only ever one without this field. */
@@ -52,7 +72,13 @@ record EmptyReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
     ScopedName message = scope.find(read.message());
     return schema.isDeclaredUnset(read.field())
         ? ValueBounds.FALSE
-        : selectsOnlyOthers(message, read.field(), filters, () -> field.isOn(message.subject));
+        : selectsOnlyOthers(new ColumnRead(message, read.getClass(), read.field()), filters, () -> field.isOn(message.subject));
+  }
+
+  private ValueBounds selectsOnlyOthers(ColumnRead read, List<Guard> filters, BooleanSupplier hasColumn) {
+    return known
+        .computeIfAbsent(filters, _ -> new HashMap<>())
+        .computeIfAbsent(read, _ -> selectsOnlyOthers(read.chooser(), read.column(), filters, hasColumn));
   }
 
   /** Filters that select nothing at all have a warning of their own. */

@@ -59,7 +59,7 @@ public final class Fitter {
     }
     List<String> warnings = new ArrayList<>(SelfContradictions.in(query));
     var found =
-        QueryWarnings.about(query, schema, new IntervalEvaluator(schema, columns, safePoint));
+        QueryWarnings.about(query, schema, columns, safePoint);
     warnings.addAll(found.warnings());
     if (trace.events().count() == 0) {
       warnings.add("this run has no events, so only its initial state was checked");

@@ -1,5 +1,9 @@
 package io.cutcheck.query.fit;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Optional;
+import it.unimi.dsi.fastutil.ints.IntList;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Envelope;
 import io.cutcheck.trace.Field;
@@ -16,10 +20,25 @@ import java.util.stream.IntStream;
 
 /**
  * The strings that a variable, map, field, label or name ever has in one run. A column is scanned
- * only until the wanted string shows.
+ * only until the wanted string shows, or once in full if many are wanted.
  */
-record OccurringStrings(RunSchema schema, Trace trace) {
+final class OccurringStrings {
   private static final int MOST_SAMPLES = 1000;
+  private static final int MOST_SCANS = 3;
+
+  /** What is read, and on which processes. Labels have no name. */
+  private record StringSource(Class<?> kind, Optional<String> name, IntList processes) {}
+
+  private final RunSchema schema;
+  private final Trace trace;
+  private final Map<StringSource, Integer> scans = new HashMap<>();
+  private final Map<StringSource, BitSet> codes = new HashMap<>();
+  private BitSet destinations;
+
+  OccurringStrings(RunSchema schema, Trace trace) {
+    this.schema = schema;
+    this.trace = trace;
+  }
 
   /** Whether it ever has the value. What the run lacks, as its suite allows, could have any. */
   boolean mayBe(Expr expr, String value, ScopedName scope) {
@@ -34,7 +53,7 @@ record OccurringStrings(RunSchema schema, Trace trace) {
       case Expr.KeyName key -> hasKey(trace.maps().get(scope.find(key.name()).map()), value);
       default -> {
         int wanted = trace.strings().codeOf(value);
-        yield schema.isAbsent(expr) || wanted >= 0 && anyCode(expr, scope, code -> code == wanted);
+        yield schema.isAbsent(expr) || wanted >= 0 && hasCode(expr, scope, wanted);
       }
     };
   }
@@ -47,19 +66,39 @@ record OccurringStrings(RunSchema schema, Trace trace) {
 
   /** Some of the values that it does have, to suggest one. */
   List<String> sample(Expr expr, ScopedName scope) {
-    var codes = new BitSet();
-    switch (expr) {
+    return switch (expr) {
       case Expr.VariableOf _, Expr.FieldOf _, Expr.MapEntry _, Expr.StateProperty _ ->
+          codesOf(expr, scope).stream().limit(MOST_SAMPLES).mapToObj(trace.strings()::get).toList();
+      default -> List.of();
+    };
+  }
+
+  private boolean hasCode(Expr read, ScopedName scope, int wanted) {
+    return scans.merge(sourceOf(read, scope), 1, Integer::sum) <= MOST_SCANS
+        ? anyCode(read, scope, code -> code == wanted)
+        : codesOf(read, scope).get(wanted);
+  }
+
+  private BitSet codesOf(Expr read, ScopedName scope) {
+    return codes.computeIfAbsent(
+        sourceOf(read, scope),
+        _ -> {
+          var all = new BitSet();
           anyCode(
-              expr,
+              read,
               scope,
               code -> {
-                codes.set((int) code);
+                all.set((int) code);
                 return false;
               });
-      default -> {}
-    }
-    return codes.stream().limit(MOST_SAMPLES).mapToObj(trace.strings()::get).toList();
+          return all;
+        });
+  }
+
+  private StringSource sourceOf(Expr read, ScopedName scope) {
+    return read instanceof Expr.FieldOf it
+        ? new StringSource(read.getClass(), Optional.of(it.field()), IntList.of())
+        : new StringSource(read.getClass(), read.column(), IntList.of(schema.processes(read.states().getFirst(), scope)));
   }
 
   private boolean isEndOfAMessage(Envelope end, int process) {
@@ -68,7 +107,17 @@ record OccurringStrings(RunSchema schema, Trace trace) {
         && (end == Envelope.SRC
             ? messages.firstSent(trace.events().first(process))
                 < messages.firstSent(trace.events().first(process + 1))
-            : any(0, messages.count(), messages::destination, to -> to == process));
+            : destinations().get(process));
+  }
+
+  private BitSet destinations() {
+    if (destinations == null) {
+      destinations = new BitSet();
+      for (int message = 0; message < trace.messages().count(); message++) {
+        destinations.set(trace.messages().destination(message));
+      }
+    }
+    return destinations;
   }
 
   private boolean anyCode(Expr read, ScopedName scope, LongPredicate test) {

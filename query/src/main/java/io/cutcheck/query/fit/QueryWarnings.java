@@ -1,5 +1,8 @@
 package io.cutcheck.query.fit;
 
+import io.cutcheck.query.meter.SafePoint;
+import java.util.HashSet;
+import java.util.Optional;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -31,6 +34,10 @@ import java.util.function.UnaryOperator;
  */
 final class QueryWarnings {
   private static final int MOST_WARNINGS = 20;
+
+  /** Each read is held against all the conditions around it, which is quadratic in a long query. */
+  private static final int MOST_GUARDS = 2_000_000;
+
   private static final String IF_MEANT =
       "; check the glob and the filters, or list it under unset if a healthy run may be so";
 
@@ -42,8 +49,11 @@ final class QueryWarnings {
   private final OccurringStrings strings;
   private final UnsetReads unsetReads;
   private final EmptyReads emptyReads;
+  private final SafePoint safePoint;
   private final Doubts doubts;
   private final Set<String> found = new LinkedHashSet<>();
+  private final Set<String> missingStrings = new HashSet<>();
+  private long guardsSeen;
 
   /**
    * A place in the query.
@@ -66,20 +76,21 @@ final class QueryWarnings {
     }
   }
 
-  private QueryWarnings(Query query, RunSchema schema, IntervalEvaluator evaluator) {
+  private QueryWarnings(Query query, RunSchema schema, ColumnBounds columns, SafePoint safePoint) {
     this.query = query;
     this.schema = schema;
     this.trace = schema.trace();
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
-    this.evaluator = evaluator;
+    this.safePoint = safePoint;
+    this.evaluator = new IntervalEvaluator(schema, columns, safePoint);
     this.doubts = new Doubts(query, schema);
     this.strings = new OccurringStrings(schema, trace);
     this.unsetReads = new UnsetReads(schema, trace, evaluator);
     this.emptyReads = new EmptyReads(schema, trace, evaluator);
   }
 
-  static QueryWarnings about(Query query, RunSchema schema, IntervalEvaluator evaluator) {
-    QueryWarnings warnings = new QueryWarnings(query, schema, evaluator);
+  static QueryWarnings about(Query query, RunSchema schema, ColumnBounds columns, SafePoint safePoint) {
+    QueryWarnings warnings = new QueryWarnings(query, schema, columns, safePoint);
     warnings.visit(query.predicate(), new Position(null, List.of(), null, List.of(), false));
     return warnings;
   }
@@ -96,6 +107,7 @@ final class QueryWarnings {
     if (found.size() >= MOST_WARNINGS) {
       return;
     }
+    safePoint.reach();
     switch (expr) {
       case Expr.VariableOf read when !schema.isAbsent(read) -> checkIsSet(read, place);
       case Expr.FieldOf read -> checkIsCarried(read, place);
@@ -258,7 +270,8 @@ final class QueryWarnings {
         checkKey(scope.find(key.name()).map(), other);
       } else if (other instanceof Expr.StringLiteral(String value, _)
           && !(subject instanceof Expr.StringLiteral)
-          && !strings.mayBe(subject, value, scope)) {
+          && !strings.mayBe(subject, value, scope)
+          && missingStrings.add(query.quote(subject.span()) + Json.quote(value))) {
         String hint = SpellingHint.among(value, strings.sample(subject, scope));
         found.add(
             query.quote(subject.span()) + " is never " + Json.quote(value) + " in this run" + hint);
@@ -280,7 +293,7 @@ final class QueryWarnings {
     ValueType type = schema.variableType(name);
     Reached never =
         place.compared() && type == ValueType.INTEGER
-            ? unsetReads.neverSet(read, place.scope(), place.allGuards())
+            ? unsetReads.neverSet(read, place.scope(), () -> guardsAt(place))
             : Reached.surely(new BitSet());
     warnOfUnset(
         never,
@@ -296,13 +309,24 @@ final class QueryWarnings {
     if (imported) {
       String zero = type == ValueType.STRING ? "\"\"" : type == ValueType.INTEGER ? "0" : "false";
       warnOfUnset(
-          unsetReads.setLate(read, place.scope(), place.allGuards()),
+          unsetReads.setLate(read, place.scope(), () -> guardsAt(place)),
           read,
           place,
           where ->
               "%s has no value on %s until an event sets it, and reads as %s; give one with \"import ... --init %s=VALUE\""
                   .formatted(Json.quote(name), where, zero, name));
     }
+  }
+
+  /** Empty once there have been too many, which the verdict then says. */
+  private Optional<List<Guard>> guardsAt(Position place) {
+    if (guardsSeen > MOST_GUARDS) {
+      found.add(notWorkedOut("everything that is read has a value"));
+      return Optional.empty();
+    }
+    List<Guard> guards = place.allGuards().stream().flatMap(guard -> guard.parts().stream()).toList();
+    guardsSeen += guards.size();
+    return Optional.of(guards);
   }
 
   private void warnOfUnset(

@@ -1,5 +1,7 @@
 package io.cutcheck.query.fit;
 
+import java.util.Optional;
+import java.util.function.Supplier;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
@@ -13,7 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds the processes on which a query reads a variable that has no value. It respects the filters
- * and conditions around the read, which is how users leave such processes out.
+ * and conditions around the read, which is how users leave such processes out. Those are asked for only
+ * if some process lacks the variable, and whoever then withholds them must say so.
  */
 record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
   /**
@@ -29,13 +32,13 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
   }
 
   /** The processes that are read and never set the variable. */
-  Reached neverSet(Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
+  Reached neverSet(Expr.VariableOf read, ScopedName scope, Supplier<Optional<List<Guard>>> guards) {
     Variable variable = trace.variables().get(read.variable());
     return readAmong(p -> variable.first(p) == variable.first(p + 1), read, scope, guards);
   }
 
   /** The processes that set the variable, but may be read before they first do. */
-  Reached setLate(Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
+  Reached setLate(Expr.VariableOf read, ScopedName scope, Supplier<Optional<List<Guard>>> guards) {
     Variable variable = trace.variables().get(read.variable());
     int earliest =
         switch (read.state()) {
@@ -54,18 +57,18 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
   }
 
   private Reached readAmong(
-      IntPredicate lacks, Expr.VariableOf read, ScopedName scope, List<Guard> guards) {
+      IntPredicate lacks, Expr.VariableOf read, ScopedName scope, Supplier<Optional<List<Guard>>> guards) {
     BitSet lacking = new BitSet();
     IntStream.of(schema.processes(read.state(), scope)).filter(lacks).forEach(lacking::set);
     ScopedName chooser = ScopedName.origin(read.state(), scope).chooser();
     if (chooser == null || lacking.isEmpty()) {
       return Reached.surely(lacking);
     }
-    List<Guard> relevant =
-        guards.stream()
-            .flatMap(guard -> guard.parts().stream())
-            .filter(part -> part.reads().containsKey(chooser))
-            .toList();
+    Optional<List<Guard>> around = guards.get();
+    if (around.isEmpty()) {
+      return Reached.surely(new BitSet());
+    }
+    List<Guard> relevant = around.get().stream().filter(part -> part.reads().containsKey(chooser)).toList();
     // The guards on this name alone are exact, and leave fewer processes to combine with others.
     List<Guard> own = relevant.stream().filter(part -> part.reads().size() == 1).toList();
     BitSet reached = passing(own, lacking, read, scope);
