@@ -16,7 +16,7 @@ leaves a run ungrouped whatever its report throws; the run's statuses come from 
 
 ## Test
 
-`AnyTextTest`.
+`AnyTextTest`, and `UnreadableReportTest` for the digest.
 
 ## Cost
 

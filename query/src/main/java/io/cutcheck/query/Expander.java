@@ -166,7 +166,8 @@ final class Expander {
     Scope bound = Scope.find(stretch.scope, name);
     Place use = stretch.place(at, at);
     if (called && ReferenceParser.NEVER_HIDDEN.contains(name)
-        || bound == null && BUILT_IN.contains(name)) {
+        || bound == null && BUILT_IN.contains(name)
+        || bound != null && bound.argument == null && isNeverHiddenDomain(stretch.tokens, at)) {
       append(name, use);
     } else if (bound != null && bound.argument == null) {
       append(bound.spelling, use);
@@ -189,6 +190,22 @@ final class Expander {
       throw error(stretch, at, unknown(name, called));
     }
     return at + 1;
+  }
+
+  /** As in 1.0, "for procs in procs for q in procs" ranges over the processes twice. */
+  private static boolean isNeverHiddenDomain(TokenCursor tokens, int at) {
+    if (!tokens.at(at).is("procs") && !tokens.at(at).is("inflight")) {
+      return false;
+    }
+    int before = at - 1;
+    while (before > 0 && (tokens.at(before).is("(") || tokens.at(before).is("pairs"))) {
+      before--;
+    }
+    int after = at + 1;
+    while (tokens.at(after).is(")")) {
+      after++;
+    }
+    return before >= 0 && tokens.at(before).is("in") && !tokens.at(after).is(".") && !tokens.at(after).is("[");
   }
 
   private String unknown(String name, boolean called) {

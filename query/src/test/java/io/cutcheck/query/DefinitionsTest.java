@@ -68,6 +68,9 @@ class DefinitionsTest {
           any(ahead(p) for p in procs)                 @ any((any(p_2.x > p.x for p_2 in procs)) for p in procs)
           any(ahead(p_2) for p in procs for p_2 in procs) @ any((any(p_3.x > p_2.x for p_3 in procs)) for p in procs for p_2 in procs)
           any(named(label) for label in procs)         @ any((label(label_2) == name(label_2)) for label_2 in procs)
+          any(q.x > cap for procs in procs for q in procs) @ any(q.x > 10000 for procs_2 in procs for q in procs)
+          any(on for procs in procs for p, q in pairs(procs) for k in (procs).txn for s in history(procs)) @ any(true for procs_2 in procs for p, q in pairs(procs) for k in (procs_2).txn for s in history(procs_2))
+          any(any(on for m in inflight) for inflight in sent) @ any(any(true for m in inflight) for inflight_2 in sent)
           any(cap.cap > two for cap in procs)          @ any(cap.cap > (1 + 1) for cap in procs)
           any(credits.x > 0 for credits in procs) and on @ any(credits.x > 0 for credits in procs) and true
           any(true for first in history(proc(first)))  @ any(true for first in history(proc("r1")))
