@@ -1,15 +1,15 @@
 package io.cutcheck.check;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.cutcheck.query.fit.Fitter;
-import io.cutcheck.query.meter.SafePoint;
-import java.util.concurrent.CancellationException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.query.Question;
+import io.cutcheck.query.fit.Fitter;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.testkit.RandomRun;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,14 +83,19 @@ class LargeRunWarningsTest {
         () -> {
           throw new CancellationException();
         };
-    assertThatThrownBy(() -> new Fitter(payments().trace()).fit(Question.adHoc("possibly " + JOIN), cancelled))
+    assertThatThrownBy(
+            () -> new Fitter(payments().trace()).fit(Question.adHoc("possibly " + JOIN), cancelled))
         .isInstanceOf(CancellationException.class);
   }
 
   @Test
   void eachOfManyStringsIsLookedFor() {
     String kinds = "\"commit\", ".repeat(5_000);
-    assertThat(warnings("any(m.amount < 0 and m.kind in [" + kinds + "\"amount\", \"prepare\"] for m in sent)"))
+    assertThat(
+            warnings(
+                "any(m.amount < 0 and m.kind in ["
+                    + kinds
+                    + "\"amount\", \"prepare\"] for m in sent)"))
         .singleElement()
         .asString()
         .contains("is never \"amount\"");

@@ -205,7 +205,10 @@ final class Expander {
     while (tokens.at(after).is(")")) {
       after++;
     }
-    return before >= 0 && tokens.at(before).is("in") && !tokens.at(after).is(".") && !tokens.at(after).is("[");
+    return before >= 0
+        && tokens.at(before).is("in")
+        && !tokens.at(after).is(".")
+        && !tokens.at(after).is("[");
   }
 
   private String unknown(String name, boolean called) {

@@ -1,8 +1,5 @@
 package io.cutcheck.query.fit;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.trace.Field;
@@ -10,7 +7,10 @@ import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -63,7 +63,9 @@ final class EmptyReads {
       return ValueBounds.of(IntStream.of(schema.processes(state, scope)).noneMatch(owners::get));
     }
     return selectsOnlyOthers(
-        new ColumnRead(chooser, origin.reference().getClass(), name), filters, () -> owners.get(ScopedName.process(state, scope, trace)));
+        new ColumnRead(chooser, origin.reference().getClass(), name),
+        filters,
+        () -> owners.get(ScopedName.process(state, scope, trace)));
   }
 
   /** Whether the message is only ever one without this field. */
@@ -72,13 +74,18 @@ final class EmptyReads {
     ScopedName message = scope.find(read.message());
     return schema.isDeclaredUnset(read.field())
         ? ValueBounds.FALSE
-        : selectsOnlyOthers(new ColumnRead(message, read.getClass(), read.field()), filters, () -> field.isOn(message.subject));
+        : selectsOnlyOthers(
+            new ColumnRead(message, read.getClass(), read.field()),
+            filters,
+            () -> field.isOn(message.subject));
   }
 
-  private ValueBounds selectsOnlyOthers(ColumnRead read, List<Guard> filters, BooleanSupplier hasColumn) {
+  private ValueBounds selectsOnlyOthers(
+      ColumnRead read, List<Guard> filters, BooleanSupplier hasColumn) {
     return known
         .computeIfAbsent(filters, _ -> new HashMap<>())
-        .computeIfAbsent(read, _ -> selectsOnlyOthers(read.chooser(), read.column(), filters, hasColumn));
+        .computeIfAbsent(
+            read, _ -> selectsOnlyOthers(read.chooser(), read.column(), filters, hasColumn));
   }
 
   /** Filters that select nothing at all have a warning of their own. */

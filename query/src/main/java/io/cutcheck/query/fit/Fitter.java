@@ -58,8 +58,7 @@ public final class Fitter {
       return new Fit(query, Optional.of(query.source().locate(e)), List.of(), List.of());
     }
     List<String> warnings = new ArrayList<>(SelfContradictions.in(query));
-    var found =
-        QueryWarnings.about(query, schema, columns, safePoint);
+    var found = QueryWarnings.about(query, schema, columns, safePoint);
     warnings.addAll(found.warnings());
     if (trace.events().count() == 0) {
       warnings.add("this run has no events, so only its initial state was checked");

@@ -1,9 +1,5 @@
 package io.cutcheck.query.fit;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Optional;
-import it.unimi.dsi.fastutil.ints.IntList;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Envelope;
 import io.cutcheck.trace.Field;
@@ -11,9 +7,13 @@ import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -98,7 +98,10 @@ final class OccurringStrings {
   private StringSource sourceOf(Expr read, ScopedName scope) {
     return read instanceof Expr.FieldOf it
         ? new StringSource(read.getClass(), Optional.of(it.field()), IntList.of())
-        : new StringSource(read.getClass(), read.column(), IntList.of(schema.processes(read.states().getFirst(), scope)));
+        : new StringSource(
+            read.getClass(),
+            read.column(),
+            IntList.of(schema.processes(read.states().getFirst(), scope)));
   }
 
   private boolean isEndOfAMessage(Envelope end, int process) {

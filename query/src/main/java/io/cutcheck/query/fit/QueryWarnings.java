@@ -1,8 +1,5 @@
 package io.cutcheck.query.fit;
 
-import io.cutcheck.query.meter.SafePoint;
-import java.util.HashSet;
-import java.util.Optional;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -17,13 +14,16 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.SpellingHint;
 import io.cutcheck.query.fit.UnsetReads.Reached;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -89,7 +89,8 @@ final class QueryWarnings {
     this.emptyReads = new EmptyReads(schema, trace, evaluator);
   }
 
-  static QueryWarnings about(Query query, RunSchema schema, ColumnBounds columns, SafePoint safePoint) {
+  static QueryWarnings about(
+      Query query, RunSchema schema, ColumnBounds columns, SafePoint safePoint) {
     QueryWarnings warnings = new QueryWarnings(query, schema, columns, safePoint);
     warnings.visit(query.predicate(), new Position(null, List.of(), null, List.of(), false));
     return warnings;
@@ -324,7 +325,8 @@ final class QueryWarnings {
       found.add(notWorkedOut("everything that is read has a value"));
       return Optional.empty();
     }
-    List<Guard> guards = place.allGuards().stream().flatMap(guard -> guard.parts().stream()).toList();
+    List<Guard> guards =
+        place.allGuards().stream().flatMap(guard -> guard.parts().stream()).toList();
     guardsSeen += guards.size();
     return Optional.of(guards);
   }

@@ -1,7 +1,5 @@
 package io.cutcheck.query.fit;
 
-import java.util.Optional;
-import java.util.function.Supplier;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
@@ -9,14 +7,16 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Finds the processes on which a query reads a variable that has no value. It respects the filters
- * and conditions around the read, which is how users leave such processes out. Those are asked for only
- * if some process lacks the variable, and whoever then withholds them must say so.
+ * and conditions around the read, which is how users leave such processes out. Those are asked for
+ * only if some process lacks the variable, and whoever then withholds them must say so.
  */
 record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
   /**
@@ -57,7 +57,10 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
   }
 
   private Reached readAmong(
-      IntPredicate lacks, Expr.VariableOf read, ScopedName scope, Supplier<Optional<List<Guard>>> guards) {
+      IntPredicate lacks,
+      Expr.VariableOf read,
+      ScopedName scope,
+      Supplier<Optional<List<Guard>>> guards) {
     BitSet lacking = new BitSet();
     IntStream.of(schema.processes(read.state(), scope)).filter(lacks).forEach(lacking::set);
     ScopedName chooser = ScopedName.origin(read.state(), scope).chooser();
@@ -68,7 +71,8 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
     if (around.isEmpty()) {
       return Reached.surely(new BitSet());
     }
-    List<Guard> relevant = around.get().stream().filter(part -> part.reads().containsKey(chooser)).toList();
+    List<Guard> relevant =
+        around.get().stream().filter(part -> part.reads().containsKey(chooser)).toList();
     // The guards on this name alone are exact, and leave fewer processes to combine with others.
     List<Guard> own = relevant.stream().filter(part -> part.reads().size() == 1).toList();
     BitSet reached = passing(own, lacking, read, scope);

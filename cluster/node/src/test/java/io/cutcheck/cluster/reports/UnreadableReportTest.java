@@ -35,20 +35,25 @@ class UnreadableReportTest {
   void itsRunStillFails() throws Exception {
     assertThat(Report.parse(REPORT).verdicts()).as("only its reason is unreadable").hasSize(1);
     Class<?>[] type = {RunStore.class};
-    var store = (RunStore) Proxy.newProxyInstance(type[0].getClassLoader(), type, (_, _, _) -> REPORT);
+    var store =
+        (RunStore) Proxy.newProxyInstance(type[0].getClassLoader(), type, (_, _, _) -> REPORT);
     SimulatedCluster.play(
         0,
         cluster -> {
           Catalog catalog = cluster.start("a", "").catalog();
           catalog.open();
-          var run = new RunRecord(Sha256.of(new byte[1]), List.of("a"), List.of("night"), 1, 1, 1, true, "", 0, 1);
+          var run =
+              new RunRecord(
+                  Sha256.of(new byte[1]), List.of("a"), List.of("night"), 1, 1, 1, true, "", 0, 1);
           catalog.change(catalog.runs().read("r")).put(run).commit();
           var check = new CheckRecord(null, null, Sha256.of(REPORT), "h", false);
           catalog.change(catalog.runs().read("r")).add(new CheckId("r", "s"), check).commit();
           var publisher = new VerdictPublisher(catalog, store, new SimpleMeterRegistry());
           var suite = new NamedSuite("s", "s", Suite.parse("[q]\nquery = 'possibly true'"));
 
-          var counted = new DigestBuilder(catalog, publisher, Clock.SYSTEM).accumulate("night", suite, 1, Duration.ofMinutes(1));
+          var counted =
+              new DigestBuilder(catalog, publisher, Clock.SYSTEM)
+                  .accumulate("night", suite, 1, Duration.ofMinutes(1));
 
           assertThat(counted.results("night", "s").failed()).isOne();
         });
