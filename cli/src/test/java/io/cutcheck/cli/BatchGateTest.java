@@ -4,7 +4,9 @@ import static io.cutcheck.cli.Ran.cutcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ class BatchGateTest {
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = TestCluster.up(folder.resolve("cluster"), 1);
+    cluster = TestCluster.up(folder.resolve("cluster"), 1, "--max-log-bytes=20000");
     api = cluster.api(0);
   }
 
@@ -70,6 +72,21 @@ class BatchGateTest {
     assertThat(junit).content().contains("<error");
 
     assertThat(submit(suite, "gate-2", run("gate-b"), GATE).exit()).as("mended").isZero();
+  }
+
+  @Test
+  void norDoesOneWithARunThatWasTooLargeToBeRead() throws Exception {
+    Path suite = suite("large", "x");
+    submit(suite, "large-1", run("large-a"));
+    byte[] tar = new byte[20_001];
+    api.put("/v1/runs/large-b?batch=large-1", tar).is(422);
+    var streamed = BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(tar));
+    api.send("PUT", "/v1/runs/large-c?batch=large-1", streamed).is(422);
+
+    Ran gate = submit(suite, "large-1");
+
+    assertThat(gate.exit()).isEqualTo(2);
+    assertThat(gate.out()).contains("large-b", "large-c", "too_large");
   }
 
   @Test

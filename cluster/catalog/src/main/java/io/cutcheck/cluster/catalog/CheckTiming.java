@@ -8,21 +8,22 @@ import java.util.Optional;
 /**
  * When a run got a check, beside when it joined a batch. A check belongs to its run, so for a run
  * that several batches share, this is the only sign of whose it is that nodes of every version
- * leave. The times are those of the znodes, and so after a rebuild they are all the same.
+ * leave. The times are the numbers of the catalog's transactions, so no clock matters, but after a
+ * rebuild they are all the same.
  *
  * @param batches all that the run is in
- * @param nextJoinedMillis when it joined the batch after this one, or the largest value
+ * @param nextJoinedAt when it joined the batch after this one, or the largest value
  */
 public record CheckTiming(
-    String run, List<String> batches, long askedMillis, long joinedMillis, long nextJoinedMillis) {
+    String run, List<String> batches, long askedAt, long joinedAt, long nextJoinedAt) {
   /** Whether the run had the check before it joined the batch. */
   public boolean isEarlier() {
-    return askedMillis < joinedMillis;
+    return askedAt < joinedAt;
   }
 
   /** Whether the run got the check only when it was in a later batch too. */
   public boolean isLater() {
-    return askedMillis >= nextJoinedMillis;
+    return askedAt >= nextJoinedAt;
   }
 
   /** Of those of these runs that are in another batch too, or have been. */
@@ -39,7 +40,7 @@ public record CheckTiming(
       paths.add(CatalogPaths.member(next, run.name()));
     }
     List<Long> times =
-        catalog.znodes().readAll(paths).stream().map(CheckTiming::createdMillis).toList();
+        catalog.znodes().readAll(paths).stream().map(CheckTiming::createdAt).toList();
     var timings = new ArrayList<CheckTiming>();
     for (int i = 0; i < shared.size(); i++) {
       List<String> batches = shared.get(i).record().batches();
@@ -57,7 +58,7 @@ public record CheckTiming(
         && run.record().batches().size() + run.record().annotations().leftBatches().size() > 1;
   }
 
-  private static long createdMillis(Optional<Znode> znode) {
-    return znode.map(Znode::createdMillis).orElse(Long.MAX_VALUE);
+  private static long createdAt(Optional<Znode> znode) {
+    return znode.map(Znode::created).orElse(Long.MAX_VALUE);
   }
 }

@@ -43,14 +43,13 @@ public final class SuiteBindingTable {
     return find(batch + SEPARATOR + suite).map(Binding::stored);
   }
 
-  /** The versions to which any of these names is bound, each with the time since when. */
-  public Map<String, Long> boundSinceMillis(String batch, List<String> suites) throws Unavailable {
+  /** The versions to which any of these names is bound, each with the transaction that did it. */
+  public Map<String, Long> boundSince(String batch, List<String> suites) throws Unavailable {
     var since = new HashMap<String, Long>();
     znodes.readAll(suites.stream().map(suite -> path(batch + SEPARATOR + suite)).toList()).stream()
         .flatMap(Optional::stream)
         .forEach(
-            znode ->
-                since.merge(znode.as(Binding.class).stored(), znode.createdMillis(), Math::max));
+            znode -> since.merge(znode.as(Binding.class).stored(), znode.created(), Math::max));
     return since;
   }
 

@@ -14,6 +14,7 @@ import io.cutcheck.cluster.upload.StateOnArrival;
 import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.cluster.upload.UploadRouter;
+import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.util.List;
@@ -64,7 +65,7 @@ public final class UploadRoutes {
     Map<String, String> tags = call.tags();
     String likely = asked == null ? null : lookup.likelySuite(asked, batch).storedName();
     if (call.length() > mostTarBytes) {
-      throw tooLarge(run);
+      throw rejectedUnread(call, run, batch, tooLarge());
     }
     var found = StateOnArrival.read(lookup.catalog(), run, likely, call.arrival());
     if (!uploads.tryAcquire()) {
@@ -72,7 +73,7 @@ public final class UploadRoutes {
     }
     UploadReceipt receipt;
     String reportName;
-    try (ReceivedUpload received = receive(call, run)) {
+    try (ReceivedUpload received = receive(call)) {
       stages.end(Stage.RECEIVING, arrivedAt);
       // Only now is the name bound in the batch, since a late call must not do that either.
       String suite =
@@ -90,7 +91,9 @@ public final class UploadRoutes {
       receipt = call.store(CallIntent.upload(run, batch), () -> router.accept(upload, received));
     } catch (TooLarge e) {
       call.drainUpTo(0);
-      throw tooLarge(run);
+      throw rejectedUnread(call, run, batch, tooLarge());
+    } catch (RejectedRun e) {
+      throw rejectedUnread(call, run, batch, e);
     } finally {
       uploads.release();
     }
@@ -112,7 +115,7 @@ public final class UploadRoutes {
   }
 
   /** The request's body or, with {@code from}, what lies there. */
-  private ReceivedUpload receive(HttpCall call, String run) throws IOException {
+  private ReceivedUpload receive(HttpCall call) throws IOException, RejectedRun {
     Optional<S3Location> from = SourceRoutes.location(call, "from");
     if (from.isEmpty()) {
       return store.scratch().upload(call.body(), mostTarBytes);
@@ -126,23 +129,33 @@ public final class UploadRoutes {
           .orElseThrow(() -> HttpProblem.notFound("tar or folder of logs at " + from.get()));
     } catch (SourceBuckets.NotAllowed e) {
       throw new HttpProblem(403, e.getMessage());
-    } catch (RejectedRun e) {
-      throw rejected(run, UploadReceipt.rejected(run, e));
     }
   }
 
-  private static HttpProblem rejected(String run, UploadReceipt receipt) {
-    return rejected(run, receipt.problems().path(0).path("message").asText())
-        .with("rejected", receipt.problems());
+  /** For logs that get no further than this. Their batch hears of them as of any others. */
+  private HttpProblem rejectedUnread(HttpCall call, String run, String batch, RejectedRun why)
+      throws IOException {
+    UploadReceipt receipt = UploadReceipt.rejected(run, why);
+    if (batch != null) {
+      call.store(
+          CallIntent.upload(run, batch),
+          () -> {
+            router.recordRejection(run, batch, receipt);
+            return null;
+          });
+    }
+    return rejected(run, receipt);
   }
 
-  private HttpProblem tooLarge(String run) {
+  private RejectedRun tooLarge() {
     String message = "the tar is longer than " + mostTarBytes + " bytes";
-    return rejected(run, message)
-        .with("rejected", List.of(Map.of("code", "too_large", "message", message)));
+    return new RejectedRun(List.of(new Problem(Problem.Code.TOO_LARGE, message, null, 0)));
   }
 
-  private static HttpProblem rejected(String run, String why) {
-    return new HttpProblem(422, "the logs are rejected: " + why).with("run", run);
+  private static HttpProblem rejected(String run, UploadReceipt receipt) {
+    String why = receipt.problems().path(0).path("message").asText();
+    return new HttpProblem(422, "the logs are rejected: " + why)
+        .with("run", run)
+        .with("rejected", receipt.problems());
   }
 }

@@ -32,9 +32,9 @@ public final class BatchHistory {
   /**
    * A version of the suite, by which some of a night's runs count.
    *
-   * @param askedMillis when it was asked of the batch by name, or zero
+   * @param askedAt the transaction in which it was asked of the batch by name, or zero
    */
-  record NightVersion(NamedSuite suite, long askedMillis) {}
+  record NightVersion(NamedSuite suite, long askedAt) {}
 
   private record Key(Class<?> type, String batch, List<String> versions) {}
 
@@ -115,7 +115,7 @@ public final class BatchHistory {
     return reused(
         NightFailures.class,
         batch,
-        versions.stream().map(it -> it.suite().displayName() + " " + it.askedMillis()).toList(),
+        versions.stream().map(it -> it.suite().displayName() + " " + it.askedAt()).toList(),
         night -> night.unread() == 0,
         open -> count(batch.name(), versions, patience, open));
   }
@@ -154,7 +154,7 @@ public final class BatchHistory {
     var later = new HashSet<String>();
     for (var timing : CheckTiming.ofShared(catalog, batch, read.suite().storedName(), runs)) {
       if (timing.isLater()
-          && timing.nextJoinedMillis() > Math.max(timing.joinedMillis(), version.askedMillis())) {
+          && timing.nextJoinedAt() > Math.max(timing.joinedAt(), version.askedAt())) {
         later.add(timing.run());
       }
     }

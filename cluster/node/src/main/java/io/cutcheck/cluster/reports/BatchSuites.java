@@ -67,7 +67,10 @@ public record BatchSuites(Catalog catalog) {
         .toList();
   }
 
-  /** Those of these versions that were asked of the batch by name, each with the time. */
+  /**
+   * Those of these versions that were asked of the batch by name, each with the transaction that
+   * did it.
+   */
   Map<String, Long> bound(String batch, Collection<String> stored) throws Unavailable {
     List<String> names =
         stored.stream()
@@ -75,7 +78,7 @@ public record BatchSuites(Catalog catalog) {
             .flatMap(version -> Stream.of(version.suite(), version.exactName()))
             .distinct()
             .toList();
-    Map<String, Long> bound = catalog.bindings().boundSinceMillis(batch, names);
+    Map<String, Long> bound = catalog.bindings().boundSince(batch, names);
     bound.keySet().retainAll(Set.copyOf(stored));
     return bound;
   }

@@ -94,13 +94,17 @@ public final class UploadRouter {
     metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
     LOG.info("upload of {}, {} bytes: {}", upload.run(), received.bytes(), outcome);
     if (receipt.kind() == UploadReceipt.Kind.REJECTED && upload.batch() != null) {
-      ObjectNode first = receipt.problems().get(0).deepCopy();
-      first.remove("cycle");
-      first.put("message", "%.300s".formatted(first.path("message").asText()));
-      var rejected = new Rejected(upload.run(), first, catalog.clock().now());
-      catalog.batches().reject(upload.batch(), rejected);
+      recordRejection(upload.run(), upload.batch(), receipt);
     }
     return receipt;
+  }
+
+  /** Tells the batch, which must not pass without that run. */
+  public void recordRejection(String run, String batch, UploadReceipt receipt) throws Unavailable {
+    ObjectNode first = receipt.problems().get(0).deepCopy();
+    first.remove("cycle");
+    first.put("message", "%.300s".formatted(first.path("message").asText()));
+    catalog.batches().reject(batch, new Rejected(run, first, catalog.clock().now()));
   }
 
   private UploadReceipt route(UploadRequest upload, ReceivedUpload received)

@@ -116,6 +116,10 @@ public final class S3Bucket implements Bucket {
     readPages(
         listing(prefix).build(),
         page -> {
+          if (page.contents().stream()
+              .anyMatch(object -> object.size() == null || object.lastModified() == null)) {
+            throw noListing(prefix);
+          }
           for (S3Object object : page.contents()) {
             visitor.visit(
                 new ObjectInfo(relative(object.key()), object.size(), object.lastModified()));
@@ -149,9 +153,7 @@ public final class S3Bucket implements Bucket {
       if (!answers(page, request)
           || page.contents().stream().map(S3Object::key).anyMatch(previous::contains)
           || page.isTruncated() && !tokens.add(page.nextContinuationToken())) {
-        throw new Unavailable(
-            "can't list %s/%s: the answer is no listing, or that of something else"
-                .formatted(folder, prefix));
+        throw noListing(prefix);
       }
       if (!reader.read(page) || !page.isTruncated()) {
         return;
@@ -161,14 +163,18 @@ public final class S3Bucket implements Bucket {
     }
   }
 
+  private Unavailable noListing(String prefix) {
+    return new Unavailable(
+        "can't list %s/%s: the answer is no listing, or that of something else"
+            .formatted(folder, prefix));
+  }
+
   /** A listing has no checksum, and the SDK makes an empty one of any other body, or of none. */
   private static boolean answers(ListObjectsV2Response page, ListObjectsV2Request request) {
     return page.isTruncated() != null
         && (!page.isTruncated() || page.nextContinuationToken() != null)
         && (page.prefix() == null || page.prefix().equals(request.prefix()))
-        && keys(page).allMatch(key -> key != null && key.startsWith(request.prefix()))
-        && page.contents().stream()
-            .allMatch(object -> object.size() != null && object.lastModified() != null);
+        && keys(page).allMatch(key -> key != null && key.startsWith(request.prefix()));
   }
 
   private static Stream<String> keys(ListObjectsV2Response page) {
