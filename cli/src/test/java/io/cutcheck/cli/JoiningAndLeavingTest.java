@@ -62,6 +62,21 @@ class JoiningAndLeavingTest {
   }
 
   @Test
+  void aNodeLeavesWhileItCanStoreNothingAndThenReturns() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
+      Path scratch = cluster.node(2).data().resolve("tmp");
+      Path away = Files.move(scratch, folder.resolve("away"));
+
+      Eventually.holds("it to leave", () -> !isMember(cluster, 2));
+      assertThat(cluster.api(2).get("/readyz").is(503).text()).contains("can't write");
+
+      Files.move(away, scratch);
+      cluster.awaitReady(2);
+      Sample.of(folder, "later", 1).upload(cluster.api(2)).assertIntact(cluster.api(0));
+    }
+  }
+
+  @Test
   void aNodeThatIsToldToStopFinishesOrGivesAwayItsChecks() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 3, "--cores", "1")) {
       Sample run = Sample.of(folder, "run", Recipe.of(1, 16, 300_000)).upload(cluster.api(0));

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.http.ArrivalClock;
 import io.cutcheck.cluster.http.BatchRoutes;
@@ -17,6 +18,7 @@ import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.IssueRoutes;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PageRoutes;
+import io.cutcheck.cluster.http.PeerGuard;
 import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.RecoveryRoutes;
@@ -31,6 +33,7 @@ import io.cutcheck.cluster.jobs.PinAndDeleteService;
 import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.reports.IssueService;
 import io.cutcheck.cluster.s3.S3Service;
@@ -53,10 +56,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Deque;
@@ -94,18 +94,20 @@ public final class Node implements AutoCloseable {
   public Node(NodeSettings settings) throws IOException {
     this.settings = settings;
     try {
-      lock(settings.data());
+      own(DataFolder.claim(settings.data()));
       ZstdLibrary.load(settings.data());
       coordination = own(Coordination.connect(settings.place()));
-      disk = new DiskWatchdog(settings.data().resolve("probe"), coordination::setMember);
       tasks = own(new BackgroundTasks());
       catalog = new Catalog(coordination.tree(), tasks.clock());
-      peers = new Peers(coordination, new HttpTransport(settings.place().credentials()), tasks);
+      peers =
+          new Peers(
+              coordination, new HttpTransport(settings.place().credentials(), coordination), tasks);
       s3 =
           settings.s3().isUsed()
               ? Optional.of(own(new S3Service(settings.s3().endpoint())))
               : Optional.empty();
       store = openStore();
+      disk = new DiskWatchdog(settings.data().resolve("probe"), store, coordination::setMember);
       jobs =
           NodeServices.create(
               settings.jobs(),
@@ -185,16 +187,16 @@ public final class Node implements AutoCloseable {
             issues,
             settings.place().url())
         .addTo(routes);
+    routes.guardPeers(new PeerGuard(peers));
     new PeerRoutes(store, jobs).addTo(routes);
 
     new SearchRoutes(jobs.searches()).addTo(routes);
-    // With a bucket, runs have no copies on nodes.
-    int copies = store.isShared() ? 0 : settings.store().copies();
-    new DrainRoutes(catalog, peers, Math.max(1, copies)).addTo(routes);
+    new DrainRoutes(catalog, peers, () -> Math.max(1, store.copies())).addTo(routes);
     var rebuilder =
         new CatalogRebuilder(catalog, peers, store.rebuildSource(), Node::describeTrace);
     new RecoveryRoutes(catalog, rebuilder, store.scratch()).addTo(routes);
-    new ClusterRoutes(catalog, peers, coordination, copies, this::obstacle, this::status, metrics)
+    new ClusterRoutes(
+            catalog, peers, coordination, store::copies, this::obstacle, this::status, metrics)
         .addTo(routes);
   }
 
@@ -203,6 +205,7 @@ public final class Node implements AutoCloseable {
     persist(this::openCatalog);
     store.start();
     own(jobs.start(tasks));
+    persist(this::requireOwnAddress);
     persist(store::catchUp);
     persist(() -> jobs.warmUp().start(tasks));
     readiness.open();
@@ -214,6 +217,21 @@ public final class Node implements AutoCloseable {
   public void handOver() throws InterruptedException {
     readiness.block("this node is stopping");
     new Handover(jobs, tasks.clock()).run();
+  }
+
+  /** The other may be this node's last life under another name, whose session will soon end. */
+  private void requireOwnAddress() throws Unavailable {
+    if (peers.self().rivalAmong(peers.all()).orElse(null) instanceof Member rival) {
+      String reason =
+          "the member "
+              + rival.id()
+              + " has this node's address, "
+              + rival.url()
+              + ". Unless it has just stopped, give each node a --host by which the others reach"
+              + " it";
+      readiness.block(reason);
+      throw new Unavailable(reason);
+    }
   }
 
   private void openCatalog() throws IOException {
@@ -291,8 +309,8 @@ public final class Node implements AutoCloseable {
   }
 
   private Optional<String> obstacle() {
-    if (disk.isHung()) {
-      return Optional.of("this node's disk hangs");
+    if (disk.fault().orElse(null) instanceof String fault) {
+      return Optional.of(fault);
     }
     return coordination.ready()
         ? readiness.obstacle()
@@ -328,15 +346,6 @@ public final class Node implements AutoCloseable {
               new Random().nextLong()));
     } catch (RejectedRun notLogs) {
       return Optional.empty();
-    }
-  }
-
-  /** A second process on this folder would take the first one's uploads for leftovers. */
-  private void lock(Path data) throws IOException {
-    Path file = Files.createDirectories(data).resolve("lock");
-    var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (own(channel).tryLock() == null) {
-      throw new IOException("another node is using " + data);
     }
   }
 

@@ -43,7 +43,8 @@ public record LoneStore(Coordination coordination, Catalog catalog, ReplicatedSt
   }
 
   public static Peers peers(Coordination coordination) {
-    return new Peers(coordination, new HttpTransport(Optional.empty()), new BackgroundTasks());
+    return new Peers(
+        coordination, new HttpTransport(Optional.empty(), coordination), new BackgroundTasks());
   }
 
   public String self() {

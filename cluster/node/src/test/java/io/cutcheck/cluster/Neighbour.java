@@ -11,6 +11,7 @@ import io.cutcheck.cluster.coordination.CoordinationOptions;
 import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.NodeStatus;
+import io.cutcheck.cluster.http.PeerGuard;
 import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.Routes;
@@ -82,12 +83,13 @@ public final class Neighbour implements AutoCloseable {
             metrics,
             new BackgroundTasks());
     var real = new Routes();
+    real.guardPeers(new PeerGuard(peers));
     new PeerRoutes(store, jobs).addTo(real);
     new ClusterRoutes(
             catalog,
             peers,
             coordination,
-            3,
+            store::copies,
             Optional::empty,
             () -> NodeStatus.of(true, coordination, store, jobs),
             metrics)

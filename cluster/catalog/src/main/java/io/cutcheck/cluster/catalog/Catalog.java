@@ -211,6 +211,10 @@ public final class Catalog {
     return new DrainTable(znodes);
   }
 
+  public TermsTable terms() {
+    return new TermsTable(znodes);
+  }
+
   public CatalogArchive archive() {
     return new CatalogArchive(this);
   }

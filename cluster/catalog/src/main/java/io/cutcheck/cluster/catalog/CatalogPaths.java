@@ -22,6 +22,7 @@ final class CatalogPaths {
   static final String BARRIER = "/barrier";
   static final String ID = "/id";
   static final String DRAINING = "/draining";
+  static final String TERMS = "/terms";
   static final String STORE = "/store";
   static final String BUCKET_MARK = "/bucket-mark";
   static final String TOMBSTONES = "/deleted";

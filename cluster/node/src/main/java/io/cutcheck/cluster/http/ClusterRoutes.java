@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** The state of the cluster and of this node: for people, probes and Prometheus. */
@@ -24,7 +25,7 @@ public record ClusterRoutes(
     Catalog catalog,
     Peers peers,
     Coordination coordination,
-    int copies,
+    IntSupplier copies,
     Supplier<Optional<String>> obstacle,
     Supplier<NodeStatus> status,
     PrometheusMeterRegistry metrics) {
@@ -86,7 +87,8 @@ public record ClusterRoutes(
                 "set_aside", heard.values().stream().mapToInt(NodeStatus::setAside).max().orElse(0))
             .put("jobs", heard.values().stream().mapToInt(NodeStatus::jobs).sum())
             .putPOJO("alarms", alarms)
-            .putPOJO("replicas", ReplicaHealth.of(copies, runs, heard.values(), unheard));
+            .putPOJO(
+                "replicas", ReplicaHealth.of(copies.getAsInt(), runs, heard.values(), unheard));
     call.reply(200, answer);
   }
 

@@ -11,11 +11,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** {@code /v1/cluster/drain}: moving all runs off some nodes, so that those can go together. */
-public record DrainRoutes(Catalog catalog, Peers peers, int copies) {
+public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
   private static final int MOST_BYTES = 1 << 20;
   private static final String PATH = "/v1/cluster/drain";
 
@@ -40,9 +41,10 @@ public record DrainRoutes(Catalog catalog, Peers peers, int copies) {
           after.addAll(nodes);
           long staying =
               peers.all().stream().filter(member -> !after.contains(member.id())).count();
-          if (staying < copies) {
+          if (staying < copies.getAsInt()) {
             throw new HttpProblem(
-                409, "only " + staying + " nodes would stay, and " + copies + " are needed");
+                409,
+                "only " + staying + " nodes would stay, and " + copies.getAsInt() + " are needed");
           }
           return after;
         });

@@ -27,6 +27,12 @@ public final class Routes {
   private final Semaphore listings = new Semaphore(16, true);
   private final Semaphore walks = new Semaphore(8, true);
   private final List<Route> routes = new ArrayList<>();
+  private Handler peerGuard = _ -> {};
+
+  /** The guard sees every call between nodes first, and may refuse it. */
+  public void guardPeers(Handler guard) {
+    peerGuard = guard;
+  }
 
   /** A GET that needs no token. */
   public void open(String pattern, Handler handler) {
@@ -77,7 +83,14 @@ public final class Routes {
 
   /** A call between nodes. Its pattern starts with {@code /peer/}. */
   public void peer(String method, String pattern, Handler handler) {
-    add(method, pattern, Role.PEER, handler);
+    add(
+        method,
+        pattern,
+        Role.PEER,
+        call -> {
+          peerGuard.handle(call);
+          handler.handle(call);
+        });
   }
 
   public void add(String method, String pattern, Role role, Handler handler) {

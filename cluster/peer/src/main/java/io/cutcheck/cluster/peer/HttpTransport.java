@@ -1,13 +1,17 @@
 package io.cutcheck.cluster.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.security.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
@@ -16,14 +20,22 @@ import javax.net.ssl.SSLSocketFactory;
 /**
  * Calls peers over HTTP or HTTPS. The JDK's blocking client has a timeout on every read, which its
  * newer one lacks, and it needs no more because large bodies are only ever pulled.
+ *
+ * <p>An address may lead to another node than the member that gave it, even to the caller. So a
+ * call names the node that it is meant for, and an answer the node that it comes from.
  */
 public final class HttpTransport implements Transport {
+  public static final String TO = "Cutcheck-To";
+  public static final String FROM = "Cutcheck-From-Node";
+
   private static final int CONNECT_MILLIS = 2000;
 
+  private final Membership membership;
   private final String authorization;
   private final SSLSocketFactory tls;
 
-  public HttpTransport(Optional<Credentials> credentials) {
+  public HttpTransport(Optional<Credentials> credentials, Membership membership) {
+    this.membership = membership;
     authorization = credentials.map(c -> "Bearer " + c.token(Role.PEER)).orElse(null);
     tls = credentials.map(c -> c.tls().getSocketFactory()).orElse(null);
   }
@@ -38,6 +50,7 @@ public final class HttpTransport implements Transport {
       secure.setSSLSocketFactory(tls);
       secure.setRequestProperty("Authorization", authorization);
     }
+    connection.setRequestProperty(TO, nameOf(peer));
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout((int) Math.min(CONNECT_MILLIS, silence.toMillis()));
     connection.setReadTimeout((int) silence.toMillis());
@@ -48,14 +61,32 @@ public final class HttpTransport implements Transport {
       }
     }
     int status = connection.getResponseCode();
+    if (!isFrom(peer, connection.getHeaderField(FROM))) {
+      connection.disconnect();
+      throw new ConnectException(
+          "another node may be answering at "
+              + peer.url()
+              + "; each needs an address of its own (--host, --port)");
+    }
     if (status >= 300) {
       try (InputStream in = connection.getErrorStream()) {
         throw new ErrorReply(
-            in == null ? "HTTP " + status : HttpJson.MAPPER.readTree(in).path("detail").asText());
+            in == null ? "HTTP " + status : HttpJson.MAPPER.readTree(in).path("detail").asText(),
+            status == HttpURLConnection.HTTP_NOT_FOUND);
       }
     }
     try (InputStream in = connection.getInputStream()) {
       return reader.read(in);
     }
+  }
+
+  /** A node's id as a header's value. */
+  public static String nameOf(Member node) {
+    return URLEncoder.encode(node.id(), UTF_8);
+  }
+
+  /** Older versions give no name, and are believed only at an address that no other member has. */
+  private boolean isFrom(Member peer, String name) {
+    return name == null ? peer.rivalAmong(membership.list()).isEmpty() : name.equals(nameOf(peer));
   }
 }

@@ -13,8 +13,16 @@ public interface Transport {
 
   /** The peer is alive, and answered with an error. */
   final class ErrorReply extends IOException {
-    public ErrorReply(String message) {
+    private final boolean unknownCall;
+
+    public ErrorReply(String message, boolean unknownCall) {
       super(message);
+      this.unknownCall = unknownCall;
+    }
+
+    /** Whether the failure is that of a peer which lacks the call, as an older version does. */
+    public static boolean isUnknownCall(IOException failure) {
+      return failure.getCause() instanceof ErrorReply reply && reply.unknownCall;
     }
   }
 
@@ -22,7 +30,7 @@ public interface Transport {
    * A POST, or a GET if the body is null.
    *
    * @param silence how long the peer may send nothing before the call fails
-   * @throws ConnectException if the peer's port is closed
+   * @throws ConnectException if the peer's port is closed, or another node answers there
    */
   <T> T exchange(Member peer, String path, byte[] body, Duration silence, BodyReader<T> reader)
       throws IOException;

@@ -120,10 +120,15 @@ public final class SimulatedCluster {
 
   /** Starts a process, after killing any earlier one of that node. It has a session at once. */
   public SimulatedNode start(String id, String zone) throws InterruptedException {
+    return start(id, zone, id);
+  }
+
+  /** The same, on a machine that other nodes may share. */
+  public SimulatedNode start(String id, String zone, String machine) throws InterruptedException {
     if (nodes.containsKey(id)) {
       nodes.get(id).kill();
     }
-    nodes.put(id, new SimulatedNode(id, zone, this));
+    nodes.put(id, new SimulatedNode(id, zone, machine, this));
     return nodes.get(id);
   }
 

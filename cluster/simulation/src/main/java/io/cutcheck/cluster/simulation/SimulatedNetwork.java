@@ -26,6 +26,7 @@ public final class SimulatedNetwork {
   private static final Duration RETRANSMISSION = Duration.ofSeconds(1);
   private static final int LONGEST_DELAY_MICROS = 20_000;
   private static final int PACKET_BYTES = 4096;
+  private static final String NO_SUCH_CALL = "there is no such call";
 
   /** A request as an endpoint sees it. */
   private record Delivered(Map<String, String> values, byte[] body)
@@ -132,7 +133,8 @@ public final class SimulatedNetwork {
       throw new IOException("connection reset");
     }
     if (reply.failure() != null) {
-      throw new Transport.ErrorReply(reply.failure().getMessage());
+      throw new Transport.ErrorReply(
+          reply.failure().getMessage(), NO_SUCH_CALL.equals(reply.failure().getMessage()));
     }
     return reply.body();
   }
@@ -153,7 +155,7 @@ public final class SimulatedNetwork {
               null);
         }
       }
-      throw new IOException("there is no such call");
+      throw new IOException(NO_SUCH_CALL);
     } catch (IOException | InterruptedException e) {
       return new Reply(null, new IOException(e.getMessage()));
     }

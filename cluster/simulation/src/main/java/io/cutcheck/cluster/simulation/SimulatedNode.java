@@ -29,7 +29,7 @@ public final class SimulatedNode {
   private boolean paused;
   private boolean killed;
 
-  SimulatedNode(String id, String zone, SimulatedCluster cluster) {
+  SimulatedNode(String id, String zone, String machine, SimulatedCluster cluster) {
     this.id = id;
     scheduler = cluster.scheduler();
     threads =
@@ -39,7 +39,7 @@ public final class SimulatedNode {
     tasks = new BackgroundTasks(scheduler, threads, cluster.random());
     session =
         new SimulatedSession(
-            new Member(id, 0, URI.create("http://" + id), zone, false), this, cluster);
+            new Member(id, 0, URI.create("http://" + machine), zone, false), this, cluster);
     peers = new Peers(session, cluster.network().transportOf(this), tasks);
     catalog = new Catalog(session, scheduler);
     endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));

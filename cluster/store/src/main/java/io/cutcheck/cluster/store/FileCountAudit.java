@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -19,6 +20,8 @@ import org.slf4j.LoggerFactory;
  * join. It costs the catalog nothing.
  */
 final class FileCountAudit {
+  static final String PATH = "/peer/census";
+
   private static final Logger LOG = LoggerFactory.getLogger(FileCountAudit.class);
   private static final int RUNS_AT_ONCE = 5000;
   private static final Duration SILENCE = Duration.ofSeconds(5);
@@ -56,9 +59,31 @@ final class FileCountAudit {
     }
   }
 
+  /**
+   * Those of the nodes that have as many of the run's files as any other. This waits for no disk
+   * and no throttle, and a node that does not answer has none.
+   */
+  static List<String> withAllFiles(
+      Peers peers, LocalReplicas disk, String run, List<String> nodes) {
+    var files = new LinkedHashMap<String, Integer>();
+    for (Member node : peers.live(nodes)) {
+      try {
+        if (peers.isSelf(node.id())) {
+          files.put(node.id(), disk.readableFiles(run));
+        } else if (peers.trusts(node.id())) {
+          files.put(node.id(), peers.post(node, PATH, List.of(run), int[].class, SILENCE)[0]);
+        }
+      } catch (IOException e) {
+        LOG.debug("{} is left out of the count of {}", node.id(), run, e);
+      }
+    }
+    int most = files.values().stream().reduce(1, Math::max);
+    return files.keySet().stream().filter(node -> files.get(node) == most).toList();
+  }
+
   private void ask(Member replica, List<String> runs) throws IOException {
     for (List<String> some : runs.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
-      int[] files = peers.post(replica, "/peer/census", some, int[].class, SILENCE);
+      int[] files = peers.post(replica, PATH, some, int[].class, SILENCE);
       for (int i = 0; i < some.size(); i++) {
         if (files[i] < filesHere.get(some.get(i))) {
           repairs.lacking(some.get(i));

@@ -71,6 +71,9 @@ final class GarbageCollector {
     lock.lock();
     try {
       long stamp = replicas.stamp(run);
+      if (stamp < 0) {
+        return; // Another worker was first. No scan would ever see a manifest that is written now.
+      }
       catalog.runs().raiseFence(run);
       // In this order, a catalog that goes back between the two reads is noticed by the second.
       Set<Blob> needed = needed(run, othersHoldIt);

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,25 +28,33 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This node's copies, as {@code runs/RUN/HASH}. It knows only the files that it listed at start or
- * has written since, so an old or empty disk never passes for a current one.
+ * has written or read through since, so an old or empty disk never passes for a current one.
  */
 public final class LocalReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
   private static final String CATALOG_MARK = "catalog-";
 
+  /** Until then, a file that can't be read may well be sound. */
+  private static final Duration UNREADABLE_FOR_GOOD = Duration.ofHours(1);
+
+  private record Copy(String run, Blob file) {}
+
   /** A run's files, and when they were last promised to anyone. Replaced, never changed. */
   private record RunFiles(Set<Blob> files, long stamp, long touchedAtNanos) {}
 
   private final Clock clock;
+  private final DiskActivity activity;
   private final Path root;
   private final Path runs;
   private final Map<String, RunFiles> byRun = new ConcurrentHashMap<>();
+  private final Map<Copy, Long> unreadableSinceNanos = new ConcurrentHashMap<>();
   private final AtomicLong stamps = new AtomicLong();
   private final AtomicLong damaged = new AtomicLong();
   private volatile Consumer<String> onDamage = run -> {};
 
-  public LocalReplicas(Path root, Clock clock) throws IOException {
+  LocalReplicas(Path root, DiskActivity activity, Clock clock) throws IOException {
+    this.activity = activity;
     this.clock = clock;
     this.root = root;
     this.runs = Files.createDirectories(root.resolve("runs"));
@@ -120,6 +129,15 @@ public final class LocalReplicas {
    * synced.
    */
   public void keep(String run, HashedFile spool) throws IOException {
+    activity.during(
+        spool.blob().bytes(),
+        () -> {
+          link(run, spool);
+          return null;
+        });
+  }
+
+  private void link(String run, HashedFile spool) throws IOException {
     touch(run, null, null);
     // After a failed sync the kernel may drop the pages and report success the next time.
     try {
@@ -134,6 +152,7 @@ public final class LocalReplicas {
     syncFolders(file);
     ProtocolLog.synced(run, spool.blob());
     touch(run, spool.blob(), null);
+    unreadableSinceNanos.remove(new Copy(run, spool.blob()));
   }
 
   /**
@@ -142,49 +161,90 @@ public final class LocalReplicas {
    * @param thorough to read it through and sync it, as an acknowledgement requires
    */
   boolean confirm(String run, Blob blob, boolean thorough) throws IOException {
-    if (!touch(run, null, null).files().contains(blob)) {
-      return false;
-    }
+    return activity.during(blob.bytes(), () -> find(run, blob, thorough));
+  }
+
+  private boolean find(String run, Blob blob, boolean thorough) throws IOException {
+    boolean known = touch(run, null, null).files().contains(blob);
     Path file = path(run, blob);
-    if (!thorough) {
-      boolean found = Files.exists(file) && Files.size(file) == blob.bytes();
-      if (found) {
-        ProtocolLog.found(run, blob);
-      }
-      return found;
+    if (known
+        && !thorough
+        && !unreadableSinceNanos.containsKey(new Copy(run, blob))
+        && hasSize(file, blob)) {
+      ProtocolLog.found(run, blob);
+      return true;
     }
-    if (sound(run, blob).isEmpty()) {
+    // One that was disowned may be back, as when its volume was away for a while.
+    if (known ? sound(run, blob).isEmpty() : !hasSize(file, blob) || !matches(file, blob)) {
       return false;
     }
     sync(file);
     syncFolders(file);
     ProtocolLog.synced(run, blob);
+    if (!known) {
+      touch(run, blob, null);
+    }
     return true;
   }
 
-  /** The file, if it is here and matches its hash. One that doesn't is reported and disowned. */
+  private static boolean hasSize(Path file, Blob blob) {
+    try {
+      return Files.size(file) == blob.bytes();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static boolean matches(Path file, Blob blob) {
+    try {
+      return Sha256.of(file).equals(blob);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /**
+   * The file, if it is here and matches its hash. One that is missing or differs is reported and
+   * disowned. One that can't be read is reported too, but stays until another copy replaces it.
+   */
   Optional<Path> sound(String run, Blob blob) {
     if (!files(run).contains(blob)) {
       return Optional.empty();
     }
     Path file = path(run, blob);
+    var copy = new Copy(run, blob);
     String fault = "does not match its hash";
     try {
       if (Sha256.of(file).equals(blob)) {
+        unreadableSinceNanos.remove(copy);
         return Optional.of(file);
       }
+    } catch (NoSuchFileException e) {
+      fault = "is missing";
     } catch (IOException e) {
-      fault = "can't be read: " + e;
+      if (!Thread.currentThread().isInterrupted()
+          && unreadableSinceNanos.putIfAbsent(copy, clock.nanoTime()) == null) {
+        LOG.warn("{} can't be read now: {}", file, e.toString());
+        onDamage.accept(run);
+      }
+      return Optional.empty();
     }
+    unreadableSinceNanos.remove(copy);
     // Unlike a plain read, this waits for a clean-up that has just removed the file to say so.
     RunFiles now = byRun.computeIfPresent(run, (_, entry) -> entry);
-    if (now != null && now.files().contains(blob) && !Thread.currentThread().isInterrupted()) {
+    if (now != null && now.files().contains(blob)) {
       LOG.warn("{} {}; fetching another copy", file, fault);
       damaged.incrementAndGet();
       touch(run, null, blob);
       onDamage.accept(run);
     }
     return Optional.empty();
+  }
+
+  /** Whether the file is here and may be sound, though the last attempt to read it failed. */
+  boolean isInDoubt(String run, Blob blob) {
+    Long since = unreadableSinceNanos.get(new Copy(run, blob));
+    return since != null && !clock.hasElapsed(UNREADABLE_FOR_GOOD, since);
   }
 
   /** Reads all the run's files through, and returns how many bytes that was. */
@@ -234,7 +294,11 @@ public final class LocalReplicas {
           }
           entry.files().stream()
               .filter(blob -> !needed.contains(blob))
-              .forEach(blob -> ProtocolLog.removed(run, blob));
+              .forEach(
+                  blob -> {
+                    ProtocolLog.removed(run, blob);
+                    unreadableSinceNanos.remove(new Copy(run, blob));
+                  });
           Path folder = runs.resolve(run);
           try {
             List<Path> spared = needed.stream().map(blob -> path(run, blob)).toList();
@@ -254,6 +318,10 @@ public final class LocalReplicas {
         });
   }
 
+  Path folder() {
+    return runs;
+  }
+
   public List<String> runs() {
     return byRun.keySet().stream().sorted().toList();
   }
@@ -265,6 +333,13 @@ public final class LocalReplicas {
   public Set<Blob> files(String run) {
     RunFiles entry = byRun.get(run);
     return entry == null ? Set.of() : entry.files();
+  }
+
+  int readableFiles(String run) {
+    return (int)
+        files(run).stream()
+            .filter(blob -> !unreadableSinceNanos.containsKey(new Copy(run, blob)))
+            .count();
   }
 
   public long bytes() {

@@ -20,6 +20,10 @@ final class ManifestFolder {
     DurableFiles.sync(store);
   }
 
+  Path folder() {
+    return folder;
+  }
+
   List<String> runs() throws IOException {
     return DurableFiles.list(folder).stream()
         .map(file -> file.getFileName().toString())

@@ -8,14 +8,17 @@ import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -25,10 +28,16 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   static final String PATH = "/peer/manifests";
   static final String KNOWLEDGE_PATH = "/peer/knowledge/";
   static final String SHARED_PATH = "/peer/shared-records";
-  private static final int MOST_PEERS_ASKED = 5;
 
-  /** A replica that takes longer holds up no acknowledgement. */
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+  /** How a replica has answered. */
+  private enum Outcome {
+    STORED,
+    /** It has nothing of the run, or is of version 1.0, which keeps no manifests. */
+    KEEPS_NONE,
+    FAILED
+  }
+
+  private record Answer(Member replica, Outcome outcome) {}
 
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
@@ -52,28 +61,47 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     this.tasks = tasks;
   }
 
+  /**
+   * Returns once a majority of the replicas have it, on two machines and in two zones, as far as
+   * those that are members and keep manifests allow.
+   */
   @Override
   public void write(RunManifest manifest) throws IOException, InterruptedException {
-    List<Member> others =
-        peers.live(manifest.record().replicas()).stream()
-            .filter(replica -> !peers.isSelf(replica.id()))
-            .toList();
-    var stored = new Semaphore(0);
-    for (Member replica : others) {
-      tasks.once(
-          "a manifest",
-          () -> {
-            if (peers.post(replica, PATH, manifest, Boolean.class, SILENCE)) {
-              stored.release();
-            }
-          });
+    var able = new ArrayList<>(peers.live(manifest.record().replicas()));
+    able.removeIf(replica -> peers.isSelf(replica.id()));
+    var answers = new LinkedBlockingQueue<Answer>();
+    for (Member replica : able) {
+      tasks.once("a manifest", () -> answers.add(new Answer(replica, send(replica, manifest))));
     }
-    // Together with this node's own copy, or else alone, they are a majority.
+    int open = able.size();
+    var stored = new ArrayList<Member>();
+    if (accept(manifest)) {
+      stored.add(peers.self());
+      able.add(peers.self());
+    }
     int majority = manifest.record().replicas().size() / 2 + 1;
-    int wanted = Math.min(others.size(), accept(manifest) ? majority - 1 : majority);
-    tasks
-        .clock()
-        .<Boolean>await(LONGEST_WAIT, (time, unit) -> stored.tryAcquire(wanted, time, unit));
+    while (stored.size() < Math.min(majority, able.size())
+        || majority > 1 && !Spread.survivesOneLoss(stored, able)) {
+      Answer answer = open-- > 0 ? tasks.clock().await(SILENCE, answers::poll) : null;
+      if (answer == null) {
+        throw new Unavailable("too few of its replicas have stored it");
+      }
+      if (answer.outcome() == Outcome.STORED) {
+        stored.add(answer.replica());
+      } else if (answer.outcome() == Outcome.KEEPS_NONE) {
+        able.remove(answer.replica());
+      }
+    }
+  }
+
+  private Outcome send(Member replica, RunManifest manifest) {
+    try {
+      return peers.post(replica, PATH, manifest, Boolean.class, SILENCE)
+          ? Outcome.STORED
+          : Outcome.KEEPS_NONE;
+    } catch (IOException e) {
+      return Transport.ErrorReply.isUnknownCall(e) ? Outcome.KEEPS_NONE : Outcome.FAILED;
+    }
   }
 
   /** Stores it on this node, and says so, unless this node has nothing of the run. */
@@ -165,21 +193,29 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
    */
   @Override
   public void replicate(SharedRecords change) throws IOException {
-    int copies = refreshShared() ? 1 : 0;
-    int wanted = Math.min(2, peers.all().size());
-    for (Member peer : peers.trustedFirst(peers.all()).stream().limit(MOST_PEERS_ASKED).toList()) {
+    var copies = new ArrayList<Member>();
+    if (refreshShared()) {
+      copies.add(peers.self());
+    }
+    var able = new ArrayList<>(peers.all());
+    BooleanSupplier enough =
+        () ->
+            copies.size() >= Math.min(2, peers.all().size())
+                && Spread.survivesOneLoss(copies, able);
+    for (Member peer :
+        peers.trustedFirst(
+            ReplicaPlacement.candidates(List.of(peers.self()), peers.trustedFirst(able)))) {
       try {
-        if (copies < wanted
-            && !peers.isSelf(peer.id())
-            && peers.post(peer, SHARED_PATH, "", Boolean.class, SILENCE)) {
-          copies++;
+        if (!enough.getAsBoolean() && peers.post(peer, SHARED_PATH, "", Boolean.class, SILENCE)) {
+          copies.add(peer);
         }
       } catch (IOException e) {
+        able.removeIf(node -> node.equals(peer) && Transport.ErrorReply.isUnknownCall(e));
         LoggerFactory.getLogger(ManifestReplicator.class).debug("{} stored no copy", peer.id(), e);
       }
     }
-    if (copies < wanted) {
-      throw new Unavailable("too few nodes have stored one");
+    if (!enough.getAsBoolean()) {
+      throw new Unavailable("too few nodes, or only those of one machine or zone, have stored one");
     }
   }
 

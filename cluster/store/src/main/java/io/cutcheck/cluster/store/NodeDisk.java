@@ -8,7 +8,7 @@ import java.nio.file.Path;
 record NodeDisk(
     LocalReplicas replicas, ManifestFolder manifests, SetAsideFolder setAside, Path sharedRecords) {
   static NodeDisk open(Path store, ScratchFolder scratch, Clock clock) throws IOException {
-    var replicas = new LocalReplicas(store, clock);
+    var replicas = new LocalReplicas(store, scratch.activity(), clock);
     var manifests = new ManifestFolder(store);
     manifests.runs().forEach(replicas::track);
     return new NodeDisk(

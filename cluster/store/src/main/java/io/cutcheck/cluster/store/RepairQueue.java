@@ -18,21 +18,25 @@ import java.util.stream.Stream;
  *
  * <p>Ordinary repairs are {@linkplain RepairThrottle throttled}, and may take minutes between them.
  * So runs that are down to one copy have a lane of their own, and so have reviews, which free the
- * space of deleted runs.
+ * space of deleted runs. A replica that is a member may yet lack the files, so a run joins the
+ * ordinary lane only after its copies have been counted.
  */
 final class RepairQueue {
   /** Long enough for the write that noticed the lack to be in the catalog. */
   private static final Duration SOON = Duration.ofSeconds(1);
 
-  private final Predicate<String> isMember;
+  private final Predicate<List<String>> areLastCopy;
   private final Map<String, List<String>> peersByRun = new HashMap<>();
   private final Set<String> lacking = new HashSet<>();
   private final DueRuns lastCopies;
+  private final DueRuns uncounted;
   private final DueRuns repairs;
   private final DueRuns reviews;
 
-  RepairQueue(Clock clock, Predicate<String> isMember) {
-    this.isMember = isMember;
+  /** {@code areLastCopy} says whether a run is down to one copy if no other nodes have it. */
+  RepairQueue(Clock clock, Predicate<List<String>> areLastCopy) {
+    this.areLastCopy = areLastCopy;
+    uncounted = new DueRuns(clock);
     lastCopies = new DueRuns(clock);
     repairs = new DueRuns(clock);
     reviews = new DueRuns(clock);
@@ -68,6 +72,10 @@ final class RepairQueue {
     lacking.remove(run);
   }
 
+  synchronized boolean isLacking(String run) {
+    return lacking.contains(run);
+  }
+
   synchronized List<String> lackingRuns() {
     return List.copyOf(lacking);
   }
@@ -76,6 +84,25 @@ final class RepairQueue {
   synchronized void joined(String node) {
     List.copyOf(lacking).forEach(run -> lacking(run, Duration.ZERO));
     sharedRuns(node).forEach(run -> lacking(run, Duration.ZERO));
+  }
+
+  /** Has those runs repaired for whose holders the test is true. */
+  synchronized void lackingIf(Predicate<List<String>> test) {
+    peersByRun.forEach(
+        (run, nodes) -> {
+          if (test.test(nodes)) {
+            lacking(run, Duration.ZERO);
+          }
+        });
+  }
+
+  synchronized List<String> holders(String run) {
+    return peersByRun.getOrDefault(run, List.of());
+  }
+
+  /** Takes a run from {@link #uncounted} to its lane. */
+  void counted(String run, List<String> withFiles) {
+    (areLastCopy.test(withFiles) ? lastCopies : repairs).schedule(run, Duration.ZERO);
   }
 
   synchronized void left(String node, Duration grace) {
@@ -104,6 +131,10 @@ final class RepairQueue {
     return lastCopies;
   }
 
+  DueRuns uncounted() {
+    return uncounted;
+  }
+
   DueRuns repairs() {
     return repairs;
   }
@@ -113,11 +144,10 @@ final class RepairQueue {
   }
 
   private DueRuns laneOf(String run) {
-    return isLastCopy(run) ? lastCopies : repairs;
+    return isLastCopy(run) ? lastCopies : uncounted;
   }
 
   private boolean isLastCopy(String run) {
-    return peersByRun.containsKey(run)
-        && peersByRun.get(run).stream().filter(isMember).count() <= 1;
+    return peersByRun.containsKey(run) && areLastCopy.test(peersByRun.get(run));
   }
 }

@@ -26,12 +26,14 @@ record ReplicaEndpoints(
     Replicator replicator,
     ManifestReplicator manifests,
     RepairQueue repairs,
-    RepairThrottle throttle) {
+    RepairThrottle throttle,
+    ClusterTerms terms) {
   private static final int MOST_BYTES = 2 << 20;
   private static final int MOST_MANIFEST_BYTES = 64 << 20;
 
   List<PeerEndpoint> all() {
     return List.of(
+        terms.endpoint(),
         PeerEndpoint.get("/peer/files/{run}/{hash}", this::file),
         PeerEndpoint.post("/peer/hold", this::hold),
         PeerEndpoint.post(
@@ -43,7 +45,7 @@ record ReplicaEndpoints(
         PeerEndpoint.post(
             ManifestReplicator.KNOWLEDGE_PATH + "{run}",
             call -> manifests.ownKnowledgeOf(call.name("run"))),
-        PeerEndpoint.post("/peer/census", this::countFiles),
+        PeerEndpoint.post(FileCountAudit.PATH, this::countFiles),
         PeerEndpoint.post("/peer/review/{run}", this::review),
         PeerEndpoint.post("/peer/scrub/{run}", this::scrub));
   }
@@ -67,9 +69,7 @@ record ReplicaEndpoints(
   }
 
   private int[] countFiles(Request call) throws IOException {
-    return Stream.of(call.json(String[].class, MOST_BYTES))
-        .mapToInt(run -> disk.files(run).size())
-        .toArray();
+    return Stream.of(call.json(String[].class, MOST_BYTES)).mapToInt(disk::readableFiles).toArray();
   }
 
   private Void review(Request call) throws Unavailable {

@@ -63,10 +63,11 @@ public final class ReplicaFetcher {
    * The answer to a {@link Hold}.
    *
    * @param missing the files that the node neither has nor could fetch
+   * @param inDoubt whether it has one of those on its disk, and only can't read it now
    * @param messageId this answer's id in the {@link ProtocolLog}, if both nodes write one
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record Held(List<Blob> missing, String messageId) {}
+  public record Held(List<Blob> missing, boolean inDoubt, String messageId) {}
 
   /** Asks a node to pass a {@link Hold} on to one that did not answer the caller. */
   public record Relay(String node, Hold request) {}
@@ -97,6 +98,11 @@ public final class ReplicaFetcher {
     this.peers = peers;
   }
 
+  /** Whether the request asks for a file that is not here. */
+  boolean lacksAny(Hold request) {
+    return !disk.files(request.run()).containsAll(request.files());
+  }
+
   /**
    * Returns once the files are synced on this node's disk. It fails without the first. The others
    * can be computed again, so one that can't be had must not keep a trace from being repaired.
@@ -111,7 +117,8 @@ public final class ReplicaFetcher {
         missing.add(blob);
       }
     }
-    return new Held(missing, ProtocolLog.sendConfirmation(request.replyTo()));
+    boolean inDoubt = missing.stream().anyMatch(blob -> disk.isInDoubt(request.run(), blob));
+    return new Held(missing, inDoubt, ProtocolLog.sendConfirmation(request.replyTo()));
   }
 
   private void hold(Hold request, Blob blob) throws IOException, InterruptedException {

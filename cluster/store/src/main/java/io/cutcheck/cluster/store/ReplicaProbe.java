@@ -35,6 +35,7 @@ final class ReplicaProbe {
   private final Set<Member> silentToTwo;
   private final Set<Blob> lost;
   private boolean complete = true;
+  private boolean inDoubt;
 
   private ReplicaProbe(Peers peers, Replicator replicator, Hold request, Set<Member> silentToTwo) {
     this.silentToTwo = silentToTwo;
@@ -71,6 +72,11 @@ final class ReplicaProbe {
   /** The files that none of those has. */
   Set<Blob> lost() {
     return lost;
+  }
+
+  /** Whether one of them may have such a file after all, and only can't read it now. */
+  boolean inDoubt() {
+    return inDoubt;
   }
 
   /** Whether each of them has every file. */
@@ -131,6 +137,7 @@ final class ReplicaProbe {
     ProtocolLog.receiveConfirmation(held.messageId());
     sound.add(replica);
     lost.retainAll(held.missing());
+    inDoubt |= held.inDoubt();
     complete &= held.missing().isEmpty();
   }
 

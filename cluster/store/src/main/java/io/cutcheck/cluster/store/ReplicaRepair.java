@@ -19,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a run back to its full number of copies. Any node may do it at any time: a replica is
- * replaced only by one that has confirmed the trace, and only if the record has not changed and no
- * file has been added.
+ * Brings a run back to its full number of copies, as far apart as the cluster allows. Any node may
+ * do it at any time: a replica is replaced only by one that has confirmed the trace, and only if
+ * the record has not changed and no file has been added.
  */
 final class ReplicaRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
@@ -30,6 +30,8 @@ final class ReplicaRepair {
   enum State {
     WHOLE,
     LACKING,
+    /** It has all its copies, but too close together. */
+    CROWDED,
     GONE
   }
 
@@ -72,17 +74,31 @@ final class ReplicaRepair {
           ReplicaProbe.of(
               peers, replicator, request.pacedIf(mayWait && allPresent), replicas, silentToTwo);
       List<Member> sound = probe.sound();
-      if (sound.size() >= replicator.majority() && !probe.lost().isEmpty()) {
+      if (sound.size() >= replicator.majority() && !probe.lost().isEmpty() && !probe.inDoubt()) {
         recompute(run, probe.lost(), sound.getFirst());
       }
-      List<String> repaired =
-          recruit(request.pacedIf(mayWait && sound.size() > 1), replicas, probe, draining);
+      Hold further = request.pacedIf(mayWait && !Spread.isLastCopy(sound, peers.workers()));
+      List<String> repaired = recruit(further, replicas, probe, draining);
       if (repaired.equals(replicas)) {
         boolean whole =
             probe.complete()
                 && sound.stream().filter(node -> !draining.contains(node.id())).count()
                     >= replicator.wanted();
-        return whole ? State.WHOLE : State.LACKING;
+        if (!whole) {
+          return State.LACKING;
+        }
+        List<Member> holders =
+            replicas.stream()
+                .flatMap(id -> sound.stream().filter(node -> node.id().equals(id)))
+                .toList();
+        List<Member> farther =
+            ReplicaPlacement.fartherApart(peers, name, holders, replicator.wanted()).stream()
+                .filter(node -> !draining.contains(node.id()) && !replicas.contains(node.id()))
+                .toList();
+        repaired = moveOne(further, replicas, holders, farther);
+        if (repaired.equals(replicas)) {
+          return farther.isEmpty() ? State.WHOLE : State.CROWDED;
+        }
       }
       if (catalog.runs().move(run, repaired, Set.copyOf(files))) {
         LOG.info("{} is now held by {}, and was by {}", name, repaired, replicas);
@@ -102,7 +118,8 @@ final class ReplicaRepair {
     sound.forEach(replica -> doubtful.remove(replica.id()));
     var excused = new HashSet<>(probe.spared());
     // A node that is merely restarting keeps its place, unless the run is in danger.
-    if (probe.sound().size() >= replicator.majority()) {
+    if (probe.sound().size() >= replicator.majority()
+        && (replicator.majority() == 1 || Spread.survivesOneLoss(probe.sound(), peers.workers()))) {
       doubtful.stream().filter(node -> peers.leftWithin(node, grace)).forEach(excused::add);
     }
     draining.stream().filter(node -> !probe.spared().contains(node)).forEach(excused::remove);
@@ -127,6 +144,23 @@ final class ReplicaRepair {
       repaired.remove(doubtful.removeLast());
     }
     return repaired;
+  }
+
+  /** The replicas after the first of these nodes that takes every file has displaced one. */
+  private List<String> moveOne(
+      Hold request, List<String> replicas, List<Member> holders, List<Member> nodes)
+      throws InterruptedException {
+    for (Member node : nodes) {
+      if (Spread.displacedBy(node, holders, replicator.wanted()).orElse(null)
+              instanceof Member displaced
+          && takes(node, request, Set.of())) {
+        var moved = new ArrayList<>(replicas);
+        moved.remove(displaced.id());
+        moved.add(node.id());
+        return moved;
+      }
+    }
+    return replicas;
   }
 
   /** Any two majorities of the replicas overlap, so a file that a majority lacks has been lost. */

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +38,7 @@ public final class ReplicatedStore implements RunStore {
   private final Catalog catalog;
   private final Peers peers;
   private final StoreSettings settings;
+  private final ClusterTerms terms;
   private final ScratchFolder scratch;
   private final NodeDisk folders;
   private final LocalReplicas disk;
@@ -57,27 +59,33 @@ public final class ReplicatedStore implements RunStore {
       throws IOException {
     this.tasks = tasks;
     clock = tasks.clock();
-    repairs = new RepairQueue(clock, node -> peers.find(node).isPresent());
+    repairs =
+        new RepairQueue(clock, nodes -> Spread.isLastCopy(peers.live(nodes), peers.workers()));
+    terms = new ClusterTerms(catalog, peers, settings, tasks);
     throttle = new RepairThrottle(clock);
     this.catalog = catalog;
     this.peers = peers;
     this.settings = settings;
-    scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes());
+    scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes(), clock);
     folders = NodeDisk.open(data.resolve("store"), scratch, clock);
     disk = folders.replicas();
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     manifests = new ManifestReplicator(catalog, peers, folders, collector, tasks);
     updater = ManifestUpdater.listening(catalog, manifests, tasks);
     copies = new ReplicaFetcher(folders, scratch, peers, throttle, clock);
-    replicator = new Replicator(peers, copies, repairs, settings.copies(), tasks);
+    replicator =
+        new Replicator(
+            peers, copies, repairs, terms, new StallGuard(scratch.activity(), tasks), tasks);
     repair = new ReplicaRepair(catalog, peers, replicator, repairs, settings.repairAfter());
-    retention = new RetentionPolicy(catalog, settings.retention());
+    retention = new RetentionPolicy(catalog, terms);
   }
 
   @Override
   public void bind() throws IOException {
     catalog.requireStore(Catalog.DISKS);
+    terms.follow();
     disk.bindTo(catalog);
+    terms.promise();
   }
 
   @Override
@@ -90,7 +98,7 @@ public final class ReplicatedStore implements RunStore {
     updater.start();
     new StoreMaintenance(
             catalog, peers, folders, manifests, repairs, repair, collector, retention, settings,
-            tasks)
+            terms, tasks)
         .start();
     new DrainWatcher(catalog, peers, repairs::joined).start(tasks);
     retention.startClock(peers, tasks);
@@ -133,13 +141,23 @@ public final class ReplicatedStore implements RunStore {
     }
   }
 
-  /** Mends the run, and returns it if this node still owes a copy. */
+  /**
+   * Fetches this node's own copy, and leaves the others to repair. Returns it if this node still
+   * owes a copy.
+   */
   private Optional<String> fetch(String run) {
     try {
-      if (repair.repair(run) != ReplicaRepair.State.LACKING) {
-        repairs.whole(run);
-        return Optional.empty();
+      RunEntry entry = catalog.runs().read(run);
+      List<String> replicas = entry.exists() ? entry.record().replicas() : List.of();
+      if (replicas.contains(peers.self().id())) {
+        // A last copy does not wait for this, since its holder has it fetched without a limit.
+        boolean allPresent = peers.live(replicas).size() >= terms.copies();
+        replicator.hold(
+            new Hold(run, catalog.runs().files(entry), replicas, false).pacedIf(allPresent));
+      } else {
+        repair.repair(run);
       }
+      repairs.lacking(run, Duration.ZERO);
       return owes(catalog.runs().read(run)) ? Optional.of(run) : Optional.empty();
     } catch (IOException e) {
       LOG.debug("can't fetch {} now", run, e);
@@ -156,7 +174,7 @@ public final class ReplicatedStore implements RunStore {
     }
     return record.replicas().contains(peers.self().id())
         ? !disk.files(run.name()).contains(record.trace())
-        : record.replicas().size() < settings.copies();
+        : record.replicas().size() < terms.copies();
   }
 
   @Override
@@ -167,6 +185,7 @@ public final class ReplicatedStore implements RunStore {
     if (draining.contains(peers.self().id())) {
       throw new Unavailable("this node is draining");
     }
+    terms.refresh();
     disk.keep(run, trace);
     CrashPoint.UPLOAD_KEPT.reach();
     return replicator.place(run, trace.blob(), hasBytes, draining);
@@ -203,14 +222,19 @@ public final class ReplicatedStore implements RunStore {
   private void secure(RunEntry run, Blob file, boolean justKept)
       throws IOException, InterruptedException {
     try {
-      replicator.spread(run, file, justKept);
+      replicator.spread(run, file, justKept, peers.workers());
     } catch (Unavailable e) {
-      repair.repair(run.name());
+      repair.repair(run.name(), false);
       RunEntry now = catalog.runs().read(run.name());
       if (now.version() == run.version()) {
-        throw e;
+        List<Member> live = peers.live(run.record().replicas());
+        if (!justKept || Spread.survivesOneLoss(live, peers.workers())) {
+          throw e;
+        }
+        // No other machine takes the run now. Its reports are no less safe there than its logs.
+        replicator.spread(run, file, true, live);
       }
-      // The replicas have changed, so a change from the old entry can't commit, and will be redone.
+      // If the replicas have changed, a change from the old entry can't commit, and will be redone.
     }
   }
 
@@ -265,6 +289,11 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public int copies() {
+    return terms.copies();
+  }
+
+  @Override
   public boolean isShared() {
     return false;
   }
@@ -286,6 +315,11 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public List<Path> writtenFolders() {
+    return List.of(scratch.folder(), disk.folder(), folders.manifests().folder());
+  }
+
+  @Override
   public StoreStatus status() {
     return new StoreStatus(
         disk.runCount(),
@@ -300,7 +334,8 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return new ReplicaEndpoints(catalog, disk, replicator, manifests, repairs, throttle).all();
+    return new ReplicaEndpoints(catalog, disk, replicator, manifests, repairs, throttle, terms)
+        .all();
   }
 
   @Override

@@ -15,17 +15,18 @@ import io.cutcheck.cluster.store.ReplicaFetcher.Relay;
 import io.cutcheck.cluster.store.ReplicaFetcher.Relayed;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Gets files onto a majority of a run's replicas. It returns as soon as the majority has confirmed;
- * the last copy finishes in the background, or else is left to repair.
+ * Gets files onto a majority of a run's replicas, which must span two machines and two zones
+ * wherever the cluster has two. It returns as soon as the majority has confirmed; the last copy
+ * finishes in the background, or else is left to repair.
  */
 public final class Replicator {
   private static final Duration HEDGE_AFTER = Duration.ofMillis(1500);
@@ -45,12 +46,18 @@ public final class Replicator {
   private final Peers peers;
   private final ReplicaFetcher copies;
   private final RepairQueue repairs;
-  private final int wanted;
+  private final ClusterTerms terms;
+  private final StallGuard guard;
   private final BackgroundTasks tasks;
   private final Cache<String, Boolean> spared;
 
   Replicator(
-      Peers peers, ReplicaFetcher copies, RepairQueue repairs, int wanted, BackgroundTasks tasks) {
+      Peers peers,
+      ReplicaFetcher copies,
+      RepairQueue repairs,
+      ClusterTerms terms,
+      StallGuard guard,
+      BackgroundTasks tasks) {
     this.tasks = tasks;
     this.spared =
         Caffeine.newBuilder()
@@ -61,15 +68,16 @@ public final class Replicator {
     this.peers = peers;
     this.copies = copies;
     this.repairs = repairs;
-    this.wanted = wanted;
+    this.terms = terms;
+    this.guard = guard;
   }
 
   int wanted() {
-    return wanted;
+    return terms.copies();
   }
 
   int majority() {
-    return wanted / 2 + 1;
+    return wanted() / 2 + 1;
   }
 
   /** For a while, new runs' copies go elsewhere if they can: the node has other bytes to move. */
@@ -79,7 +87,7 @@ public final class Replicator {
 
   /**
    * Finds replicas for a new run, whose trace this node has just kept. This node comes first, and
-   * then the one that has the bytes already, unless that would waste a zone.
+   * then the one that has the bytes already, unless that would waste a zone or a machine.
    */
   public List<String> place(String run, Blob trace, Optional<String> hasBytes, Set<String> draining)
       throws IOException, InterruptedException {
@@ -87,18 +95,17 @@ public final class Replicator {
     hasBytes
         .flatMap(peers::find)
         .filter(node -> !peers.isSelf(node.id()))
-        .filter(
-            node ->
-                !node.zone().equals(peers.self().zone())
-                    || peers.workers().stream().allMatch(other -> other.zone().equals(node.zone())))
+        .filter(node -> !Spread.fallsShort(List.of(peers.self(), node), peers.workers(), 2))
         .ifPresent(nodes::add);
     nodes.addAll(
         ReplicaPlacement.candidates(
             peers, run, List.copyOf(nodes), Set.copyOf(spared.asMap().keySet())));
     nodes.removeIf(node -> draining.contains(node.id()));
-    List<String> first = nodes.stream().limit(wanted).map(Member::id).toList();
+    List<String> first = nodes.stream().limit(wanted()).map(Member::id).toList();
     var request = new Hold(run, List.of(trace), first, true);
-    return gather(request, nodes, true).stream()
+    List<Member> staying =
+        peers.workers().stream().filter(node -> !draining.contains(node.id())).toList();
+    return gather(request, nodes, staying, true).stream()
         .sorted((a, b) -> Boolean.compare(peers.isSelf(b), peers.isSelf(a)))
         .toList();
   }
@@ -107,20 +114,28 @@ public final class Replicator {
    * Returns once a majority of the run's replicas have the file synced and know it to be sound.
    *
    * @param justKept whether this node has just written it, and so need not read it through
+   * @param cluster the nodes by whose machines and zones the majority is judged
    */
-  public void spread(RunEntry run, Blob file, boolean justKept)
+  public void spread(RunEntry run, Blob file, boolean justKept, List<Member> cluster)
       throws IOException, InterruptedException {
     List<String> replicas = run.record().replicas();
     var nodes = Stream.concat(Stream.of(peers.self().id()), replicas.stream()).distinct().toList();
     List<Member> live = peers.live(replicas);
-    if (live.size() < wanted) {
+    if (live.size() < wanted()) {
       repairs.lacking(run.name());
     }
-    gather(new Hold(run.name(), List.of(file), nodes, true), live, justKept);
+    gather(new Hold(run.name(), List.of(file), nodes, true), live, cluster, justKept);
   }
 
   /** Serves a request to hold files, from a peer or from this node. */
   public Held hold(Hold request) throws IOException, InterruptedException {
+    // A writer does not wait for one node anyway, and may have no other.
+    return request.thorough()
+        ? holdHere(request)
+        : guard.call(copies.lacksAny(request), () -> holdHere(request));
+  }
+
+  private Held holdHere(Hold request) throws IOException, InterruptedException {
     repairs.sharedWith(request.run(), request.nodes());
     return copies.hold(request);
   }
@@ -150,9 +165,14 @@ public final class Replicator {
   /**
    * Asks the first nodes, and one more for each that fails or dawdles. Names the confirmed first.
    */
-  private List<String> gather(Hold request, List<Member> nodes, boolean justKept)
+  private List<String> gather(
+      Hold request, List<Member> nodes, List<Member> cluster, boolean justKept)
       throws IOException, InterruptedException {
-    var spares = new ArrayDeque<>(nodes);
+    int wanted = wanted();
+    int majority = wanted / 2 + 1;
+    Predicate<List<Member>> suffice =
+        some -> some.size() >= majority && (majority == 1 || Spread.survivesOneLoss(some, cluster));
+    var spares = new ArrayList<>(nodes);
     var answers = new LinkedBlockingQueue<Answer>();
     var confirmed = new ArrayList<Member>();
     var pending = new ArrayList<Member>();
@@ -161,24 +181,39 @@ public final class Replicator {
     Duration patience =
         HEDGE_AFTER.plusMillis(request.files().getFirst().bytes() / SLOW_BYTES_A_MILLISECOND);
     while (true) {
-      while (!spares.isEmpty() && (slow || confirmed.size() + pending.size() < wanted)) {
+      var asked = new ArrayList<>(confirmed);
+      asked.addAll(pending);
+      while (!spares.isEmpty() && (slow || asked.size() < wanted || !suffice.test(asked))) {
+        boolean forSpread = !slow && asked.size() >= wanted;
+        Member node =
+            Spread.farthest(slow ? confirmed : asked, forSpread ? spares : trusted(spares));
+        if (forSpread
+            && !Spread.fallsShort(
+                asked, Stream.concat(asked.stream(), Stream.of(node)).toList(), 2)) {
+          break;
+        }
         slow = false;
-        Member node = spares.remove();
+        spares.remove(node);
         pending.add(node);
-        Hold asked = justKept && peers.isSelf(node.id()) ? request.byName() : request;
-        tasks.once("a copy", () -> answers.add(answer(node, asked)));
+        asked.add(node);
+        Hold hold = justKept && peers.isSelf(node.id()) ? request.byName() : request;
+        tasks.once("a copy", () -> answers.add(answer(node, hold)));
       }
-      if (confirmed.size() >= majority()) {
-        var all = Stream.concat(confirmed.stream(), pending.stream()).map(Member::id).toList();
-        repairs.sharedWith(request.run(), all);
-        if (all.size() < wanted) {
+      if (suffice.test(confirmed)) {
+        repairs.sharedWith(request.run(), asked.stream().map(Member::id).toList());
+        List<Member> replicas = widest(confirmed, pending, wanted);
+        if (replicas.size() < wanted
+            || !ReplicaPlacement.fartherApart(peers, request.run(), replicas, wanted).isEmpty()) {
           repairs.lacking(request.run());
         }
-        return all.subList(0, Math.min(wanted, all.size()));
+        return replicas.stream().map(Member::id).toList();
       }
-      if (confirmed.size() + pending.size() < majority()) {
-        throw new Unavailable(
-            "fewer than " + majority() + " nodes can store " + request.run() + " now " + failures);
+      if (!suffice.test(asked)) {
+        String what =
+            asked.size() < majority
+                ? "fewer than " + majority + " nodes"
+                : "only one machine or zone";
+        throw new Unavailable(what + " can store " + request.run() + " now " + failures);
       }
       if (tasks.isClosed()) {
         throw new Unavailable("the node is stopping");
@@ -197,9 +232,23 @@ public final class Replicator {
     }
   }
 
+  /** Those that have not just failed a call, unless all have. */
+  private List<Member> trusted(List<Member> nodes) {
+    var trusted =
+        nodes.stream().filter(node -> peers.isSelf(node.id()) || peers.trusts(node.id())).toList();
+    return trusted.isEmpty() ? nodes : trusted;
+  }
+
+  private static List<Member> widest(List<Member> confirmed, List<Member> pending, int wanted) {
+    var chosen = new ArrayList<>(ReplicaPlacement.candidates(List.of(), confirmed));
+    chosen.addAll(ReplicaPlacement.candidates(List.copyOf(chosen), pending));
+    return chosen.subList(0, Math.min(wanted, chosen.size()));
+  }
+
   private Answer answer(Member node, Hold request) {
     try {
-      return new Answer(node, ask(node, request), null);
+      return new Answer(
+          node, peers.isSelf(node.id()) ? holdHere(request) : ask(node, request), null);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       repairs.lacking(request.run());
       return new Answer(node, null, e);

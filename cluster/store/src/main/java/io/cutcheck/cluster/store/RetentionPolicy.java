@@ -19,15 +19,19 @@ public final class RetentionPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionPolicy.class);
 
   private final Catalog catalog;
-  private final Duration keep;
+  private final ClusterTerms terms;
   private final Duration tick;
   private long batchesSweptAt;
   private long tombstonesSweptAt;
 
-  public RetentionPolicy(Catalog catalog, Duration keep) {
+  public RetentionPolicy(Catalog catalog, ClusterTerms terms) {
     this.catalog = catalog;
-    this.keep = keep;
-    this.tick = Duration.ofMillis(Math.clamp(keep.toMillis() / 10, 100, 60_000));
+    this.terms = terms;
+    this.tick = tickFor(terms.ownRetention());
+  }
+
+  private static Duration tickFor(Duration keep) {
+    return Duration.ofMillis(Math.clamp(keep.toMillis() / 10, 100, 60_000));
   }
 
   /**
@@ -83,8 +87,10 @@ public final class RetentionPolicy {
     if (!isDue(run.record(), now)) {
       return false;
     }
-    if (clock >= cutoff(now, 2)
-        && catalog.checks().of(run.name()).stream().anyMatch(c -> !c.record().finished())) {
+    terms.refresh(); // This node may have been paused while a longer time was promised.
+    if (!isDue(run.record(), now)
+        || clock >= cutoff(now, 2)
+            && catalog.checks().of(run.name()).stream().anyMatch(c -> !c.record().finished())) {
       return false;
     }
     // The caller may have read its clock in a catalog that has been replaced since.
@@ -100,6 +106,7 @@ public final class RetentionPolicy {
 
   /** A record's clock may have been a tick behind when it was written. */
   private long cutoff(long now, int periods) {
-    return now - periods * keep.toMillis() - tick.toMillis();
+    Duration keep = terms.retention();
+    return now - periods * keep.toMillis() - tickFor(keep).toMillis();
   }
 }

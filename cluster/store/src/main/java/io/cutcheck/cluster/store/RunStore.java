@@ -61,6 +61,9 @@ public interface RunStore extends StoredKnowledge.Source {
   /** The nodes on which the run's jobs should run, the best first. Some may be down. */
   List<String> nodesFor(RunEntry run);
 
+  /** How many nodes are to hold each run: none, if the store {@link #isShared}. */
+  int copies();
+
   /** Whether the files lie apart from the nodes, so that runs have no replicas among them. */
   boolean isShared();
 
@@ -76,6 +79,9 @@ public interface RunStore extends StoredKnowledge.Source {
   void limitRepair(long bytesASecond, BooleanSupplier whileBusy, BooleanSupplier coresInUse);
 
   ScratchFolder scratch();
+
+  /** The folders in which this node must be able to make files, or it can store nothing. */
+  List<Path> writtenFolders();
 
   StoreStatus status();
 

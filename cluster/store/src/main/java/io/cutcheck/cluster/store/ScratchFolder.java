@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.Closeable;
@@ -17,15 +18,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The folder through which every byte enters this node. It is emptied at start, and stops taking
- * bytes while there is still room, so that the ZooKeeper server's log on the same disk never runs
- * out.
+ * The folder through which every byte enters this node. What a node left there is removed at start.
+ * It stops taking bytes while there is still room, so that the ZooKeeper server's log on the same
+ * disk never runs out.
  */
 public final class ScratchFolder {
   private static final long CHECK_ROOM_EVERY_BYTES = 1 << 20;
+
+  /** The names of {@link #newPath}, of a search's spill, and of a link's draft. */
+  private static final Pattern OWN_NAME =
+      Pattern.compile(
+          "spool-[0-9]+|cutcheck-[0-9]+\\.spill|\\.[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{8}");
 
   /** Writes a file's content. */
   public interface Writer {
@@ -39,22 +46,42 @@ public final class ScratchFolder {
   private final Path folder;
   private final FileStore volume;
   private final long reserveBytes;
+  private final DiskActivity activity;
   private final Map<String, ReceivedUpload> lent = new ConcurrentHashMap<>();
   private final AtomicLong names = new AtomicLong();
 
   /** A negative reserve means a tenth of the disk, and at most 1 GiB. */
-  public ScratchFolder(Path folder, long reserveBytes) throws IOException {
+  public ScratchFolder(Path folder, long reserveBytes, Clock clock) throws IOException {
+    this.activity = new DiskActivity(clock);
     this.folder = Files.createDirectories(folder);
     this.volume = Files.getFileStore(folder);
     this.reserveBytes =
         reserveBytes >= 0 ? reserveBytes : Math.min(1 << 30, volume.getTotalSpace() / 10);
-    List<Path> leftovers;
-    try (Stream<Path> all = Files.walk(folder)) {
-      leftovers = all.skip(1).toList();
+    for (Path leftover : leftoversIn(folder)) {
+      List<Path> files;
+      try (Stream<Path> all = Files.walk(leftover)) {
+        files = all.toList();
+      }
+      for (Path file : files.reversed()) {
+        Files.delete(file);
+      }
     }
-    for (Path leftover : leftovers.reversed()) {
-      Files.delete(leftover);
-    }
+  }
+
+  /** The same, in real time. */
+  public ScratchFolder(Path folder, long reserveBytes) throws IOException {
+    this(folder, reserveBytes, Clock.SYSTEM);
+  }
+
+  /** What a node that starts would remove. Anything else in the folder is somebody else's. */
+  public static List<Path> leftoversIn(Path folder) throws IOException {
+    return DurableFiles.list(folder).stream()
+        .filter(entry -> OWN_NAME.matcher(entry.getFileName().toString()).matches())
+        .toList();
+  }
+
+  public DiskActivity activity() {
+    return activity;
   }
 
   public Path folder() {
@@ -155,7 +182,8 @@ public final class ScratchFolder {
     boolean filled = false;
     try {
       T result;
-      try (OutputStream out = guarded(Files.newOutputStream(file), keepFree)) {
+      try (OutputStream out =
+          guarded(activity.during(0, () -> Files.newOutputStream(file)), keepFree)) {
         result = filler.fill(file, out);
       }
       filled = true;
@@ -185,7 +213,12 @@ public final class ScratchFolder {
           }
         }
         unchecked += count;
-        file.write(bytes, from, count);
+        activity.during(
+            count,
+            () -> {
+              file.write(bytes, from, count);
+              return null;
+            });
       }
 
       @Override

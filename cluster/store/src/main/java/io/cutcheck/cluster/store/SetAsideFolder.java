@@ -141,7 +141,8 @@ final class SetAsideFolder {
   private void link(String run, Collection<Blob> files) throws IOException {
     Path folder = Files.createDirectories(folder(run));
     for (Blob file : files) {
-      if (disk.unchecked(run, file).filter(Files::exists).orElse(null) instanceof Path path) {
+      if (disk.unchecked(run, file).filter(stored -> !Files.notExists(stored)).orElse(null)
+          instanceof Path path) {
         DurableFiles.link(path, folder.resolve(file.hash()));
       }
     }

@@ -5,6 +5,8 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.ReplicaRepair.State;
 import java.io.IOException;
@@ -35,6 +37,7 @@ final class StoreMaintenance {
   private static final int MANIFESTS_A_ROUND = 100;
 
   private static final Duration RETRY = Duration.ofSeconds(5);
+  private static final Duration RETRY_MOVE = Duration.ofSeconds(30);
 
   /** So the whole cluster samples at most 20 runs a second. */
   private static final Duration SAMPLE_PAUSE_A_NODE = Duration.ofMillis(50);
@@ -52,6 +55,7 @@ final class StoreMaintenance {
   private final GarbageCollector collector;
   private final RetentionPolicy retention;
   private final StoreSettings settings;
+  private final ClusterTerms terms;
   private final BackgroundTasks tasks;
 
   StoreMaintenance(
@@ -64,6 +68,7 @@ final class StoreMaintenance {
       GarbageCollector collector,
       RetentionPolicy retention,
       StoreSettings settings,
+      ClusterTerms terms,
       BackgroundTasks tasks) {
     this.tasks = tasks;
     this.catalog = catalog;
@@ -76,20 +81,54 @@ final class StoreMaintenance {
     this.collector = collector;
     this.retention = retention;
     this.settings = settings;
+    this.terms = terms;
   }
 
   void start() {
     disk.onDamage(run -> repairs.lacking(run, Duration.ZERO));
-    peers.onChange(repairs::joined, node -> repairs.left(node, settings.repairAfter()));
+    peers.onChange(this::joined, node -> repairs.left(node, settings.repairAfter()));
     // Nothing in this lane is throttled, or a run that has just got a second copy would block it.
     work(repairs.lastCopies(), REPAIR_WORKERS, false);
+    for (int i = 0; i < REPAIR_WORKERS; i++) {
+      tasks.repeat("counting copies", Duration.ZERO, () -> count(repairs.uncounted().take()));
+    }
     work(repairs.repairs(), REPAIR_WORKERS, true);
-    work(repairs.reviews(), REVIEW_WORKERS, true);
+    for (int i = 0; i < REVIEW_WORKERS; i++) {
+      tasks.repeat("review", Duration.ZERO, () -> lookAt(repairs.reviews().take()));
+    }
     tasks.repeat("anti-entropy scan", Duration.ofSeconds(1), this::scan);
     Duration sweepEvery = Collections.min(List.of(SWEEP_EVERY, settings.retention().dividedBy(4)));
     tasks.repeat("set-aside sweep", sweepEvery, () -> collector.sweepSetAside(retention));
     tasks.repeat("scrub", Duration.ZERO, new Scrubber(disk, tasks)::scrubForAWhile);
     tasks.repeat("sample", Duration.ofSeconds(5), this::sample);
+  }
+
+  private void joined(String node) {
+    repairs.joined(node);
+    List<Member> newcomer = peers.live(List.of(node));
+    repairs.lackingIf(
+        holders -> {
+          List<Member> live = peers.live(holders);
+          return newcomer.stream()
+              .anyMatch(member -> Spread.displacedBy(member, live, terms.copies()).isPresent());
+        });
+  }
+
+  /** A run that waits for a throttled copy would keep this lane from freeing any space. */
+  private void lookAt(String run) throws InterruptedException {
+    try {
+      if (repairs.isLacking(run) && catalog.runs().read(run).exists()) {
+        repairs.retry(run, Duration.ZERO);
+      } else {
+        review(run, true);
+      }
+    } catch (Unavailable e) {
+      repairs.schedule(run, RETRY);
+    }
+  }
+
+  private void count(String run) {
+    repairs.counted(run, FileCountAudit.withAllFiles(peers, disk, run, repairs.holders(run)));
   }
 
   private void work(DueRuns lane, int workers, boolean mayWait) {
@@ -106,13 +145,17 @@ final class StoreMaintenance {
         repairs.lacking(run, here ? unlessHopeless(RETRY) : RETRY);
         return;
       }
-      repairs.whole(run);
+      if (state == State.CROWDED) {
+        repairs.lacking(run, RETRY_MOVE);
+      } else {
+        repairs.whole(run);
+      }
       if (collector.seesGarbage(run)) {
         if (!disk.idleFor(run, QUIET) && state == State.GONE && !collector.seesTombstone(run)) {
           repairs.schedule(run, QUIET);
           return;
         }
-        collector.collect(run, state == State.WHOLE);
+        collector.collect(run, state != State.GONE);
       }
       if (disk.stamp(run) < 0) {
         repairs.forget(run);
@@ -125,7 +168,7 @@ final class StoreMaintenance {
 
   /** With too few nodes, only one that joins can help, and that is an event. */
   private Duration unlessHopeless(Duration delay) {
-    return peers.all().size() < settings.copies() ? Duration.ofHours(1) : delay;
+    return peers.all().size() < terms.copies() ? Duration.ofHours(1) : delay;
   }
 
   /**
@@ -158,8 +201,12 @@ final class StoreMaintenance {
         repairs.lacking(run.name());
       } else if (!Collections.disjoint(record.replicas(), peers.draining())) {
         repairs.lacking(run.name());
-      } else if (peers.live(record.replicas()).size() < settings.copies()) {
+      } else if (peers.live(record.replicas()).size() < terms.copies()) {
         repairs.lacking(run.name(), unlessHopeless(settings.repairAfter()));
+      } else if (!ReplicaPlacement.fartherApart(
+              peers, run.name(), peers.live(record.replicas()), terms.copies())
+          .isEmpty()) {
+        repairs.lacking(run.name());
       } else {
         audit.expect(run.name(), disk.files(run.name()).size(), record.replicas());
       }

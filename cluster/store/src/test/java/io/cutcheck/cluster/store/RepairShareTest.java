@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +118,95 @@ class RepairShareTest {
           assertThat(withFewerCopiesThan(2, cluster)).isEmpty();
           assertThat(withFewerCopiesThan(3, cluster)).isNotEmpty();
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BUSY", "NEVER_IDLE"})
+  void norDoesItWaitWhenItsOtherReplicaIsAMemberWithAnEmptyDisk(Load load) {
+    play(
+        load,
+        (cluster, stores) -> {
+          stores.wipe("n1");
+          stores.start("n1");
+          stores.of(cluster.node("n1")).limitRepair(BYTES_A_SECOND, () -> true, () -> false);
+          cluster.clock().sleep(Duration.ofSeconds(3));
+          cluster.node("n2").kill();
+          assertThat(onOneDisk(cluster, stores)).hasSizeGreaterThan(5);
+          cluster.clock().sleep(Duration.ofSeconds(12));
+          assertThat(onOneDisk(cluster, stores)).isEmpty();
+        });
+  }
+
+  @Test
+  void norWhenBothOtherReplicasAre() {
+    play(
+        Load.BUSY,
+        (cluster, stores) -> {
+          cluster.node("n1").kill();
+          cluster.node("n2").kill();
+          for (String id : List.of("n1", "n2")) {
+            stores.wipe(id);
+            stores.start(id);
+            stores.of(cluster.node(id)).limitRepair(BYTES_A_SECOND, () -> true, () -> false);
+          }
+          assertThat(onOneDisk(cluster, stores)).hasSizeGreaterThan(5);
+          cluster.clock().sleep(Duration.ofSeconds(12));
+          assertThat(onOneDisk(cluster, stores)).isEmpty();
+        });
+  }
+
+  @Test
+  void aNodeWhoseDiskHangsHoldsUpNoRepair() {
+    play(
+        Load.IDLE,
+        (cluster, stores) -> {
+          SimulatedNode hung = cluster.node("n3");
+          DiskActivity disk = stores.of(hung).scratch().activity();
+          cluster
+              .network()
+              .chargeTransfers(
+                  (_, to, _) -> {
+                    if (to.equals(hung)) {
+                      hang(disk, cluster);
+                    }
+                  });
+          cluster.node("n1").kill();
+          cluster.clock().sleep(UNTHROTTLED.plusSeconds(20));
+          assertThat(withFewerCopiesThan(3, cluster)).isEmpty();
+        });
+  }
+
+  private static void hang(DiskActivity disk, SimulatedCluster cluster)
+      throws InterruptedException {
+    try {
+      disk.during(
+          0,
+          () -> {
+            try {
+              cluster.clock().sleep(Duration.ofHours(1));
+              return null;
+            } catch (InterruptedException killed) {
+              throw new IOException(killed);
+            }
+          });
+    } catch (IOException killed) {
+      throw (InterruptedException) killed.getCause();
+    }
+  }
+
+  private static List<String> onOneDisk(SimulatedCluster cluster, SimulatedStores stores) {
+    return IntStream.range(0, RUNS)
+        .mapToObj(i -> "run" + i)
+        .filter(
+            run ->
+                cluster.nodes().stream()
+                        .filter(
+                            node ->
+                                !node.isKilled()
+                                    && !stores.diskOf(node).replicas().files(run).isEmpty())
+                        .count()
+                    < 2)
+        .toList();
   }
 
   private interface Scenario {

@@ -89,6 +89,15 @@ final class RunClient {
     return isStored();
   }
 
+  /** The same, on this node. */
+  boolean tryUpload(SimulatedNode node) throws InterruptedException {
+    byte[] tar = anyLogs();
+    if (attempt(node, uploadOf(tar))) {
+      logs = tar;
+    }
+    return isStored();
+  }
+
   /** The same logs may come back under this name, or others. */
   private byte[] anyLogs() {
     return (name + " " + cluster.random().nextInt(2)).getBytes(UTF_8);

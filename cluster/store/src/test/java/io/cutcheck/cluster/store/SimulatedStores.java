@@ -68,7 +68,27 @@ final class SimulatedStores implements AutoCloseable {
    */
   void start(String id, SimulatedBucket bucket, boolean finishes)
       throws IOException, InterruptedException {
-    SimulatedNode node = cluster.start(id, "");
+    start(id, "", id, settings, bucket, finishes);
+  }
+
+  /** The same, in a place and with flags of its own. */
+  void start(String id, String zone, String machine, StoreSettings settings)
+      throws IOException, InterruptedException {
+    start(id, zone, machine, settings, bucket, true);
+  }
+
+  private void start(
+      String id,
+      String zone,
+      String machine,
+      StoreSettings settings,
+      SimulatedBucket bucket,
+      boolean finishes)
+      throws IOException, InterruptedException {
+    if (!folders.containsKey(id)) {
+      wipe(id);
+    }
+    SimulatedNode node = cluster.start(id, zone, machine);
     RunStore store =
         bucket != null
             ? new BucketStore(
@@ -152,6 +172,10 @@ final class SimulatedStores implements AutoCloseable {
 
   Path folderOf(SimulatedNode node) {
     return folders.get(node.id()).resolve("store");
+  }
+
+  Path folderOf(SimulatedNode node, String run) {
+    return folders.get(node.id()).resolve("store/runs/" + run);
   }
 
   void damage(SimulatedNode node, String run) throws IOException {

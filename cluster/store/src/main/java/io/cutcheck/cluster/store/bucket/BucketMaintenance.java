@@ -11,6 +11,7 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ClusterTerms;
 import io.cutcheck.cluster.store.DisposalRule;
 import io.cutcheck.cluster.store.DrainWatcher;
 import io.cutcheck.cluster.store.ManifestUpdater;
@@ -62,19 +63,19 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
       BucketLayout layout,
       BucketReader reader,
       BucketOwnership ownership,
-      Duration keep) {
+      ClusterTerms terms) {
     this.ownership = ownership;
     this.catalog = catalog;
     this.peers = peers;
     this.layout = layout;
     this.reader = reader;
     this.tasks = layout.tasks();
-    retention = new RetentionPolicy(catalog, keep);
+    retention = new RetentionPolicy(catalog, terms);
     collector =
         new BucketCollector(catalog, layout, ownership, retention, new DisposalRule(catalog));
     updater = ManifestUpdater.listening(catalog, this, tasks);
     sweeper = new BucketSweeper(collector);
-    sweepEvery = Collections.min(List.of(SWEEP_EVERY, keep.dividedBy(4)));
+    sweepEvery = Collections.min(List.of(SWEEP_EVERY, terms.ownRetention().dividedBy(4)));
   }
 
   void start() {

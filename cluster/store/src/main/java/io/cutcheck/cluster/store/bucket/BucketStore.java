@@ -10,6 +10,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ClusterTerms;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.RebuildSource;
 import io.cutcheck.cluster.store.RunStore;
@@ -37,6 +38,7 @@ public final class BucketStore implements RunStore {
 
   private final Catalog catalog;
   private final Peers peers;
+  private final ClusterTerms terms;
   private final ScratchFolder scratch;
   private final BucketLayout layout;
   private final BucketReader reader;
@@ -55,19 +57,21 @@ public final class BucketStore implements RunStore {
     this.catalog = catalog;
     this.peers = peers;
     scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes());
+    terms = new ClusterTerms(catalog, peers, settings, tasks);
     layout = new BucketLayout(bucket, tasks);
     reader = new BucketReader(layout, scratch);
     cache = new TraceCache(scratch);
     ownership = new BucketOwnership(catalog, peers, layout);
-    maintenance =
-        new BucketMaintenance(catalog, peers, layout, reader, ownership, settings.retention());
+    maintenance = new BucketMaintenance(catalog, peers, layout, reader, ownership, terms);
     ownership.startHeartbeat(); // Before the other tasks, since a rebuild needs it too.
   }
 
   @Override
   public void bind() throws IOException {
     catalog.requireStore(layout.bucket().location());
+    terms.follow();
     ownership.bind();
+    terms.promise();
   }
 
   @Override
@@ -165,6 +169,11 @@ public final class BucketStore implements RunStore {
   }
 
   @Override
+  public int copies() {
+    return 0;
+  }
+
+  @Override
   public boolean isShared() {
     return true;
   }
@@ -186,6 +195,11 @@ public final class BucketStore implements RunStore {
   }
 
   @Override
+  public List<Path> writtenFolders() {
+    return List.of(scratch.folder());
+  }
+
+  @Override
   public StoreStatus status() {
     BucketSweeper.Findings found = maintenance.findings();
     return new StoreStatus(
@@ -201,7 +215,7 @@ public final class BucketStore implements RunStore {
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return List.of(maintenance.endpoint());
+    return List.of(maintenance.endpoint(), terms.endpoint());
   }
 
   @Override

@@ -1,0 +1,203 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Copies lie on different machines, and in different zones. A node's first letter says where it is.
+ */
+@Isolated
+class SpreadTest {
+  private static final StoreSettings FLAGS =
+      new StoreSettings(3, Duration.ofDays(14), Duration.ofSeconds(10), 0);
+  private static final List<String> NODES = List.of("a0", "a1", "a2", "b0", "b1", "c0", "c1");
+
+  /** What the nodes of one letter share. */
+  enum Place {
+    MACHINE,
+    ZONE
+  }
+
+  private interface Scenario {
+    void play(SimulatedCluster cluster, SimulatedStores stores) throws Exception;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachCopyGoesToAnotherPlace(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          for (RunClient run : upload(cluster, stores)) {
+            assertThat(places(run.entry().record().replicas())).hasSize(3);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void slowNodesElsewhereLeaveNoAcknowledgedRunInOnePlace(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          for (int i = 0; i < 10; i++) {
+            List.of("b1", "c1").forEach(id -> cluster.network().cut("a0", id));
+            var run = new RunClient(cluster, stores, "run" + i);
+            assertThat(run.tryUpload(cluster.node("a0"))).isTrue();
+            assertThat(places(holders(cluster, stores, run, 1))).hasSizeGreaterThan(1);
+            cluster.network().heal();
+            cluster.clock().sleep(Duration.ofSeconds(15));
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nothingIsAcknowledgedWhileNoOtherPlaceAnswers(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          List.of("b0", "b1", "c0", "c1").forEach(id -> cluster.network().cut("a0", id));
+          assertThat(new RunClient(cluster, stores, "run").tryUpload(cluster.node("a0"))).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsAndManifestsNeedASecondPlaceToo(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          cluster.node("c0").kill();
+          cluster.node("c1").kill();
+          cluster.node("b1").kill();
+          cluster.clock().sleep(Duration.ofSeconds(10));
+          SimulatedNode node = cluster.node("a0");
+          var run = new RunClient(cluster, stores, "run");
+          assertThat(run.tryUpload(node)).isTrue();
+          cluster.clock().sleep(Duration.ofSeconds(2));
+          RunEntry entry = run.entry();
+
+          List.of("a0", "a1", "a2").forEach(id -> cluster.network().cut(id, "b0"));
+          RunRecord pinned = entry.record().with(entry.record().annotations().withPinned(true));
+          assertThatThrownBy(
+                  () -> node.call(() -> node.catalog().change(entry).put(pinned).commit()))
+              .hasMessageContaining("manifest");
+          Replicator replicator = ((ReplicatedStore) stores.of(node)).replicator();
+          assertThatThrownBy(
+                  () ->
+                      node.call(
+                          () -> {
+                            replicator.spread(
+                                entry, entry.record().trace(), false, node.peers().workers());
+                            return null;
+                          }))
+              .isInstanceOf(Unavailable.class);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void copiesMoveToAPlaceThatReturnsAndAreCountedUntilThen(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          List<RunClient> runs = upload(cluster, stores);
+          for (RunClient run : runs) {
+            run.publish();
+          }
+          cluster.node("b0").kill();
+          cluster.node("b1").kill();
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          assertThat(lacking(cluster, stores)).isEmpty();
+
+          stores.wipe("b0");
+          start(
+              stores,
+              place,
+              "b0",
+              new StoreSettings(3, FLAGS.retention(), FLAGS.repairAfter(), Long.MAX_VALUE));
+          cluster.clock().sleep(Duration.ofSeconds(2));
+          assertThat(lacking(cluster, stores))
+              .as("while that place has no room")
+              .hasSameSizeAs(runs);
+
+          start(stores, place, "b1", FLAGS);
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          assertThat(lacking(cluster, stores)).isEmpty();
+          for (RunClient run : runs) {
+            assertThat(places(holders(cluster, stores, run, 2))).hasSize(3);
+            run.assertReadable();
+            run.assertTidy();
+          }
+        });
+  }
+
+  private static void play(Place place, Scenario scenario) {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, FLAGS.retention())) {
+            for (String id : NODES) {
+              start(stores, place, id, FLAGS);
+            }
+            stores.awaitReady();
+            scenario.play(cluster, stores);
+          }
+        });
+  }
+
+  private static void start(SimulatedStores stores, Place place, String id, StoreSettings flags)
+      throws Exception {
+    String letter = id.substring(0, 1);
+    stores.start(id, place == Place.ZONE ? letter : "", place == Place.ZONE ? id : letter, flags);
+  }
+
+  private static List<RunClient> upload(SimulatedCluster cluster, SimulatedStores stores)
+      throws InterruptedException {
+    var runs = new ArrayList<RunClient>();
+    for (int i = 0; i < 10; i++) {
+      runs.add(new RunClient(cluster, stores, "run" + i));
+      runs.getLast().upload();
+    }
+    return runs;
+  }
+
+  private static List<String> holders(
+      SimulatedCluster cluster, SimulatedStores stores, RunClient run, int files)
+      throws IOException {
+    var holders = new ArrayList<String>();
+    for (SimulatedNode node : cluster.nodes()) {
+      if (stores.filesOnDisk(node, run.name()).size() == files) {
+        holders.add(node.id());
+      }
+    }
+    return holders;
+  }
+
+  private static List<String> lacking(SimulatedCluster cluster, SimulatedStores stores) {
+    return cluster.nodes().stream()
+        .filter(SimulatedNode::isRunning)
+        .flatMap(node -> stores.of(node).status().underReplicated().stream())
+        .distinct()
+        .toList();
+  }
+
+  private static List<Character> places(List<String> nodes) {
+    return nodes.stream().map(id -> id.charAt(0)).distinct().toList();
+  }
+}
