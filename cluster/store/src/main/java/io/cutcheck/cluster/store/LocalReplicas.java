@@ -9,6 +9,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -47,6 +48,7 @@ public final class LocalReplicas {
   private final DiskActivity activity;
   private final Path root;
   private final Path runs;
+  private final boolean ignoresCase;
   private final Map<String, RunFiles> byRun = new ConcurrentHashMap<>();
   private final Map<Copy, Long> unreadableSinceNanos = new ConcurrentHashMap<>();
   private final AtomicLong stamps = new AtomicLong();
@@ -58,6 +60,8 @@ public final class LocalReplicas {
     this.clock = clock;
     this.root = root;
     this.runs = Files.createDirectories(root.resolve("runs"));
+    Path shouted = root.resolve("RUNS");
+    ignoresCase = Files.exists(shouted) && Files.isSameFile(shouted, runs);
     sync(root);
     sync(root.toAbsolutePath().getParent());
     for (Path folder : list(runs)) {
@@ -138,7 +142,7 @@ public final class LocalReplicas {
   }
 
   private void link(String run, HashedFile spool) throws IOException {
-    touch(run, null, null);
+    enter(run);
     // After a failed sync the kernel may drop the pages and report success the next time.
     try {
       sync(spool.file());
@@ -165,7 +169,7 @@ public final class LocalReplicas {
   }
 
   private boolean find(String run, Blob blob, boolean thorough) throws IOException {
-    boolean known = touch(run, null, null).files().contains(blob);
+    boolean known = enter(run).files().contains(blob);
     Path file = path(run, blob);
     if (known
         && !thorough
@@ -353,6 +357,28 @@ public final class LocalReplicas {
 
   void onDamage(Consumer<String> listener) {
     onDamage = listener;
+  }
+
+  /** Two runs must not share a folder, where each one's clean-up would take the other's files. */
+  private RunFiles enter(String run) throws Unavailable {
+    if (!ignoresCase) {
+      return touch(run, null, null);
+    }
+    synchronized (byRun) {
+      if (byRun.keySet().stream()
+              .filter(other -> !other.equals(run) && other.equalsIgnoreCase(run))
+              .findFirst()
+              .orElse(null)
+          instanceof String twin) {
+        throw new Unavailable(
+            "this node's disk ignores case, and has the run "
+                + twin
+                + "; give "
+                + run
+                + " another name");
+      }
+      return touch(run, null, null);
+    }
   }
 
   private RunFiles touch(String run, Blob added, Blob removed) {
