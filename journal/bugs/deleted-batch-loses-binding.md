@@ -15,7 +15,7 @@ that finds no such batch. An upload binds only once its body has arrived and its
 
 ## Test
 
-`LateCallsTest.anUploadThatIsUnderWayYieldsToTheDeletionOfItsNameOrBatch`; `MarkTableTest.aBatchThatIsBegunAnewWhileItIsDeletedKeepsItsBinding` and `anUploadYieldsToTheExpiryOfTheBindingThatItHasRead`.
+`LateCallsTest.anUploadThatIsUnderWayBindsNoNameInADeletedBatch`; `MarkTableTest.aBatchThatIsBegunAnewWhileItIsDeletedKeepsItsBinding` and `anUploadYieldsToTheExpiryOfTheBindingThatItHasRead`.
 
 ## Cost
 

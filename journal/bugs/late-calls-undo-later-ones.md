@@ -17,12 +17,12 @@ One mechanism, for every route under `/v1` that writes.
 2. **Marks.** Each call leaves marks, such as `deleted,run,r17`, also when it finds nothing to do: a repetition that was a no-op must stop the first attempt too. `CallIntent` says which marks a call leaves, and to which it yields.
 3. **Guard.** Every transaction of the call, on any attempt and on any node that an upload is passed to, is conditional on those marks being no younger than the arrival (`CallGuard`, through `Znodes.commit`).
    Nor does a call change a run that is younger than itself. Otherwise the answer is 503. Nothing is tried again on the client's behalf, since the client may be gone unnoticed.
-4. **A close that never arrives.** `ArrivalClock` notices a pause of 250 ms. A call that is read within a second of one, or whose arrival takes over a second to note, is dated back to before that.
+4. **A close that never arrives.** `ArrivalClock` notices a pause of 250 ms. A call that is read within a second of one (longer if the node is behind), or whose arrival takes over a second to note, is dated back to before that.
 
 A writing route that answers 2xx without the guard fails with 500. Marks go after 6 to 16 hours, and a call from before that is refused, so no timeout is trusted.
 
 What no node can know: a request that is held back on its way, with its close, looks like a new one. So does one whose client, unable to close, gives up, repeats it and changes its mind within
-a pause of under 250 ms, or within the second in which the arrival is noted. A client closes that gap with `Expect: 100-continue` and a body. `POST /admin/rebuild` has no guard.
+a pause of under 250 ms, or within the second in which the arrival is noted. A client closes that gap with `Expect: 100-continue` and a body. `POST /admin/rebuild` only looks for its client, since there may be no catalog.
 
 During an upgrade, older nodes leave no marks and heed none. A call on a new node still spares a run that an older one has made since.
 

@@ -11,7 +11,7 @@ An upload looked only for tombstones, and not in its transaction. A name without
 ## Fix
 
 That of [late-calls-undo-later-ones](late-calls-undo-later-ones.md). Every `DELETE` of a name or a batch leaves a mark, which clean-up does not go by. A first and a repeated upload both commit only if there is none since they arrived.
-One that resumes a check also yields to a cancellation, and one that changes a tag to any other upload. A rebuild makes no run of files without a manifest if their name has such a mark.
+One that resumes a check also yields to a cancellation, and one that changes a tag to any other upload. A rebuild makes no run of files without a manifest if their name has such a mark, which an upload that fails after its batch's deletion leaves too, if it can reach the catalog.
 `StateOnArrival` keeps its two older values, since older nodes go by them.
 
 ## Test

@@ -93,7 +93,7 @@ class LateCallsTest {
     Map<String, String> deletions =
         Map.of("name", "/v1/runs/name", "new", "/v1/batches/new", "shared", "/v1/batches/shared");
     for (String run : deletions.keySet()) {
-      try (Socket socket = begin(0, upload(run, "suite=endless&batch=" + run), true)) {
+      try (Socket socket = begin(0, upload(run, "batch=" + run), true)) {
         assertThat(socket.getInputStream().readNBytes(25)).asString(UTF_8).contains(" 100 ");
         delete(deletions.get(run)).make();
         socket.getOutputStream().write(logs);
@@ -101,6 +101,24 @@ class LateCallsTest {
       }
       cluster.api(0).persist(deletions.get(run)).is(404);
     }
+
+    assertThat(Ran.cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
+    cluster.api(0).persist(at("name")).is(404);
+    cluster.api(0).persist(at("new")).is(404);
+  }
+
+  @Test
+  void anUploadThatIsUnderWayBindsNoNameInADeletedBatch() throws Exception {
+    put("/v1/suites/bound", ONE).make();
+    Call upload = upload("bound", "suite=bound&batch=bound");
+    try (Socket socket = begin(0, upload, true)) {
+      assertThat(socket.getInputStream().readNBytes(25)).asString(UTF_8).contains(" 100 ");
+      delete("/v1/batches/bound").make();
+      socket.getOutputStream().write(logs);
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains(" 503 ");
+    }
+    post("/v1/suites/bound/versions", OTHER).make();
+    assertThat(upload.make().path("report").asText()).endsWith("bound@v2");
   }
 
   private static void playAll(String prefix, boolean closes) throws Exception {

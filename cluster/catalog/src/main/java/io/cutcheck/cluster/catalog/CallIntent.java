@@ -69,14 +69,13 @@ public record CallIntent(
 
   /** The deletion of all that a batch has besides its runs. */
   public static CallIntent deleteBatch(String batch) {
-    return new CallIntent(
-        List.of(mark(DELETED, BATCH, batch)), List.of(mark(STORED, BATCH, batch)));
+    return new CallIntent(List.of(deletionOfBatch(batch)), List.of(mark(STORED, BATCH, batch)));
   }
 
   /** What the deletion of a batch does to one of its runs. */
   public static CallIntent removeFromBatch(String batch, String run, boolean deletes) {
     return new CallIntent(
-        deletes ? marks(DELETED, run, batch) : List.of(mark(DELETED, BATCH, batch)),
+        deletes ? marks(DELETED, run, batch) : List.of(deletionOfBatch(batch)),
         List.of(mark(STORED, RUN, run), pinMark(run, false)));
   }
 
@@ -90,7 +89,7 @@ public record CallIntent(
   }
 
   public static CallIntent askBatch(String batch, String suite) {
-    return asking(mark(ASKED, BATCH, batch, suite), List.of(mark(DELETED, BATCH, batch)), suite);
+    return asking(mark(ASKED, BATCH, batch, suite), List.of(deletionOfBatch(batch)), suite);
   }
 
   public static CallIntent cancel(String run, String subject) {
@@ -140,6 +139,15 @@ public record CallIntent(
 
   static String deletionOf(String run) {
     return mark(DELETED, RUN, run);
+  }
+
+  /** That of a run which its batch's deletion has kept from being made. No call yields to it. */
+  static String unmade(String run) {
+    return mark(deletionOf(run), "unmade");
+  }
+
+  static String deletionOfBatch(String batch) {
+    return mark(DELETED, BATCH, batch);
   }
 
   static boolean isDeletionOfRun(String mark) {

@@ -74,9 +74,26 @@ public final class MarkTable {
     }
   }
 
-  /** Whether a client has deleted this name, even if it had no run. */
+  /** For an upload that has failed: if its batch was deleted meanwhile, so was its run. */
+  public void noteIfDeletedWithBatch(CallArrival arrival, String run, String batch)
+      throws Unavailable {
+    if (znodes
+        .read(CatalogPaths.mark(CallIntent.deletionOfBatch(batch)))
+        .filter(deletion -> deletion.changed() > arrival.earliest())
+        .isPresent()) {
+      String path = CatalogPaths.mark(CallIntent.unmade(run));
+      var mark = new Mark(arrival.nonce(), false, ClusterClock.read(znodes).as(Long.class));
+      // Past the call's guard, which refuses everything by now.
+      if (!znodes.tree().commit(List.of(znodes.create(path, mark)))) {
+        znodes.tree().commit(List.of(znodes.set(path, mark, -1)));
+      }
+    }
+  }
+
+  /** Whether a client has deleted this name, even if it had no run yet. */
   public boolean wasDeleted(String run) throws Unavailable {
-    return znodes.read(CatalogPaths.mark(CallIntent.deletionOf(run))).isPresent();
+    return znodes.read(CatalogPaths.mark(CallIntent.deletionOf(run))).isPresent()
+        || znodes.read(CatalogPaths.mark(CallIntent.unmade(run))).isPresent();
   }
 
   /**

@@ -27,7 +27,13 @@ public final class ArrivalClock implements AutoCloseable {
   /** A longer time between two ticks is a pause. */
   private static final Duration PAUSE = Duration.ofMillis(250);
 
-  /** How long a node may take to read what has waited, and to take up a call that it has read. */
+  /**
+   * How long a node may take to read what has waited. That is counted in turns of a thread like
+   * those that read calls, so it is a second on an idle node, and longer on one that is behind.
+   */
+  private static final int TURNS_TO_CATCH_UP = 20;
+
+  /** How long a node may take to note the arrival of a call that it has read. */
   private static final Duration PROMPT = Duration.ofSeconds(1);
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
@@ -44,18 +50,20 @@ public final class ArrivalClock implements AutoCloseable {
   private final Thread ticker = Thread.ofPlatform().daemon().name("pauses").unstarted(this::watch);
   private long tickedAtNanos;
   private Instant tickedAt;
-  private long resumedAtNanos;
+  private int turnsLeft;
+  private long caughtUpAtNanos;
 
   public ArrivalClock(Catalog catalog, Clock clock) {
     this.catalog = catalog;
     this.clock = clock;
     tickedAtNanos = clock.nanoTime();
     tickedAt = clock.now();
-    resumedAtNanos = tickedAtNanos - PROMPT.toNanos();
+    caughtUpAtNanos = tickedAtNanos;
   }
 
   public void start(BackgroundTasks tasks) {
     ticker.start();
+    tasks.repeat("turns", TICK, this::turn);
     tasks.repeat("arrivals", LOOK_EVERY, this::look);
   }
 
@@ -75,11 +83,19 @@ public final class ArrivalClock implements AutoCloseable {
     sighted(catalog.marks().arrival(0));
   }
 
+  synchronized void turn() {
+    tick();
+    if (turnsLeft > 0) {
+      turnsLeft--;
+      caughtUpAtNanos = clock.nanoTime();
+    }
+  }
+
   /** The time of day counts too, since on some machines the other clock stops while they sleep. */
-  synchronized void tick() {
+  private synchronized void tick() {
     Instant now = clock.now();
     if (clock.hasElapsed(PAUSE, tickedAtNanos) || now.isAfter(tickedAt.plus(PAUSE))) {
-      resumedAtNanos = clock.nanoTime();
+      turnsLeft = TURNS_TO_CATCH_UP;
     }
     tickedAtNanos = clock.nanoTime();
     tickedAt = now;
@@ -87,7 +103,8 @@ public final class ArrivalClock implements AutoCloseable {
 
   private synchronized CallArrival dated(CallArrival now, long beganAtNanos) {
     tick();
-    if (beganAtNanos - resumedAtNanos >= PROMPT.toNanos()
+    if (turnsLeft == 0
+        && beganAtNanos - caughtUpAtNanos >= 0
         && !clock.hasElapsed(PROMPT, beganAtNanos)) {
       return now;
     }
@@ -105,7 +122,7 @@ public final class ArrivalClock implements AutoCloseable {
   /** What is seen just after a pause is younger than the calls that are still to be read. */
   private synchronized void sighted(CallArrival place) {
     tick();
-    if (clock.hasElapsed(PROMPT, resumedAtNanos)) {
+    if (turnsLeft == 0) {
       remember(sightings, new Sighting(clock.nanoTime(), place));
     }
   }

@@ -235,11 +235,15 @@ public final class HttpCall implements PeerEndpoint.Request {
     if (!body.started()) {
       body.read(); // A client that waits to be asked for its body shows by it that it is there.
     }
+    requireClient();
+    guarded = true;
+    return marks.guarded(arrival, intent, work);
+  }
+
+  void requireClient() throws Unavailable {
     if (clientHasGone()) {
       throw new Unavailable("the client has gone");
     }
-    guarded = true;
-    return marks.guarded(arrival, intent, work);
   }
 
   public HttpCall header(String name, String value) {

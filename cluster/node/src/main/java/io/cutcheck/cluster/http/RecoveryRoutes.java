@@ -30,6 +30,7 @@ public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, Scratc
           body.blob().bytes() == 0
               ? Optional.empty()
               : Optional.of(CatalogBackup.open(body.file()));
+      call.requireClient(); // There may be no catalog in which to look for marks.
       call.reply(200, rebuilder.rebuild(backup, call.flag("force")));
     } catch (CatalogBackup.Damaged e) {
       throw new HttpProblem(422, e.getMessage());

@@ -51,6 +51,19 @@ public record UploadRecorder(
   /** Records a new run, with its job claimed by this node. Empty if another upload has the name. */
   Optional<RunEntry> create(UploadRequest upload, HashedFile tar, Trace trace)
       throws RejectedRun, IOException, InterruptedException {
+    try {
+      return storeAndRecord(upload, tar, trace);
+    } catch (IOException failure) {
+      // Its files may have been stored, and a rebuild would make a run of them.
+      if (upload.batch() != null && upload.arrival().orElse(null) instanceof CallArrival arrival) {
+        catalog.marks().noteIfDeletedWithBatch(arrival, upload.run(), upload.batch());
+      }
+      throw failure;
+    }
+  }
+
+  private Optional<RunEntry> storeAndRecord(UploadRequest upload, HashedFile tar, Trace trace)
+      throws RejectedRun, IOException, InterruptedException {
     RunAnnotations tags =
         RunAnnotations.NONE
             .withTags(RunTags.of(RunSource.of(tar.file()), TraceLoader.ADMITTED))

@@ -54,7 +54,7 @@ class ArrivalClockTest {
   private static void run(ArrivalClock arrivals, Clock clock) throws InterruptedException {
     for (int tick = 0; tick < 40; tick++) {
       clock.sleep(ArrivalClock.TICK);
-      arrivals.tick();
+      arrivals.turn();
     }
   }
 }
