@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,26 @@ class SmallHeapTest {
       assertThat(api.put("/v1/runs/values", values).is(422).text()).contains("too_large");
 
       Sample.of(folder, "run", 1).upload(api).assertIntact(api);
+    }
+  }
+
+  @Test
+  void aRunThatFitsSomeNodeIsAcknowledgedWhicheverNodeTakesIt() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3, "--cores", "1");
+        var small = cluster.node(2).withFlags("--memory", "8")) {
+      cluster.node(2).kill();
+      small.start();
+      cluster.awaitReady(0, 1, 2);
+      byte[] run = runOf(200, line -> "{\"m\":" + object(1000 * line, 1) + "}");
+
+      var statuses =
+          IntStream.range(0, 12)
+              .boxed()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      12, n -> cluster.api(n % 3).persist("PUT", "/v1/runs/r" + n, run).status()));
+
+      assertThat(statuses).allMatch(status -> status == 200 || status == 201);
     }
   }
 

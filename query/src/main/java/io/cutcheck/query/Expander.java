@@ -79,6 +79,7 @@ final class Expander {
   private final Set<String> spellings = new HashSet<>();
 
   private int nesting;
+  private int uses;
 
   private Expander(Definitions definitions, boolean deep) {
     this.definitions = definitions;
@@ -97,9 +98,10 @@ final class Expander {
       expander.write(new Stretch(tokens, 0, tokens.end(), frame, null));
     }
     return expander.used.isEmpty()
-        ? new Expansion(query, new SourceMap(frame, definitions, List.of()))
+        ? new Expansion(query, new SourceMap(frame, definitions, List.of(), 0))
         : new Expansion(
-            expander.text.toString(), new SourceMap(frame, definitions, expander.origins));
+            expander.text.toString(),
+            new SourceMap(frame, definitions, expander.origins, expander.uses));
   }
 
   /**
@@ -181,7 +183,7 @@ final class Expander {
       return called ? stretch.after(at + 1) : at + 1;
     } else if (definitions.parameters().containsKey(name)) {
       used.add(name);
-      String literal = Definitions.literal(definitions.parameters().get(name));
+      String literal = deep ? Definitions.literal(definitions.parameters().get(name)) : name;
       append(literal.startsWith("-") ? "(" + literal + ")" : literal, use);
     } else if (definitions.definitions().containsKey(name)) {
       used.add(name);
@@ -253,6 +255,12 @@ final class Expander {
   }
 
   private void writeInParentheses(Stretch stretch) {
+    // A chain of definitions adds no characters, but each link is kept for the way back.
+    if (++uses > Queries.MAX_LENGTH) {
+      throw SourceMap.errorAt(
+          stretch.frame.use().outermost(),
+          "this uses definitions and arguments more than " + Queries.MAX_LENGTH + " times");
+    }
     // A word in the place of a closing bracket could run into the next: "f(x)and y".
     boolean needed = stretch.to - stretch.from > 1 || stretch.frame.use().text().endsWith(")");
     if (needed) {

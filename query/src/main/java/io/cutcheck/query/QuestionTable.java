@@ -23,7 +23,8 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
   record FileSettings(Path path, Map<String, UnsetType> unset, ClockSkew skew) {
     static FileSettings of(Map<String, Object> top, Path path) throws SuiteError {
       QuestionTable table = new QuestionTable("the suite", top, null);
-      return new FileSettings(path, table.unset(), table.skew().orElse(ClockSkew.UNBOUNDED));
+      return new FileSettings(
+          path, Map.copyOf(table.unset()), table.skew().orElse(ClockSkew.UNBOUNDED));
     }
   }
 
@@ -57,10 +58,20 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
     } catch (QueryError e) {
       throw SuiteError.at(name, e, string("query"));
     }
-    Map<String, UnsetType> unset = new HashMap<>(file.unset());
-    unset.putAll(unset());
+    // Questions that add nothing share the file's map.
+    Map<String, UnsetType> unset = file.unset();
+    if (keys.containsKey("unset")) {
+      unset = new HashMap<>(unset);
+      unset.putAll(unset());
+    }
     ClockSkew skew = skew().or(() -> commandLineSkew).orElse(file.skew());
     return new Question(name, query, expect(query), budget(), unset, skew, notes(query));
+  }
+
+  /** How many things this table's question keeps that are not written in the table. */
+  long parts(Question question) {
+    return question.query().source().parts()
+        + (keys.containsKey("unset") ? file.unset().size() : 0L);
   }
 
   private Expectation expect(Query query) throws SuiteError {

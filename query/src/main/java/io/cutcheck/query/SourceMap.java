@@ -56,10 +56,18 @@ public final class SourceMap {
   /** In the order of the expanded text. Empty if that is the written one. */
   private final List<Origin> origins;
 
-  SourceMap(Frame query, Definitions definitions, List<Origin> origins) {
+  private final int uses;
+
+  SourceMap(Frame query, Definitions definitions, List<Origin> origins, int uses) {
+    this.uses = uses;
     this.query = query;
     this.definitions = definitions;
     this.origins = origins;
+  }
+
+  /** How many tokens and uses of definitions and arguments it keeps. */
+  int parts() {
+    return origins.size() + uses;
   }
 
   String written() {

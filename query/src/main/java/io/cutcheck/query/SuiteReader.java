@@ -35,10 +35,18 @@ public final class SuiteReader {
    */
   private final Map<Path, Set<Path>> included = new HashMap<>();
 
+  private final long mostParts;
+  private long parts;
   private long length;
   private boolean selfContained = true;
 
   public SuiteReader(Suite.Overrides overrides) {
+    this(overrides, Suite.MAX_LENGTH);
+  }
+
+  /** A reader that refuses a suite as soon as it has more {@link #parts} than this. */
+  public SuiteReader(Suite.Overrides overrides, long mostParts) {
+    this.mostParts = mostParts;
     this.overrides = overrides;
   }
 
@@ -58,6 +66,12 @@ public final class SuiteReader {
       } catch (SuiteError e) {
         throw entry.includedFile() == null ? e : inFile(entry.includedFile(), e);
       }
+      parts += entry.table().parts(questions.getLast());
+      if (parts > mostParts) {
+        throw new SuiteError(
+            "the suite expands to more than %d tokens, uses of definitions and copies of unset names; split it"
+                .formatted(mostParts));
+      }
       expanded += questions.getLast().query().text().length();
       if (expanded > Suite.MAX_LENGTH) {
         throw new SuiteError("the suite expands to more than " + Suite.MAX_LENGTH + " characters");
@@ -67,6 +81,14 @@ public final class SuiteReader {
       throw new SuiteError("no queries; write a [table] for each, with query = 'possibly ...'");
     }
     return new Suite(chosen(questions));
+  }
+
+  /**
+   * What the suite that was read keeps in memory beyond its text, at up to 150 bytes each: expanded
+   * tokens, uses of definitions and arguments, and copies of a file's {@code unset} names.
+   */
+  public long parts() {
+    return parts;
   }
 
   /** Whether the text that was read says all there is to say, with no other file or override. */

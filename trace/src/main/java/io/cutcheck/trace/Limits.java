@@ -13,6 +13,8 @@ package io.cutcheck.trace;
 public record Limits(int lineBytes, int processes, int events, long logBytes, long memoryBytes) {
   public static final Limits DEFAULT = new Limits(16 << 20, 4096, 4 << 20, 4L << 30, 2L << 30);
 
+  private static final long LEAST_PACKING_BYTES = 128 << 20;
+
   public Limits {
     require("lineBytes", lineBytes, 1 << 30);
     require("processes", processes, Character.MAX_VALUE);
@@ -23,6 +25,15 @@ public record Limits(int lineBytes, int processes, int events, long logBytes, lo
 
   public Limits withMemoryBytes(long limit) {
     return new Limits(lineBytes, processes, events, logBytes, limit);
+  }
+
+  /**
+   * How much of a file of this size may unpack to what is no text yet: the headers of a tar, and
+   * compressed logs. Those take time to read even if no text comes of them.
+   */
+  long packingBytes(long fileBytes) {
+    long always = Math.max(LEAST_PACKING_BYTES, logBytes / 32);
+    return Math.max(always, Math.min(logBytes, TarArchive.MOST_EXPANSION * fileBytes));
   }
 
   private static void require(String name, long value, long most) {

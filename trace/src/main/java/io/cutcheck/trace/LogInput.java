@@ -13,13 +13,23 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
  * never mistaken for damage.
  */
 final class LogInput implements Closeable {
+  /** A gzip member for each byte of text would take less. */
+  private static final long MOST_BYTES_A_BYTE = 32;
+
   private final Runnable progressHook;
+  private final long mostPadding;
+
+  /** How many more stored bytes the read that is under way may take. */
+  private long allowance;
+
   private Compression compression;
   private InputStream stored;
   private InputStream gzip;
   private ZstdDecoder zstd;
 
-  LogInput(Runnable progressHook) {
+  LogInput(Runnable progressHook, Limits limits) {
+    // The gzip reader keeps a member's name and comment in memory, however long they are.
+    this.mostPadding = limits.packingBytes(0) / 8;
     this.progressHook = progressHook;
   }
 
@@ -35,6 +45,7 @@ final class LogInput implements Closeable {
 
   /** Reads as many bytes as asked for, or fewer at the end of the log. */
   int read(byte[] into, int from, int length) {
+    allowance = mostPadding + MOST_BYTES_A_BYTE * length;
     try {
       return switch (compression) {
         case NONE -> new Disk().readNBytes(into, from, length);
@@ -85,7 +96,15 @@ final class LogInput implements Closeable {
     public int read(byte[] into, int from, int length) {
       progressHook.run();
       try {
-        return stored.read(into, from, length);
+        int count = stored.read(into, from, length);
+        allowance -= count;
+        if (allowance < 0) {
+          throw BadLogException.tooLarge(
+              "too much compressed data has no text",
+              "on that, which grows with the one on decompressed bytes,",
+              mostPadding);
+        }
+        return count;
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

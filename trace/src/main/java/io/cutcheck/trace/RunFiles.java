@@ -18,20 +18,22 @@ final class RunFiles implements Closeable {
 
   private final Archive archive;
   private final Runnable progressHook;
+  private final Limits limits;
   private final List<Problem> problems = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
   private final TreeMap<String, Log> logs = new TreeMap<>();
   private Archive.Entry manifest;
 
-  private RunFiles(Archive archive, Runnable progressHook) {
+  private RunFiles(Archive archive, Runnable progressHook, Limits limits) {
+    this.limits = limits;
     this.progressHook = progressHook;
     this.archive = archive;
   }
 
   static RunFiles open(RunSource source, Limits limits) throws IOException, RejectedRun {
-    var files = new RunFiles(source.open(), source.progressHook);
+    var files = new RunFiles(source.open(limits), source.progressHook, limits);
     try {
-      files.sort(limits);
+      files.sort();
       return files;
     } catch (RejectedRun | RuntimeException e) {
       files.close();
@@ -49,7 +51,7 @@ final class RunFiles implements Closeable {
     return !name.isEmpty() && name.length() <= 128;
   }
 
-  private void sort(Limits limits) throws RejectedRun {
+  private void sort() throws RejectedRun {
     List<Archive.Entry> entries = archive.entries();
     String home = archive.tar() != null ? home(entries) : "";
     for (Archive.Entry entry : entries) {
@@ -123,7 +125,7 @@ final class RunFiles implements Closeable {
 
   /** For reading logs on one thread. */
   LogInput newInput() {
-    return new LogInput(progressHook);
+    return new LogInput(progressHook, limits);
   }
 
   /** Null if there is none. */

@@ -11,7 +11,7 @@ import java.util.Map;
 /** Where a run's files are. Holds nothing open, and can be read any number of times. */
 public final class RunSource {
   private interface Opener {
-    Archive open() throws IOException, RejectedRun;
+    Archive open(Limits limits) throws IOException, RejectedRun;
   }
 
   final Runnable progressHook;
@@ -37,10 +37,10 @@ public final class RunSource {
   public static RunSource of(String name, Path folderOrTar) {
     return new RunSource(
         name,
-        () ->
+        limits ->
             Files.isDirectory(folderOrTar)
                 ? Archive.ofFolder(folderOrTar)
-                : TarArchive.open(folderOrTar));
+                : TarArchive.open(folderOrTar, limits));
   }
 
   /** A folder whose files lie elsewhere, by their paths in it. */
@@ -64,7 +64,7 @@ public final class RunSource {
   /** Files in memory, which may be compressed. */
   public static RunSource ofFiles(String name, Map<String, byte[]> fileNameToBytes) {
     var files = Map.copyOf(fileNameToBytes);
-    return new RunSource(name, () -> Archive.inMemory(files));
+    return new RunSource(name, _ -> Archive.inMemory(files));
   }
 
   /**
@@ -78,7 +78,7 @@ public final class RunSource {
     return name;
   }
 
-  Archive open() throws IOException, RejectedRun {
-    return opener.open();
+  Archive open(Limits limits) throws IOException, RejectedRun {
+    return opener.open(limits);
   }
 }

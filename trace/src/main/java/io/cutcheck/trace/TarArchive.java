@@ -35,7 +35,7 @@ final class TarArchive {
   private static final int MOST_PATH_CHARS = 1024;
 
   /** Hard links let a small tar name one large file many times. */
-  private static final int MOST_EXPANSION = 16;
+  static final int MOST_EXPANSION = 16;
 
   private static final String COMPRESSED =
       "not a tar but a compressed file: decompress it, and compress each log instead";
@@ -44,26 +44,35 @@ final class TarArchive {
   private final FileChannel channel;
   private final Optional<SeekableZstd> frames;
   private final long fileSize;
+  private final long mostPackingBytes;
   private final List<Long> boundaries = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Entry> byPath = new HashMap<>();
   private long position;
   private long contentBytes;
+  private long packingBytes;
 
   /** Leaves the channel open. */
-  TarArchive(FileChannel channel) throws IOException, RejectedRun {
+  TarArchive(FileChannel channel, Limits limits) throws IOException, RejectedRun {
     this.channel = channel;
     this.frames = SeekableZstd.of(channel);
     this.fileSize = frames.isPresent() ? frames.get().size() : channel.size();
+    this.mostPackingBytes = limits.packingBytes(channel.size());
     try {
       while (!isZero(read(BLOCK))) {
         position -= BLOCK;
-        add(readHeaders());
+        long start = position;
+        TarArchiveEntry header = readHeaders();
+        packingBytes += position - start;
+        add(header);
+        requireLittlePacking();
         Archive.requireFew(entries);
         if (contentBytes > MOST_EXPANSION * fileSize) {
           throw new RejectedRun(Problem.Code.TOO_LARGE, "the tar has too many hard links", null);
         }
       }
+      packingBytes += fileSize - position;
+      requireLittlePacking();
       readEnd();
     } catch (BadLogException fault) {
       String message =
@@ -72,13 +81,22 @@ final class TarArchive {
     }
   }
 
-  static Archive open(Path file) throws IOException, RejectedRun {
+  private void requireLittlePacking() throws RejectedRun {
+    if (packingBytes > mostPackingBytes) {
+      String message =
+          "the tar's headers and compressed logs come to more than %d bytes, which is too many for its size and the limit on decompressed bytes"
+              .formatted(mostPackingBytes);
+      throw new RejectedRun(Problem.Code.TOO_LARGE, message, null);
+    }
+  }
+
+  static Archive open(Path file, Limits limits) throws IOException, RejectedRun {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new IOException(file + " is a pipe or a device; save the tar to a file first");
     }
     FileChannel channel = FileChannel.open(file);
     try {
-      return new Archive(new TarArchive(channel).entries, channel);
+      return new Archive(new TarArchive(channel, limits).entries, channel);
     } catch (IOException | RejectedRun | RuntimeException e) {
       channel.close();
       throw e;
@@ -143,6 +161,9 @@ final class TarArchive {
       boundaries.addAll(List.of(start, start + size));
     }
     contentBytes += entry.size();
+    if (Compression.of(entry.name()) instanceof Compression kind && kind != Compression.NONE) {
+      packingBytes += entry.size();
+    }
     entries.add(entry);
     byPath.put(path, entry);
   }

@@ -39,7 +39,7 @@ public final class TarCompression {
       return false;
     }
     try (var channel = FileChannel.open(tar)) {
-      var archive = new TarArchive(channel);
+      var archive = new TarArchive(channel, Limits.DEFAULT);
       long plain =
           archive.entries().stream()
               .filter(entry -> Compression.of(entry.name()) == Compression.NONE)
@@ -64,7 +64,7 @@ public final class TarCompression {
   public static void compress(Path tar, OutputStream out, Runnable hook) throws IOException {
     var ends = new TreeSet<Long>();
     try (var channel = FileChannel.open(tar)) {
-      ends.addAll(new TarArchive(channel).boundaries());
+      ends.addAll(new TarArchive(channel, Limits.DEFAULT).boundaries());
     } catch (RejectedRun e) {
       throw new IOException(tar + " is no longer a sound tar", e);
     }

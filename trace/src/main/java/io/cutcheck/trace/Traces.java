@@ -75,7 +75,7 @@ public final class Traces {
    * that the source gets. The same files always give the same bytes. Leaves the stream open.
    */
   public static void writeTar(RunSource source, OutputStream out) throws RejectedRun, IOException {
-    try (Archive archive = source.open()) {
+    try (Archive archive = source.open(Limits.DEFAULT)) {
       TarWriter.write(archive, out);
     }
   }

@@ -132,7 +132,7 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
 
   private Suite parse(String text) {
     try {
-      return lookup.withinLimit(Suite.parse(text));
+      return lookup.withinLimit(lookup.questions().parseNew(text));
     } catch (SuiteError e) {
       throw new HttpProblem(422, e.getMessage());
     }

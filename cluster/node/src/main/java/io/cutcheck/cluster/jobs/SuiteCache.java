@@ -7,28 +7,54 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
+import io.cutcheck.query.SuiteReader;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The parsed suites. A suite never changes, unless the catalog is restored, so a node reads it once
  * a session.
  */
 public final class SuiteCache {
-  private static final int CACHED_CHARACTERS = 2 << 20;
+  /** As {@link SuiteReader#parts} counts them, in a suite that is new. */
+  private static final int MOST_PARTS = 500_000;
 
+  private static final int CHARACTERS_A_PART = 3;
+  private static final int EXPANDED_A_CHARACTER = 16;
+
+  /** In characters of written text. The heaviest new suite fits. */
+  private static final int CACHED_WEIGHT = 5 << 19;
+
+  /** The name is a suite's, or else the text of an ad-hoc query, which no name can equal. */
   private record Key(long session, String name) {}
 
-  private record Parsed(Suite suite, int characters) {}
+  private record Parsed(Suite suite, int weight) {}
 
   private final Catalog catalog;
   private final Cache<Key, Parsed> cache =
       Caffeine.newBuilder()
-          .maximumWeight(CACHED_CHARACTERS)
-          .<Key, Parsed>weigher((_, parsed) -> parsed.characters())
+          .softValues()
+          .maximumWeight(CACHED_WEIGHT)
+          .<Key, Parsed>weigher((_, parsed) -> parsed.weight())
+          .executor(Runnable::run)
           .build();
+
+  /** Parsing takes heap that no permit covers, so suites take turns. */
+  private final Lock parsing = new ReentrantLock(true);
 
   public SuiteCache(Catalog catalog) {
     this.catalog = catalog;
+  }
+
+  /** Parses a suite that a client has sent, unless it would take too much of the heap. */
+  public Suite parseNew(String text) throws SuiteError {
+    parsing.lock();
+    try {
+      return new SuiteReader(Suite.Overrides.NONE, MOST_PARTS).read(text, null);
+    } finally {
+      parsing.unlock();
+    }
   }
 
   /** Empty only if no node has acknowledged a suite under this {@link SuiteVersion#storedName}. */
@@ -41,8 +67,12 @@ public final class SuiteCache {
       if (text.isEmpty()) {
         return Optional.empty();
       }
-      parsed = new Parsed(parse(text.get()), text.get().length());
-      cache.put(key, parsed);
+      parsing.lock();
+      try {
+        parsed = cache.get(key, _ -> parse(text.get()));
+      } finally {
+        parsing.unlock();
+      }
     }
     return Optional.of(parsed.suite());
   }
@@ -51,12 +81,19 @@ public final class SuiteCache {
   public Suite of(CheckEntry check) throws Unavailable {
     return check.id().isSuite()
         ? suite(check.id().name()).orElseThrow()
-        : parse(check.record().question());
+        : cache.get(new Key(0, check.record().question()), key -> parse(key.name())).suite();
   }
 
-  private static Suite parse(String text) {
+  private static Parsed parse(String text) {
     try {
-      return Suite.parse(text);
+      var reader = new SuiteReader(Suite.Overrides.NONE);
+      Suite suite = reader.read(text, null);
+      int expanded = suite.questions().stream().mapToInt(q -> q.query().text().length()).sum();
+      return new Parsed(
+          suite,
+          text.length()
+              + CHARACTERS_A_PART * (int) reader.parts()
+              + expanded / EXPANDED_A_CHARACTER);
     } catch (SuiteError e) {
       throw new IllegalStateException("a stored suite no longer parses: " + e.getMessage(), e);
     }

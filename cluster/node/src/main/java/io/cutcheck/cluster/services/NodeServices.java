@@ -35,6 +35,7 @@ import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.UploadAdmission;
 import io.cutcheck.cluster.upload.UploadCompressor;
+import io.cutcheck.cluster.upload.UploadForwarder;
 import io.cutcheck.cluster.upload.UploadForwarder.Offer;
 import io.cutcheck.cluster.upload.UploadPipeline;
 import io.cutcheck.cluster.upload.UploadRecorder;
@@ -150,6 +151,7 @@ public record NodeServices(
   public List<PeerEndpoint> endpoints() {
     return List.of(
         PeerEndpoint.get(SuccessorBids.PATH, _ -> uploads.admission().backlogWithOneMoreRun()),
+        PeerEndpoint.get(UploadForwarder.MEMORY_PATH, _ -> uploads.memoryBytes()),
         PeerEndpoint.get("/peer/backlog", _ -> uploads.admission().backlog()),
         PeerEndpoint.post(
             "/peer/uploads", call -> uploads.accept(call.json(Offer.class, MOST_BYTES))),

@@ -12,6 +12,7 @@ import io.cutcheck.cluster.upload.PeerSelector.Bid;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,12 @@ public final class UploadForwarder {
   private static final int CHOICES = 12;
 
   private static final int ROUNDS = 2;
+
+  /** Asks a node how much memory a run may take there. */
+  public static final String MEMORY_PATH = "/peer/memory";
+
+  private static final int ASKED_FOR_MEMORY = 64;
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
 
@@ -112,6 +119,50 @@ public final class UploadForwarder {
         }
       }
       return Optional.empty();
+    } finally {
+      offered.remove(uploadId(upload));
+    }
+  }
+
+  /**
+   * The answer of the peer with the most memory, if that is more than this.
+   *
+   * @throws Unavailable if that peer can't take the upload now
+   */
+  Optional<UploadReceipt> passToLarger(
+      UploadRequest upload, ReceivedUpload received, long estimate, long memoryBytes)
+      throws IOException, InterruptedException {
+    var asked = new LinkedHashMap<Member, Future<Long>>();
+    for (Member peer : peers.sample(ASKED_FOR_MEMORY)) {
+      asked.put(peer, tasks.submit(() -> peers.get(peer, MEMORY_PATH, Long.class, MEMORY_TIMEOUT)));
+    }
+    Member largest = null;
+    long most = memoryBytes;
+    for (var answer : asked.entrySet()) {
+      try {
+        if (answer.getValue().get() > most) {
+          most = answer.getValue().get();
+          largest = answer.getKey();
+        }
+      } catch (ExecutionException e) {
+        LOG.debug("{} does not say how much memory it has", answer.getKey().id(), e);
+      }
+    }
+    if (largest == null) {
+      return Optional.empty();
+    }
+    var offer =
+        new Offer(
+            upload,
+            peers.self().id(),
+            received.bytes(),
+            received.checksum(),
+            FULL,
+            estimate,
+            false);
+    offered.put(uploadId(upload), received.file());
+    try {
+      return Optional.of(send(offer, largest));
     } finally {
       offered.remove(uploadId(upload));
     }

@@ -26,6 +26,14 @@ public record UploadReceipt(Kind kind, JsonNode problems, List<String> warnings)
     REJECTED
   }
 
+  /** Whether a node with more memory might take the run. */
+  boolean lacksMemory() {
+    return kind == Kind.REJECTED
+        && problems
+            .valueStream()
+            .allMatch(problem -> problem.path("message").asText().contains("bytes of memory"));
+  }
+
   static UploadReceipt of(Kind kind) {
     return new UploadReceipt(kind, null, null);
   }

@@ -70,6 +70,11 @@ public final class UploadRouter {
     return admission;
   }
 
+  /** The most memory that a run may take on this node. */
+  public long memoryBytes() {
+    return pipeline.validator().memoryBytes();
+  }
+
   /**
    * Whether no upload is on its way through this node, and no first check is waiting or running.
    */
@@ -119,14 +124,37 @@ public final class UploadRouter {
     if (!admission.reserve(
         estimate, backlog -> backlog + reluctance < UploadForwarder.FORWARD_FROM)) {
       Optional<UploadReceipt> receipt = forward(upload, received, estimate);
-      if (receipt.isPresent()) {
+      if (receipt.isPresent() && receipt.get().kind() != UploadReceipt.Kind.REJECTED) {
         metrics.counter("cutcheck.uploads.passed.on").increment();
         return receipt.get();
+      }
+      // That peer may have lower limits, or an earlier version, so this node looks for itself.
+      if (receipt.isPresent() && !peers.isWorker()) {
+        return orOfLargerPeer(receipt.get(), upload, received, estimate, 0);
       }
       admission.awaitRoom(estimate);
     }
     stages.end(Stage.ROUTING, receivedAt);
-    return validateHere(upload, estimate, received::hashed);
+    try {
+      // Validating removes its file, and a larger peer may still need the bytes.
+      return validateHere(upload, estimate, () -> store.scratch().duplicate(received.hashed()));
+    } catch (RejectedRun e) {
+      UploadReceipt rejection = UploadReceipt.rejected(upload.run(), e);
+      return orOfLargerPeer(rejection, upload, received, estimate, memoryBytes());
+    }
+  }
+
+  /** A run is too large for the cluster only if it is for the node with the most memory. */
+  private UploadReceipt orOfLargerPeer(
+      UploadReceipt rejection,
+      UploadRequest upload,
+      ReceivedUpload received,
+      long estimate,
+      long memoryBytes)
+      throws IOException, InterruptedException {
+    return rejection.lacksMemory()
+        ? forwarder.passToLarger(upload, received, estimate, memoryBytes).orElse(rejection)
+        : rejection;
   }
 
   /**

@@ -51,6 +51,11 @@ public final class UploadValidator {
     return speed;
   }
 
+  /** The most memory that a run may take here. */
+  long memoryBytes() {
+    return limits.memoryBytes();
+  }
+
   /** A quick guess at the memory that the trace will take. */
   long estimate(RunSource logs) throws RejectedRun, IOException {
     return Traces.estimateMemory(logs, limits);

@@ -1,14 +1,51 @@
 package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.query.SuiteError;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 @Isolated
 class SuiteCacheTest {
+  @Test
+  void aSmallSuiteThatWouldTakeMuchHeapIsRefused() {
+    String chain = lines(180, n -> "d%d = 'd%d'".formatted(n + 1, n));
+    String powers =
+        lines(5, n -> "e%d = '%s'".formatted(n + 1, ("e" + n + "+").repeat(9) + "e" + n));
+    String define = "[define]\nd0 = '1'\n" + chain + powers;
+    String unset = lines(2000, n -> "unset.u%d = 0".formatted(n));
+    var suites = new SuiteCache(null);
+
+    assertThatThrownBy(() -> suites.parseNew(define + "e0 = 'd180'\n" + questions(1, "e4", "")))
+        .hasMessageContaining("uses definitions and arguments more than");
+    assertThatThrownBy(() -> suites.parseNew(define + "e0 = '1'\n" + questions(100, "e4", "")))
+        .hasMessageContaining("500000 tokens");
+    assertThatThrownBy(() -> suites.parseNew(unset + questions(2000, "1", "unset.own = 0")))
+        .hasMessageContaining("copies of unset names");
+  }
+
+  @Test
+  void questionsShareTheirFilesUnsetNames() throws SuiteError {
+    var asked = new SuiteCache(null).parseNew("unset.u = 0\n" + questions(2, "1", "")).questions();
+
+    assertThat(asked.getFirst().unset()).isSameAs(asked.getLast().unset());
+  }
+
+  private static String questions(int count, String value, String more) {
+    return lines(count, n -> "[q%d]\nquery = 'possibly %s < 0'\n%s".formatted(n, value, more));
+  }
+
+  private static String lines(int count, IntFunction<String> line) {
+    return IntStream.range(0, count).mapToObj(line).collect(Collectors.joining("\n", "", "\n"));
+  }
+
   @Test
   void aNameThatGetsAnotherTextAfterARestoreIsReadAgain() {
     SimulatedCluster.play(
