@@ -208,7 +208,7 @@ class ArchiveTest {
       InputStream closed = InputStream.nullInputStream();
       closed.close();
       var log = new RunFiles.Log("a", new Archive.Entry("a", 9, () -> closed), compression);
-      try (var input = new LogInput(() -> {})) {
+      try (var input = new LogInput(() -> {}, Limits.DEFAULT)) {
         input.start(log);
         assertThatThrownBy(() -> input.read(new byte[9], 0, 9))
             .isInstanceOf(UncheckedIOException.class);
