@@ -46,7 +46,7 @@ public final class RunSource {
   /** A folder whose files lie elsewhere, by their paths in it. */
   public static RunSource ofPaths(String name, Map<String, Path> pathToFile) {
     var files = Map.copyOf(pathToFile);
-    return new RunSource(name, () -> Archive.ofFiles(files));
+    return new RunSource(name, _ -> Archive.ofFiles(files));
   }
 
   /** Whether a file with this path can bear on the run's report. */
