@@ -197,7 +197,7 @@ public final class JobDispatcher {
     }
     Suite suite = suites.of(check.get());
     boolean alone = RetryPolicy.runsAlone(claim) && workClass != WorkClass.LONG;
-    long memory = alone ? Permit.ALL_MEMORY : TraceLoader.memoryToCheck(run.record(), suite);
+    long memory = alone ? Permit.ALL_MEMORY : memoryFor(job, run.record(), suite);
     long cost = scheduler.cost(run.record().memoryBytes());
     Permit permit = scheduler.request(workClass, job.history(), memory, cost);
     if (claim.moved()) {
@@ -237,6 +237,13 @@ public final class JobDispatcher {
         permit.close();
       }
     }
+  }
+
+  /** Anybody may ask ad-hoc queries, and many at once, so each is taken at its worst. */
+  private static long memoryFor(QueuedJob job, RunRecord run, Suite suite) {
+    long asked =
+        job.id().isAdHoc() ? QuestionMemory.of(suite.questions().getFirst(), run.processes()) : 0;
+    return TraceLoader.memoryToCheck(run, suite) + asked;
   }
 
   private void run(QueuedJob job, WorkClass workClass, Suite suite, Permit permit)

@@ -19,6 +19,7 @@ import io.cutcheck.view.diagram.DiagramWindow;
 import io.cutcheck.view.diagram.SpaceTimeDiagram;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -115,6 +116,7 @@ public final class OnDemandViews {
       diagnosis =
           work.call(
               run,
+              List.of(question),
               clientGone,
               trace ->
                   new Diagnoser(trace, new Checker(trace), work.options())
@@ -134,6 +136,9 @@ public final class OnDemandViews {
   public Checker.Explanation plan(RunEntry run, Question question, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
     return work.call(
-        run, clientGone, trace -> new Checker(trace).explain(question, work.options().safePoint()));
+        run,
+        List.of(question),
+        clientGone,
+        trace -> new Checker(trace).explain(question, work.options().safePoint()));
   }
 }

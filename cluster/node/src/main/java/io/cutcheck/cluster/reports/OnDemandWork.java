@@ -4,6 +4,7 @@ import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.QuestionMemory;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
@@ -11,9 +12,11 @@ import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.TimeLimits;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.scheduling.WorkerThread;
+import io.cutcheck.query.Question;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
@@ -46,8 +49,19 @@ public record OnDemandWork(
 
   <T> T call(RunEntry run, BooleanSupplier clientGone, TraceReader<T> reader)
       throws IOException, InterruptedException {
+    return call(run, List.of(), clientGone, reader);
+  }
+
+  /** The same, for a reader that decides these questions, one after another. */
+  <T> T call(RunEntry run, List<Question> asked, BooleanSupplier clientGone, TraceReader<T> reader)
+      throws IOException, InterruptedException {
     var history = new ServiceHistory(clock.nanoTime());
-    long memory = TraceLoader.memoryToCheck(run.record());
+    long memory =
+        TraceLoader.memoryToCheck(run.record())
+            + asked.stream()
+                .mapToLong(question -> QuestionMemory.of(question, run.record().processes()))
+                .max()
+                .orElse(0);
     int mostWaiting = Math.min(MOST_WAITING, MOST_WAITING_A_CORE * scheduler.cores());
     Permit next =
         scheduler

@@ -43,6 +43,7 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
     List<Question> asked = suites.of(check).questions();
     return work.call(
         run,
+        unproved.stream().map(asked::get).toList(),
         clientGone,
         trace -> {
           var checker = new Checker(trace);

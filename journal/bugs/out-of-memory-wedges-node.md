@@ -1,0 +1,25 @@
+# A node stayed up and useless after its heap was exhausted
+
+## How it showed
+
+Thirty legal queries over the triples of 512 processes exhausted small heaps. The disk's probe or the ZooKeeper server died, and the node served nothing for good, with `/healthz` at 200.
+
+## Cause
+
+Admission counted the run and not the question. Nothing noticed a dead thread, and the libraries swallow the error.
+
+## Fix
+
+- `QuestionMemory` adds what a question may take when it is written out, for ad-hoc queries, plans, diagnoses and proofs. It counts tuples of processes only, and not for a suite's check,
+  so the heap can still run out.
+- `Vitals` halts the process when an `Error` ends a thread or a task that is not repeated, when a vital thread ends in any way, or when a class has failed to initialise.
+  Only `cutcheck node` arms it. An error within a question, a call or a round of a repeated task stays there.
+- `HeapWatchdog` learns of any exhaustion from a soft reference. For two minutes it then tries the catalog, the port and readiness each second, and halts after 15 failures in a row.
+
+## Test
+
+`VitalsTest` with real processes, `HeapWatchdogTest` and `QuestionMemoryTest`.
+
+## Cost
+
+A node needs a supervisor, which `cluster up` is not. One that loses its majority just after an exhaustion exits though it might have recovered. Wide ad-hoc queries run fewer at a time.

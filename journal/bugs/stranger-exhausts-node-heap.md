@@ -1,0 +1,26 @@
+# A stranger with no token exhausted a node's heap
+
+## How it showed
+
+2,600 connections asked for a file of the page and read nothing. A heap of 1 GiB ran out, threads died, and the process stayed up and answered nothing.
+
+## Cause
+
+Each call held its own copy of the file, and nothing bounded calls without a token. Headers, and Jetty's table of them for each connection, could do the same, as could large answers to the read token.
+For the threads, see [out-of-memory-wedges-node](out-of-memory-wedges-node.md).
+
+## Fix
+
+- The page's files, plain and compressed, and `openapi.json` are each held once. The table of headers is off, and a request may have 100.
+- `GuardedConnector` allows one connection without a token for each 2 MiB of heap. Beyond that it closes the oldest that has had a second, so probes and callers with a token get in.
+- `CallerMemory` bounds the bodies and answers under way, for the read token and for the others apart. Beyond it the answer is 503.
+- Eight calls at once may hold all of a run's records, and a wait for a long query counts as several.
+
+## Test
+
+`GreedyCallersTest`, on a real node with a heap of 128 MiB.
+
+## Cost
+
+Under a flood of connections a newcomer waits in the system's queue, up to about two seconds with a heap of 1 GiB, and a client whose handshake then takes over a second is closed and must try again.
+Readers that hoard large answers cause 503 for other readers of answers over 16 KiB. Speed was not measured.
