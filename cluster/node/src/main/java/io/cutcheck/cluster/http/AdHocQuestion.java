@@ -28,6 +28,7 @@ import java.util.TreeMap;
  * @param toml names the question, so it is the same however the body spelt it
  */
 record AdHocQuestion(Question question, String toml) {
+  private static final long TREE_BYTES_A_CHARACTER = 20;
   private static final TomlMapper TOML = new TomlMapper();
   private static final ObjectReader EXACT_JSON =
       HttpJson.MAPPER
@@ -43,7 +44,7 @@ record AdHocQuestion(Question question, String toml) {
     object.forEachEntry(keys::put);
     keys.values().removeIf(JsonNode::isNull);
     ClockSkew skew = skewOf(keys.remove("skew"));
-    try {
+    try (var _ = call.hold(treeBytes(keys.get("query").asText()))) {
       Queries.parse(keys.get("query").asText());
       Suite suite = lookup.withinLimit(Suite.parse(toToml(keys, skew)));
       Question question = suite.questions().getFirst();
@@ -53,6 +54,11 @@ record AdHocQuestion(Question question, String toml) {
     } catch (SuiteError e) {
       throw new HttpProblem(422, e.getMessage());
     }
+  }
+
+  /** What a query's syntax tree is counted as. Each character can be a node of it. */
+  static long treeBytes(String query) {
+    return TREE_BYTES_A_CHARACTER * query.length();
   }
 
   private static ClockSkew skewOf(JsonNode value) {

@@ -39,10 +39,14 @@ final class CallerMemory {
       held += bytes;
     }
 
+    void giveBack(long bytes) {
+      used.addAndGet(counted(held - bytes) - counted(held));
+      held -= bytes;
+    }
+
     @Override
     public void close() {
-      used.addAndGet(-counted(held));
-      held = 0;
+      giveBack(held);
     }
 
     private static long counted(long bytes) {

@@ -14,6 +14,7 @@ import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.query.Json;
 import io.cutcheck.trace.RunTags;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -292,6 +293,12 @@ public final class HttpCall implements PeerEndpoint.Request {
   /** From now on the body and the answer count against this share, or against none if null. */
   void chargeTo(CallerMemory.Share share) {
     memory = share;
+  }
+
+  /** Counts something that the call makes of its body, until the result is closed. */
+  Closeable hold(long bytes) throws Unavailable {
+    charge(bytes);
+    return () -> Optional.ofNullable(memory).ifPresent(share -> share.giveBack(bytes));
   }
 
   private void charge(long bytes) throws Unavailable {

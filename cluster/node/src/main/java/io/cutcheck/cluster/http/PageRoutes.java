@@ -136,7 +136,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
 
   private void plan(HttpCall call) throws IOException, InterruptedException {
     Question question = AdHocQuestion.read(call, lookup).question();
-    try {
+    try (var _ = call.hold(AdHocQuestion.treeBytes(question.query().text()))) {
       call.reply(200, jobs.views().plan(lookup.run(call), question, call::clientHasGone));
     } catch (QueryError e) {
       throw HttpProblem.pointingAt(e);
