@@ -1,5 +1,6 @@
 package io.cutcheck.check;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -43,6 +44,7 @@ public record DiskSpill(Path folder, long memoryBytes, long reserveBytes) implem
   /** A handle is a block's place in the file, or the complement of its index in memory. */
   private final class FileShelf implements Shelf {
     private final List<byte[]> inMemory = new ArrayList<>();
+    private final long salt = ThreadLocalRandom.current().nextLong();
     private long room = memoryBytes;
     private FileChannel file;
     private long size;
@@ -70,7 +72,7 @@ public record DiskSpill(Path folder, long memoryBytes, long reserveBytes) implem
       try {
         ByteBuffer header = read(handle, HEADER_BYTES);
         byte[] block = read(handle + HEADER_BYTES, header.getInt(0)).array();
-        if (checksum(block) != header.getInt(Integer.BYTES)) {
+        if (checksum(handle, block) != header.getInt(Integer.BYTES)) {
           throw new IOException("a block has changed on disk");
         }
         return block;
@@ -103,7 +105,7 @@ public record DiskSpill(Path folder, long memoryBytes, long reserveBytes) implem
       }
       long handle = size;
       ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + block.length);
-      bytes.putInt(block.length).putInt(checksum(block)).put(block).flip();
+      bytes.putInt(block.length).putInt(checksum(handle, block)).put(block).flip();
       while (bytes.hasRemaining()) {
         size += file.write(bytes, size);
       }
@@ -122,11 +124,17 @@ public record DiskSpill(Path folder, long memoryBytes, long reserveBytes) implem
       }
       return bytes;
     }
-  }
 
-  private static int checksum(byte[] block) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(block);
-    return (int) checksum.getValue();
+    /**
+     * Also of the file, the place and the length, so that neither zeros nor a sound block from
+     * elsewhere pass. It is never 0.
+     */
+    private int checksum(long handle, byte[] block) {
+      CRC32C checksum = new CRC32C();
+      ByteBuffer where = ByteBuffer.allocate(3 * Long.BYTES);
+      checksum.update(where.putLong(salt).putLong(handle).putLong(block.length).flip());
+      checksum.update(block);
+      return checksum.getValue() == 0 ? 1 : (int) checksum.getValue();
+    }
   }
 }

@@ -1,5 +1,11 @@
 package io.cutcheck.check;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.util.stream.Stream;
+import java.nio.file.Files;
+import java.io.RandomAccessFile;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +51,40 @@ class DiskSpillTest {
     assertThat(spilled.status()).isEqualTo(Status.HELD);
     assertThat(spilled.outcome()).isEqualTo(check(Spill.inMemory()).outcome());
     assertThat(folder).isEmptyDirectory();
+  }
+
+  /** The file has no name any more, but Linux shows it among the process's open ones. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void neitherZerosNorASoundBlockFromAnotherPlacePass() throws IOException {
+    try (Spill.Shelf shelf = new DiskSpill(folder, 0, 0).open()) {
+      long first = shelf.put(new byte[] {1, 2, 3});
+      long second = shelf.put(new byte[] {4, 5, 6});
+      try (var file = new RandomAccessFile(openSpillFile().toFile(), "rw")) {
+        byte[] record = new byte[(int) (second - first)];
+        file.readFully(record);
+        file.write(record);
+        file.seek(first);
+        file.write(new byte[record.length]);
+      }
+      assertThatThrownBy(() -> shelf.get(first)).hasMessageContaining("changed on disk");
+      assertThatThrownBy(() -> shelf.get(second)).hasMessageContaining("changed on disk");
+    }
+  }
+
+  private Path openSpillFile() throws IOException {
+    Path real = folder.toRealPath();
+    try (Stream<Path> open = Files.list(Path.of("/proc/self/fd"))) {
+      return open.filter(link -> leadsInto(link, real)).findFirst().orElseThrow();
+    }
+  }
+
+  private static boolean leadsInto(Path link, Path folder) {
+    try {
+      return Files.readSymbolicLink(link).startsWith(folder);
+    } catch (IOException closedMeanwhile) {
+      return false;
+    }
   }
 
   @Test

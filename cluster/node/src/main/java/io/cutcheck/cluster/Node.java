@@ -202,6 +202,7 @@ public final class Node implements AutoCloseable {
 
   /** Joins the cluster and fetches what this node should hold, however long the others take. */
   public void catchUp() throws InterruptedException {
+    jobs.standBy(tasks);
     persist(this::openCatalog);
     store.start();
     own(jobs.start(tasks));

@@ -9,7 +9,6 @@ import io.cutcheck.detect.search.ledger.UnitLedger;
 import io.cutcheck.detect.search.ledger.UnitResult;
 import io.cutcheck.detect.search.space.SearchSpace;
 import io.cutcheck.query.meter.SafePoint;
-import java.nio.BufferUnderflowException;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
@@ -60,7 +59,7 @@ final class BoxSearch implements Workers.Task {
   }
 
   UnitLedger.Result drive(WorkerSession session, long budget) {
-    ledger = session.checkpoint(budget).map(this::resumed).orElse(ledger);
+    ledger = session.checkpoint(budget).map(state -> resumed(session, state)).orElse(ledger);
     Queue<Supplier<byte[]>> running = new ArrayDeque<>();
     long unsubmitted = 0;
     Optional<UnitLedger.Result> result = ledger.book(budget);
@@ -87,10 +86,11 @@ final class BoxSearch implements Workers.Task {
   }
 
   /** A checkpoint that is refused costs only time: the search starts afresh. */
-  private UnitLedger resumed(byte[] checkpoint) {
+  private UnitLedger resumed(WorkerSession session, byte[] checkpoint) {
     try {
       return UnitLedger.of(checkpoint);
-    } catch (IllegalArgumentException | IllegalStateException | BufferUnderflowException _) {
+    } catch (RuntimeException _) {
+      session.refuseCheckpoint();
       return ledger;
     }
   }

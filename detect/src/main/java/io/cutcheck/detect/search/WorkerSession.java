@@ -24,6 +24,9 @@ public interface WorkerSession extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** That state can't be read. The search starts afresh, and its checkpoints replace that one. */
+  default void refuseCheckpoint() {}
+
   /** Called often. A checkpoint can be had during the call, unless it would be too large. */
   default void passed(
       Supplier<SearchProgress> progress, Supplier<Optional<Checkpoint>> checkpoint) {}

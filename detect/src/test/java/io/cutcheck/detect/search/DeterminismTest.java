@@ -48,6 +48,19 @@ class DeterminismTest {
   }
 
   @Test
+  void aCheckpointThatCannotBeReadIsRefusedAndChangesNothing() {
+    BoundQuery question = BoundQuery.of(NARROW, "definitely " + SUM + " % 1009 == 5");
+    String fresh = BoundQuery.told(question.search(1L << 40, Workers.inline()));
+    // After the level, the steps and the cuts: no chunk, an empty one, and half a length.
+    for (int bytes : new int[] {3, 24, 32, 28}) {
+      Keeping keeping = new Keeping();
+      keeping.checkpoints.put(1L, new byte[bytes]);
+      assertThat(BoundQuery.told(question.search(1L << 40, keeping))).isEqualTo(fresh);
+      assertThat(keeping.refused).isOne();
+    }
+  }
+
+  @Test
   void aCountIsTheSameOnAnyWorkersAndWithinAnyBudget() {
     Trace trace = RandomRuns.of(3, 8, 500).trace();
     for (long budget : new long[] {1, 1_000_000, 30_000_000}) {
@@ -61,6 +74,7 @@ class DeterminismTest {
   private static final class Keeping implements Workers {
     private final TreeMap<Long, byte[]> checkpoints = new TreeMap<>();
     private int resumed;
+    private int refused;
 
     @Override
     public WorkerSession openSession(Task task) {
@@ -74,6 +88,11 @@ class DeterminismTest {
         public Optional<byte[]> checkpoint(long budget) {
           resumed += checkpoints.isEmpty() ? 0 : 1;
           return Optional.ofNullable(checkpoints.floorEntry(budget)).map(Map.Entry::getValue);
+        }
+
+        @Override
+        public void refuseCheckpoint() {
+          refused++;
         }
 
         @Override

@@ -65,6 +65,7 @@ public final class Catalog {
     layOut(CatalogPaths.ANNOTATIONS, CatalogPaths.annotationShards());
     layOut(CatalogPaths.MARKS, CatalogPaths.markShards());
     layOut(CatalogPaths.DOOMED, List.of());
+    layOut(CatalogPaths.CHECKPOINTS, List.of());
     layOut(CatalogPaths.ISSUES, List.of());
     layOut(CatalogPaths.PREDECESSORS, List.of());
     layOut(CatalogPaths.DRAINING, List.of());
@@ -177,6 +178,10 @@ public final class Catalog {
 
   public AdHocQuota asked() {
     return new AdHocQuota(znodes);
+  }
+
+  public CheckpointIndex checkpoints() {
+    return new CheckpointIndex(znodes);
   }
 
   public QueueTable queues() {

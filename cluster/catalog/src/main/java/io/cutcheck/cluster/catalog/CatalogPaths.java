@@ -15,6 +15,7 @@ final class CatalogPaths {
   static final String RUNS = "/runs";
   static final String FILED = "/filed";
   static final String ASKED = "/asked";
+  static final String CHECKPOINTS = "/checkpoints";
   static final String JOBS = "/jobs";
   static final String BATCHES = "/batches";
   static final String ALARMS = "/alarms";

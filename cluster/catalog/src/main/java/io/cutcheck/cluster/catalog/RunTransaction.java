@@ -127,6 +127,17 @@ public final class RunTransaction {
     return this;
   }
 
+  public RunTransaction list(CheckpointIndex.Listed checkpoint) {
+    operations.add(znodes.create(checkpoint.path(), null));
+    return this;
+  }
+
+  /** Fails the transaction if the checkpoint has been saved again or dropped meanwhile. */
+  public RunTransaction unlist(CheckpointIndex.Listed checkpoint) {
+    operations.add(znodes.delete(checkpoint.path(), -1));
+    return this;
+  }
+
   /** Unconditional, so that writers fail a change of replicas, and not each other. */
   private void file(Blob old, Blob named) {
     if (named != null && !named.equals(old)) {

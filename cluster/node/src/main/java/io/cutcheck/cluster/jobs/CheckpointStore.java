@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
+import java.util.function.LongSupplier;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -15,13 +16,18 @@ import java.util.Optional;
 /**
  * Stores the checkpoints from which a long search goes on after a crash or a preemption. They
  * belong to the run and not to one check, so the same query with a larger budget can use them too.
- * The last writer wins.
+ * The last writer wins. {@link CheckpointSpace} bounds the room that they take.
  */
 public final class CheckpointStore {
   private final Catalog catalog;
   private final RunStore store;
+  private final CheckpointSpace space;
 
-  public CheckpointStore(Catalog catalog, RunStore store) {
+  /**
+   * @param spaceBytes for the checkpoints of all ad-hoc queries, and as much for those of suites
+   */
+  public CheckpointStore(Catalog catalog, RunStore store, LongSupplier spaceBytes) {
+    this.space = new CheckpointSpace(catalog, store, spaceBytes);
     this.catalog = catalog;
     this.store = store;
   }
@@ -39,10 +45,13 @@ public final class CheckpointStore {
       if (!run.exists() || !run.record().trace().equals(trace)) {
         return;
       }
+      CheckpointSpace.Place place = space.makeRoom(id, job, bytes.length);
       Optional<CheckEntry> old = catalog.checks().read(id);
       CheckRecord record = CheckRecord.checkpoint(store.save(run, bytes));
       CrashPoint.CHECKPOINT_REPLICATED.reach();
       RunTransaction change = catalog.change(run);
+      place.replaced().forEach(change::unlist);
+      change.list(place.entry());
       old.ifPresentOrElse(entry -> change.update(entry, record), () -> change.add(id, record));
       catalog
           .checks()

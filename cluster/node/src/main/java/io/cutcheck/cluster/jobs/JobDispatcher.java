@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -30,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class JobDispatcher {
   private static final Duration RELIST_EVERY = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration REREAD_WHILE_SET_ASIDE = Duration.ofSeconds(3);
   private static final List<WorkClass> JOB_CLASSES =
       List.of(WorkClass.UPLOAD, WorkClass.AD_HOC, WorkClass.RECHECK, WorkClass.LONG);
 
@@ -80,6 +83,9 @@ public final class JobDispatcher {
   private final JobQueue queue = new JobQueue();
   private final Semaphore relist = new Semaphore(1);
 
+  private final Map<CheckId, Permit> underWay = new ConcurrentHashMap<>();
+
+  private volatile boolean started;
   private volatile boolean stopped;
 
   public JobDispatcher(
@@ -104,6 +110,7 @@ public final class JobDispatcher {
 
   /** Starts on this node's queue. Closing the result ends the watch on it. */
   public Closeable start() {
+    started = true;
     for (WorkClass workClass : JOB_CLASSES) {
       tasks.repeat("starting jobs", Duration.ZERO, () -> dispatchNext(workClass));
     }
@@ -119,9 +126,27 @@ public final class JobDispatcher {
         .watch(peers.self().id(), job -> offer(job.id(), job.origin()), this::relistSoon);
   }
 
+  public boolean hasStarted() {
+    return started;
+  }
+
   /** Starts no more jobs. */
-  public void stop() {
+  public synchronized void stop() {
     stopped = true;
+  }
+
+  /** Whether an attempt at it has been admitted, and has not yet published what it found. */
+  public boolean isUnderWay(CheckId id) {
+    return underWay.containsKey(id);
+  }
+
+  public boolean hasAnyUnderWay() {
+    return !underWay.isEmpty();
+  }
+
+  /** Whether a first check is under way that has not proved long. */
+  public boolean isAtFirstCheck() {
+    return underWay.values().stream().anyMatch(permit -> permit.workClass() == WorkClass.UPLOAD);
   }
 
   /** How many jobs this node has, waiting or running. */
@@ -188,11 +213,13 @@ public final class JobDispatcher {
       release(job);
       return;
     }
+    if (stopped) {
+      return;
+    }
     JobClaim claim = check.get().record().claim();
     job.learnFrom(claim);
     if (RetryPolicy.isSetAside(claim) && !job.hasBackedOff()) {
-      job.setBackedOff(true);
-      requeue(job, workClass, RetryPolicy.pause(claim));
+      tasks.once("a job that is set aside", () -> backOff(job, workClass, claim));
       return;
     }
     Suite suite = suites.of(check.get());
@@ -209,10 +236,39 @@ public final class JobDispatcher {
       return;
     }
     job.setBackedOff(false);
-    if (stopped) {
-      permit.close();
-    } else {
+    if (begin(job, permit)) {
       tasks.once("a job", () -> run(job, workClass, suite, permit));
+    } else {
+      permit.close();
+    }
+  }
+
+  private synchronized boolean begin(QueuedJob job, Permit permit) {
+    if (!stopped) {
+      underWay.put(job.id(), permit);
+    }
+    return !stopped;
+  }
+
+  /** The pause is for this job alone, and not for a later one that has its name. */
+  private void backOff(QueuedJob job, WorkClass workClass, JobClaim claim)
+      throws InterruptedException {
+    for (long start = clock.nanoTime(); !clock.hasElapsed(RetryPolicy.pause(claim), start); ) {
+      clock.sleep(REREAD_WHILE_SET_ASIDE);
+      if (hasChanged(job.id(), claim)) {
+        release(job);
+        return;
+      }
+    }
+    job.setBackedOff(true);
+    queue.enqueue(job, workClass);
+  }
+
+  private boolean hasChanged(CheckId id, JobClaim claim) {
+    try {
+      return executor.ownJob(id).filter(check -> claim.equals(check.record().claim())).isEmpty();
+    } catch (Unavailable notKnownYet) {
+      return false;
     }
   }
 
@@ -224,7 +280,7 @@ public final class JobDispatcher {
     try {
       for (long seen = changesSeen; !permit.awaitAdmission(POLL); ) {
         long changes = queue.changes(workClass);
-        if (changes != seen
+        if (stopped || changes != seen
             && (!queue.tookLongestWaiting(workClass) || executor.ownJob(job.id()).isEmpty())) {
           return false;
         }
@@ -255,6 +311,7 @@ public final class JobDispatcher {
       computed = attempt != null && compute(job, attempt);
     } finally {
       if (attempt == null) {
+        underWay.remove(job.id());
         requeue(job, workClass, Duration.ofSeconds(1));
       } else {
         conclude(job, attempt, computed);
@@ -288,6 +345,7 @@ public final class JobDispatcher {
       executor.conclude(attempt, computed);
       endStage(job, Stage.PUBLISHING, beganAt);
     } finally {
+      underWay.remove(job.id());
       attempt.continuesAs().ifPresentOrElse(next -> queue.enqueue(job, next), () -> release(job));
     }
   }

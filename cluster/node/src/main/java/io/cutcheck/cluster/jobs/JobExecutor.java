@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
+import java.util.function.BiFunction;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
@@ -38,6 +39,8 @@ public final class JobExecutor {
   private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
   private static final Duration REVIEW_EVERY = Duration.ofSeconds(2);
 
+  private static final BiFunction<RunEntry, String, String> STAYS = (_, owner) -> owner;
+
   /** What a node is doing about one of its jobs. */
   public enum Activity {
     /** No attempt is under way. */
@@ -57,6 +60,7 @@ public final class JobExecutor {
   private final BackgroundTasks tasks;
   private final Clock clock;
   private final Map<CheckId, JobAttempt> running = new ConcurrentHashMap<>();
+  private volatile boolean stopping;
 
   /**
    * @param options how to check a question. They may change where its search runs and how soon the
@@ -106,10 +110,10 @@ public final class JobExecutor {
         .toList();
   }
 
-  /** Stops every attempt, which then publishes what it has. Returns whether all have ended. */
-  public boolean stopAll() {
+  /** Stops every attempt, also a later one. Each publishes what it has, and does not count. */
+  public void stopAll() {
+    stopping = true;
     running.values().forEach(JobAttempt::cancel);
-    return running.isEmpty();
   }
 
   /** The check's record, if it is an open job of this node's. */
@@ -139,6 +143,9 @@ public final class JobExecutor {
   /** Computes verdicts under the attempt's permit. False if this node can't read the run now. */
   boolean compute(JobAttempt attempt, Callable<Trace> load) throws InterruptedException {
     running.put(attempt.id(), attempt);
+    if (stopping) {
+      attempt.cancel();
+    }
     tasks.once("watching a job", () -> watch(attempt));
     try {
       attempt.run(load, options);
@@ -157,8 +164,8 @@ public final class JobExecutor {
         passOnLoss(attempt);
       }
       if (!computed || !publishResult(attempt)) {
-        clock.sleep(PAUSE.multipliedBy(4));
-        amendClaim(attempt, true, RetryPolicy::excused);
+        clock.sleep(stopping ? Duration.ZERO : PAUSE.multipliedBy(4));
+        amendClaim(attempt, computed ? owners::ableToStore : owners::next, RetryPolicy::excused);
       }
     } finally {
       running.remove(attempt.id());
@@ -177,13 +184,15 @@ public final class JobExecutor {
     }
     if (attempt.failure() != null) {
       failures.increment();
-      amendClaim(attempt, true, claim -> claim.withAttempts(claim.attempts(), attempt.failure()));
+      amendClaim(attempt, owners::next, claim -> claim.withAttempts(claim.attempts(), attempt.failure()));
     } else if (attempt.continuesAs().isPresent()) {
       metrics.counter("cutcheck.job.preemptions").increment();
-      amendClaim(attempt, false, RetryPolicy::excused);
+      amendClaim(attempt, STAYS, RetryPolicy::excused);
     } else if (report.filter(Report::isFinal).isPresent()) {
       metrics.timer("cutcheck.jobs").record(attempt.elapsed());
       LOG.info("checked {} in {} ms", attempt.id(), attempt.elapsed().toMillis());
+    } else if (stopping) {
+      amendClaim(attempt, STAYS, RetryPolicy::excused);
     }
     return true;
   }
@@ -265,16 +274,13 @@ public final class JobExecutor {
   /**
    * If this is lost, the attempt counts as failed and the job stays here, which costs only time.
    */
-  private void amendClaim(JobAttempt attempt, boolean move, UnaryOperator<JobClaim> amendment) {
+  private void amendClaim(JobAttempt attempt, BiFunction<RunEntry, String, String> successor, UnaryOperator<JobClaim> amendment) {
     try {
       RunEntry run = catalog.runs().read(attempt.id().run());
       Optional<CheckEntry> check = recordOf(attempt, run);
       if (check.isPresent()) {
         JobClaim claim = withLoss(amendment.apply(check.get().record().claim()), attempt);
-        String owner =
-            move
-                ? owners.others(run, claim.owner()).stream().findFirst().orElse(claim.owner())
-                : claim.owner();
+        String owner = successor.apply(run, claim.owner());
         catalog
             .change(run)
             .update(check.get(), check.get().record().with(claim.movedTo(owner)))

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
+import java.util.function.IntPredicate;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -55,6 +56,8 @@ public final class JobStealer {
    */
   private static final Duration IDLE_BEFORE_READING_AGAIN = Duration.ofSeconds(4);
 
+  private static final Duration LOOK_AT_LONE_JOBS_EVERY = Duration.ofSeconds(4);
+
   private static final int SAMPLED_QUEUES = 16;
 
   /** Few, so that a slow thief holds up little, and thieves seldom want the same job. */
@@ -85,6 +88,8 @@ public final class JobStealer {
   private final int cores;
   private boolean lookEverywhere = true;
   private long busyAtNanos;
+  private long lookedAtLoneJobAtNanos;
+  private CheckEntry loneJob;
 
   /**
    * @param idle whether this node has a core to spare, and is fit to use it
@@ -107,6 +112,7 @@ public final class JobStealer {
     this.nodesFor = nodesFor;
     this.cores = cores;
     this.busyAtNanos = tasks.clock().nanoTime();
+    this.lookedAtLoneJobAtNanos = busyAtNanos;
   }
 
   public void start() {
@@ -120,20 +126,59 @@ public final class JobStealer {
     }
     // A node that has just joined, or has just found work, is likely to find more.
     List<Member> others = lookEverywhere ? peers.all() : peers.sample(SAMPLED_QUEUES);
-    Optional<String> victim =
-        withLongQueue(others.stream().map(Member::id).filter(node -> !peers.isSelf(node)).toList());
+    List<String> nodes = others.stream().map(Member::id).filter(id -> !peers.isSelf(id)).toList();
+    Optional<String> victim = withLongQueue(nodes);
     lookEverywhere = victim.isPresent() && stealFrom(victim.get());
     if (!lookEverywhere) {
+      lookAtLoneJob(nodes);
       tasks.clock().sleep(PAUSE_A_NODE.multipliedBy(peers.all().size()));
     }
+  }
+
+  /**
+   * A node's only job may wait for memory behind other work. It is taken if two looks in a row find
+   * it in line and unchanged, since at one it may be just about to start.
+   */
+  private void lookAtLoneJob(List<String> nodes) throws Unavailable {
+    if (!tasks.clock().hasElapsed(LOOK_AT_LONE_JOBS_EVERY, lookedAtLoneJobAtNanos)) {
+      return;
+    }
+    lookedAtLoneJobAtNanos = tasks.clock().nanoTime();
+    CheckEntry before = loneJob;
+    loneJob = null;
+    Optional<String> victim =
+        before == null ? withOneJob(nodes) : Optional.of(before.record().claim().owner());
+    Member owner = victim.filter(peers::trusts).flatMap(peers::find).orElse(null);
+    if (owner == null) {
+      return;
+    }
+    List<CheckId> ids = catalog.queues().of(owner.id()).stream().limit(1).map(Queued::id).toList();
+    for (Candidate job : movableAmong(ids, owner.id())) {
+      if (hasRoomFor(job, false) && activities(owner, ids).contains(Activity.IN_LINE)) {
+        if (!job.check().equals(before)) {
+          loneJob = job.check();
+        } else if (claim(job, job.claim()).commit()) {
+          LOG.info("took the one waiting job of {}", owner.id());
+          peers.tell(owner, JobCanceller.REVIEW_PATH);
+        }
+      }
+    }
+  }
+
+  private Optional<String> withOneJob(List<String> nodes) throws Unavailable {
+    List<Integer> lengths = catalog.queues().lengths(nodes);
+    return anyOf(nodes, at -> lengths.get(at) == 1);
   }
 
   /** One of those whose queue is at least half as long as the longest. */
   private Optional<String> withLongQueue(List<String> nodes) throws Unavailable {
     List<Integer> lengths = catalog.queues().lengths(nodes);
     int enough = Math.max(2, lengths.stream().max(Integer::compare).orElse(0) / 2);
-    int[] candidates =
-        IntStream.range(0, nodes.size()).filter(i -> lengths.get(i) >= enough).toArray();
+    return anyOf(nodes, at -> lengths.get(at) >= enough);
+  }
+
+  private Optional<String> anyOf(List<String> nodes, IntPredicate atPlace) {
+    int[] candidates = IntStream.range(0, nodes.size()).filter(atPlace).toArray();
     return candidates.length == 0
         ? Optional.empty()
         : Optional.of(nodes.get(candidates[tasks.random().nextInt(candidates.length)]));

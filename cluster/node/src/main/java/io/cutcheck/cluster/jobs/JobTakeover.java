@@ -1,10 +1,10 @@
 package io.cutcheck.cluster.jobs;
 
+import java.util.function.BooleanSupplier;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.QueueTable.Queued;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class JobTakeover {
   private static final Logger LOG = LoggerFactory.getLogger(JobTakeover.class);
   private static final int MOVES_AT_ONCE = 50;
+
+  private static final Duration TIME_TO_START = Duration.ofSeconds(5);
+  private static final Duration PASS_ON_EVERY = Duration.ofMillis(500);
 
   private static final Duration BELIEVE_REFUSALS_FOR = Duration.ofSeconds(10);
 
@@ -78,15 +81,37 @@ public final class JobTakeover {
 
   void moveFromUnreachable() throws Unavailable, InterruptedException {
     for (String node : closed) {
-      move(node, urgentJobsOf(node), _ -> true);
+      move(node, urgentJobsOf(node), false);
       closed.remove(node);
     }
   }
 
-  /** Moves this node's own urgent jobs that it has not started. */
-  public void giveAwayWaitingJobs() throws Unavailable, InterruptedException {
+  /** Moves this node's own urgent jobs, but for those that it is doing. */
+  public void giveAwayWaitingJobs(Predicate<CheckId> isUnderWay)
+      throws Unavailable, InterruptedException {
     String self = peers.self().id();
-    move(self, urgentJobsOf(self), JobClaim::waits);
+    move(self, urgentJobsOf(self).stream().filter(job -> !isUnderWay.test(job.id())).toList(), false);
+  }
+
+  /**
+   * A node is a member, and is given jobs, before it can start any, and it may never get that far.
+   * Until it does, it passes them on, and only to nodes that say that they take work.
+   */
+  public void passOnJobsUntil(BooleanSupplier canStartThem, BackgroundTasks tasks) {
+    tasks.once(
+        "passing on jobs",
+        () -> {
+          tasks.clock().sleep(TIME_TO_START);
+          while (!canStartThem.getAsBoolean()) {
+            try {
+              String self = peers.self().id();
+              move(self, catalog.queues().of(self).stream().limit(MOVES_AT_ONCE).toList(), true);
+            } catch (Unavailable e) {
+              LOG.debug("can't pass on this node's jobs: {}", e.getMessage());
+            }
+            tasks.clock().sleep(PASS_ON_EVERY);
+          }
+        });
   }
 
   private List<Queued> urgentJobsOf(String node) throws Unavailable {
@@ -117,7 +142,7 @@ public final class JobTakeover {
       for (String node : catalog.queues().owners()) {
         if (peers.find(node).isEmpty()) {
           List<Queued> jobs = catalog.queues().of(node);
-          move(node, jobs, _ -> true);
+          move(node, jobs, false);
           if (jobs.isEmpty()) {
             catalog.queues().removeIfEmpty(node);
           }
@@ -126,7 +151,7 @@ public final class JobTakeover {
     }
   }
 
-  private void move(String node, List<Queued> jobs, Predicate<JobClaim> which)
+  private void move(String node, List<Queued> jobs, boolean onlyToBidders)
       throws Unavailable, InterruptedException {
     for (List<CheckId> ids :
         jobs.stream().map(Queued::id).gather(Gatherers.windowFixed(MOVES_AT_ONCE)).toList()) {
@@ -142,14 +167,13 @@ public final class JobTakeover {
         if (run.exists()
             && record != null
             && !record.finished()
-            && record.claim().owner().equals(node)
-            && which.test(record.claim())) {
+            && record.claim().owner().equals(node)) {
           Optional<String> bidder = Optional.empty();
-          if (record.claim().origin() == JobOrigin.UPLOAD) {
+          if (onlyToBidders || record.claim().origin() == JobOrigin.UPLOAD) {
             bids = bids == null ? SuccessorBids.collect(peers, node) : bids;
             bidder = bids.take();
           }
-          (bidder.isPresent() ? bidder : leastBusy(owners.others(run, node), queueLengths))
+          (onlyToBidders || bidder.isPresent() ? bidder : leastBusy(owners.others(run, node), queueLengths))
               .map(successor -> record.with(record.claim().movedTo(successor)))
               .ifPresent(moved -> changes.add(catalog.change(run).update(check, moved)));
         }

@@ -37,6 +37,24 @@ public record OwnerSelector(
         .toList();
   }
 
+  /** The node to try a job that this one could not do. Itself if there is no other. */
+  String next(RunEntry run, String node) {
+    return others(run, node).stream().findFirst().orElse(node);
+  }
+
+  /**
+   * The same for a job whose result could not be stored. The run's replicas may be cut off from each
+   * other and not from the rest, so the job goes from one of them to an outsider, and back.
+   */
+  String ableToStore(RunEntry run, String node) {
+    List<String> usual = nodesFor.apply(run);
+    return peers.sample(usual.size() + 1).stream()
+        .map(Member::id)
+        .filter(other -> usual.contains(node) && !usual.contains(other))
+        .findFirst()
+        .orElseGet(() -> next(run, node));
+  }
+
   /** With none alive the job is recorded all the same, and waits for one to return. */
   private List<String> candidates(RunEntry run) {
     List<String> all = nodesFor.apply(run);

@@ -43,6 +43,12 @@ final class SearchCheckpoints {
     return found.map(Checkpoint::state);
   }
 
+  /** What was loaded is of no use, so the next checkpoint replaces it, however early that is. */
+  synchronized void refuse() {
+    LOG.warn("{} searches afresh: its checkpoint can't be read", context.job());
+    savedSteps = 0;
+  }
+
   /** Whether the search is now stored at a later point than before. */
   synchronized boolean save(Checkpoint checkpoint) throws InterruptedException {
     if (checkpoint.steps() <= savedSteps) {
@@ -65,6 +71,7 @@ final class SearchCheckpoints {
     try {
       return checkpoints
           .load(context.run(), key)
+          .filter(bytes -> bytes.length >= Long.BYTES)
           .map(
               bytes ->
                   new Checkpoint(

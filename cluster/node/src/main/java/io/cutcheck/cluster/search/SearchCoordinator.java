@@ -111,6 +111,11 @@ final class SearchCoordinator implements WorkerSession {
   }
 
   @Override
+  public void refuseCheckpoint() {
+    checkpoints.refuse();
+  }
+
+  @Override
   public void passed(Supplier<SearchProgress> progress, Supplier<Optional<Checkpoint>> checkpoint) {
     spreadWhenDue();
     long now = clock.nanoTime();

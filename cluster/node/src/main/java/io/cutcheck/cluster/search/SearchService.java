@@ -13,7 +13,6 @@ import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.scheduling.WorkerThread;
-import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Report;
 import java.io.IOException;
 import java.time.Duration;
@@ -51,7 +50,7 @@ public final class SearchService {
       CheckOptions options,
       Catalog catalog,
       Peers peers,
-      RunStore store,
+      CheckpointStore checkpoints,
       Scheduler scheduler,
       TraceLoader loader,
       BackgroundTasks tasks) {
@@ -59,7 +58,7 @@ public final class SearchService {
     this.options = options;
     this.catalog = catalog;
     this.peers = peers;
-    this.checkpoints = new CheckpointStore(catalog, store);
+    this.checkpoints = checkpoints;
     this.scheduler = scheduler;
     this.loader = loader;
     this.tasks = tasks;

@@ -7,10 +7,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a node does when it is told to stop, so that nobody waits for it afterwards. It takes no
- * more uploads, and gives its waiting jobs to others. The uploads and first checks that it has
- * begun it finishes, since that is quicker than beginning them again. Other jobs publish the
- * verdicts that they have, and move when the node leaves.
+ * What a node does when it is told to stop, so that nobody waits for it afterwards. It begins no
+ * more uploads or jobs, and gives its waiting jobs to others. The uploads and first checks that it
+ * has begun it finishes, since that is quicker than beginning them again. Other jobs publish the
+ * verdicts that they have, and move then, or if nobody waits for them, when the node leaves.
  */
 public record Handover(NodeServices node, Clock clock) {
   private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -21,37 +21,40 @@ public record Handover(NodeServices node, Clock clock) {
   private static final Duration TO_PUBLISH = Duration.ofSeconds(3);
   private static final Duration POLL = Duration.ofMillis(100);
 
-  private interface Condition {
-    boolean holds() throws InterruptedException;
-  }
-
   public void run() throws InterruptedException {
     long start = clock.nanoTime();
-    node.uploads().admission().stop();
-    await(TO_FINISH, () -> node.uploads().isIdle() || !giveAwayWaitingJobs());
     node.dispatcher().stop();
-    await(TO_PUBLISH, node.executor()::stopAll);
+    node.uploads().admission().stop();
+    boolean inTouch = giveAwayWaitingJobs();
+    while (inTouch && hasWorkToFinish() && !clock.hasElapsed(TO_FINISH, start)) {
+      clock.sleep(POLL);
+      inTouch = giveAwayWaitingJobs();
+    }
+    node.executor().stopAll();
+    for (long stoppedAt = clock.nanoTime();
+        node.dispatcher().hasAnyUnderWay() && !clock.hasElapsed(TO_PUBLISH, stoppedAt); ) {
+      clock.sleep(POLL);
+    }
+    if (inTouch) {
+      giveAwayWaitingJobs();
+    }
     LOG.info("handed over in {} ms", clock.since(start).toMillis());
+  }
+
+  private boolean hasWorkToFinish() {
+    return node.uploads().hasOpenUploads() || node.dispatcher().isAtFirstCheck();
   }
 
   /** False if the catalog is out of reach. Then nothing could be finished either. */
   private boolean giveAwayWaitingJobs() throws InterruptedException {
     try {
-      if (node.dispatcher().jobs() > node.scheduler().cores()) {
-        node.takeover().giveAwayWaitingJobs();
-        node.dispatcher().review();
+      if (node.dispatcher().jobs() > 0) {
+        node.takeover().giveAwayWaitingJobs(node.dispatcher()::isUnderWay);
       }
       return true;
     } catch (Unavailable e) {
       LOG.warn("can't hand over: {}", e.getMessage());
       return false;
-    }
-  }
-
-  private void await(Duration limit, Condition done) throws InterruptedException {
-    long start = clock.nanoTime();
-    while (!done.holds() && !clock.hasElapsed(limit, start)) {
-      clock.sleep(POLL);
     }
   }
 }

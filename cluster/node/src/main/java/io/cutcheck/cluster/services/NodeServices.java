@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.services;
 
+import io.cutcheck.cluster.jobs.CheckpointStore;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -89,8 +90,16 @@ public record NodeServices(
             .options()
             .withSpill(
                 DiskSpill.in(store.scratch().folder()).leaving(store.scratch().reserveBytes()));
+    // Each checkpoint is on three disks, so a disk has about as much at any size of cluster.
+    var checkpoints =
+        new CheckpointStore(
+            catalog,
+            store,
+            () ->
+                Math.min(settings.querySpaceBytes(), 1L << 40)
+                    * Math.max(1, peers.workers().size() / 3));
     var searches =
-        new SearchService(search, options, catalog, peers, store, scheduler, loader, tasks);
+        new SearchService(search, options, catalog, peers, checkpoints, scheduler, loader, tasks);
     var executor =
         new JobExecutor(catalog, peers, publisher, searches::optionsFor, owners, metrics, tasks);
     var dispatcher =
@@ -138,6 +147,11 @@ public record NodeServices(
         digests,
         new DigestCache(clock),
         new BatchHistory(catalog, digests, clock));
+  }
+
+  /** Sees that no job waits for this node until {@link #start}. */
+  public void standBy(BackgroundTasks tasks) {
+    takeover.passOnJobsUntil(dispatcher::hasStarted, tasks);
   }
 
   /** Starts on this node's queue. Closing the result ends the watch on it. */

@@ -5,7 +5,6 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Scheduler;
-import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.store.ScratchFolder;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -44,6 +43,7 @@ public final class UploadAdmission {
   private final ScratchFolder scratch;
   private final Scheduler scheduler;
   private final JobDispatcher dispatcher;
+  private final UploadValidator validator;
   private final MachineSpeed speed;
   private final BooleanSupplier warm;
   private final Clock clock;
@@ -67,6 +67,7 @@ public final class UploadAdmission {
     this.scratch = scratch;
     this.scheduler = scheduler;
     this.dispatcher = dispatcher;
+    this.validator = validator;
     this.speed = validator.speed();
     this.warm = warm;
     this.clock = clock;
@@ -111,14 +112,10 @@ public final class UploadAdmission {
     return peers.leadsEnsemble() ? cost(estimate) / LEADERS_RELUCTANCE_DIVISOR : 0;
   }
 
-  /** From now on uploads are only passed on. */
+  /** From now on uploads are only passed on, and those that wait to be validated are refused. */
   public void stop() {
     stopping = true;
-  }
-
-  /** Whether an upload or a first check is waiting or running here. */
-  public boolean hasWork() {
-    return dispatcher.waitingCost() > 0 || scheduler.has(WorkClass.UPLOAD);
+    validator.stop();
   }
 
   boolean takesRuns() {

@@ -75,11 +75,9 @@ public final class UploadRouter {
     return pipeline.validator().memoryBytes();
   }
 
-  /**
-   * Whether no upload is on its way through this node, and no first check is waiting or running.
-   */
-  public boolean isIdle() {
-    return open.get() == 0 && !admission.hasWork();
+  /** Whether any upload is on its way through this node. */
+  public boolean hasOpenUploads() {
+    return open.get() > 0;
   }
 
   /** Takes an upload from a client. */

@@ -21,6 +21,7 @@ import java.util.List;
 /** Parses uploaded logs, which may be hostile, within the memory that the scheduler has granted. */
 public final class UploadValidator {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
+  private static final Duration POLL = Duration.ofMillis(200);
   static final long SLACK_BYTES = 32 << 20;
 
   /** A valid run in memory. Closing it gives the memory back. */
@@ -38,6 +39,7 @@ public final class UploadValidator {
   private final Limits limits;
   private final StageTimes stages;
   private final MachineSpeed speed = new MachineSpeed();
+  private volatile boolean stopping;
 
   public UploadValidator(
       Scheduler scheduler, TraceLoader loader, Limits limits, StageTimes stages) {
@@ -96,7 +98,7 @@ public final class UploadValidator {
     Trace trace = null;
     try {
       long requestedAt = stages.now();
-      permit.requireAdmission(LONGEST_WAIT);
+      awaitAdmission(permit);
       long admittedAt = stages.end(Stage.WAITING_TO_VALIDATE, requestedAt);
       trace = read(permit, logs, source -> parse(source, allowed));
       stages.end(Stage.VALIDATING, admittedAt);
@@ -106,6 +108,22 @@ public final class UploadValidator {
     } finally {
       if (trace == null) {
         permit.close();
+      }
+    }
+  }
+
+  /** Begins no more validating, which would hold up the checks that the node means to finish. */
+  void stop() {
+    stopping = true;
+  }
+
+  private void awaitAdmission(Permit permit) throws Unavailable, InterruptedException {
+    for (long polls = LONGEST_WAIT.dividedBy(POLL); !permit.awaitAdmission(POLL); polls--) {
+      if (stopping) {
+        throw new Unavailable("this node is stopping; send the upload again");
+      }
+      if (polls <= 1) {
+        throw new Unavailable("this node has been too busy for " + LONGEST_WAIT.toSeconds() + " s");
       }
     }
   }

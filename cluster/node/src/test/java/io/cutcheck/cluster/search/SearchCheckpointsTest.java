@@ -1,5 +1,12 @@
 package io.cutcheck.cluster.search;
 
+import io.cutcheck.cluster.common.Blob;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.cutcheck.cluster.catalog.JobOrigin;
+import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.LoneStore;
@@ -20,7 +27,7 @@ class SearchCheckpointsTest {
       throws Exception {
     try (var node = LoneStore.start(folder)) {
       node.record(node.catalog().runs().read("run"), node.keep("run", "logs"));
-      var store = new CheckpointStore(node.catalog(), node.store());
+      var store = new CheckpointStore(node.catalog(), node.store(), () -> 0);
       var context =
           new QuestionContext(
               new CheckId("run", "suite"),
@@ -42,6 +49,44 @@ class SearchCheckpointsTest {
 
       assertThat(search.get().load(300).orElseThrow()).containsExactly(2);
       assertThat(search.get().load(9000).orElseThrow()).containsExactly(5);
+
+      SearchCheckpoints refusing = search.get();
+      refusing.load(9000);
+      refusing.refuse();
+      refusing.save(new Checkpoint(100, new byte[] {1}));
+      assertThat(search.get().load(9000).orElseThrow()).containsExactly(1);
+    }
+  }
+
+  @Test
+  void thoseOfEndedJobsMakeWayAndThoseOfOpenOnesStayWithinTheSpace(@TempDir Path folder)
+      throws Exception {
+    try (var node = LoneStore.start(folder)) {
+      Catalog catalog = node.catalog();
+      node.record(catalog.runs().read("run"), node.keep("run", "logs"));
+      RunEntry run = catalog.runs().read("run");
+      Blob trace = run.record().trace();
+      var store = new CheckpointStore(catalog, node.store(), () -> 2500);
+      var open = CheckRecord.pending("q", new JobClaim(node.self(), JobOrigin.AD_HOC, 0, null));
+
+      CheckId first = CheckId.adHoc("run", "first");
+      catalog.change(run).add(first, open).commit();
+      store.save(first, trace, "a", new byte[900]);
+      store.save(first, trace, "a", new byte[1000]);
+      for (int i = 0; i < 5; i++) {
+        store.save(CheckId.adHoc("run", "ended"), trace, "e" + i, new byte[1000 + i]);
+      }
+      assertThat(catalog.checkpoints().oldestFirst())
+          .extracting(entry -> entry.checkpoint().key())
+          .containsExactly("a", "e4");
+      assertThat(store.load(run, "e3")).isEmpty();
+
+      store.save(first, trace, "b", new byte[1100]);
+      assertThatThrownBy(() -> store.save(first, trace, "c", new byte[1000]))
+          .hasMessageContaining("--query-space");
+      store.save(new CheckId("run", "suite"), trace, "c", new byte[1000]);
+      assertThat(store.load(run, "a").orElseThrow()).hasSize(1000);
+      assertThat(store.load(run, "e4")).isEmpty();
     }
   }
 }

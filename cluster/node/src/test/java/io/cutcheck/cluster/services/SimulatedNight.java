@@ -116,6 +116,13 @@ final class SimulatedNight implements AutoCloseable {
 
   /** Starts a cold process, on the node's old disk if it has one. */
   SimulatedWorker start(String id) throws IOException, InterruptedException {
+    SimulatedWorker worker = startUnready(id);
+    worker.catchUp();
+    return worker;
+  }
+
+  /** The same for a process that becomes a member, and gets no further. */
+  SimulatedWorker startUnready(String id) throws IOException, InterruptedException {
     SimulatedNode node = cluster.start(id, "");
     slowness.putIfAbsent(id, cluster.random().nextDouble(LEAST_SLOWNESS, MOST_SLOWNESS));
     var worker =
@@ -126,7 +133,7 @@ final class SimulatedNight implements AutoCloseable {
             disks.getPath("/" + id),
             (long) (REPAIR_RATE * tar.length));
     workers.put(id, worker);
-    worker.catchUp();
+    worker.services().standBy(node.tasks());
     return worker;
   }
 

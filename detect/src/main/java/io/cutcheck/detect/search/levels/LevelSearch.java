@@ -1,5 +1,7 @@
 package io.cutcheck.detect.search.levels;
 
+import java.util.List;
+import java.nio.BufferUnderflowException;
 import io.cutcheck.detect.search.SearchProgress;
 import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.WorkerSession;
@@ -72,8 +74,13 @@ public final class LevelSearch implements Workers.Task {
   }
 
   public Result search(WorkerSession session, Spill spill) {
+    Optional<byte[]> checkpoint = session.checkpoint(budget);
+    if (checkpoint.isPresent() && !isReadable(checkpoint.get())) {
+      session.refuseCheckpoint();
+      checkpoint = Optional.empty();
+    }
     // A checkpoint has no way back, so a schedule that was found from one is searched again.
-    return search(session, spill, session.checkpoint(budget))
+    return search(session, spill, checkpoint)
         .or(() -> search(session, spill, Optional.empty()))
         .orElseThrow();
   }
@@ -162,6 +169,25 @@ public final class LevelSearch implements Workers.Task {
     WireWriter wire = new WireWriter().put(level).put(steps).put(cuts);
     frontiers.chunks(frontiers.newest()).forEach(chunk -> wire.put(chunk.bytes()));
     return Optional.of(new Checkpoint(steps, wire.toBytes()));
+  }
+
+  /** One without a cut would say that every schedule has met a true one, and none is ever saved. */
+  private boolean isReadable(byte[] checkpoint) {
+    try {
+      ByteBuffer in = ByteBuffer.wrap(checkpoint);
+      long itsLevel = in.getLong();
+      long itsSteps = in.getLong();
+      long itsCuts = in.getLong();
+      List<PackedCuts> chunks = PackedCuts.readAll(in, layout.words());
+      return itsLevel >= 0
+          && itsLevel < last
+          && itsSteps >= 0
+          && itsCuts >= 0
+          && !chunks.isEmpty()
+          && chunks.stream().allMatch(PackedCuts::isWhole);
+    } catch (IllegalArgumentException | BufferUnderflowException _) {
+      return false;
+    }
   }
 
   private void resume(byte[] checkpoint) {

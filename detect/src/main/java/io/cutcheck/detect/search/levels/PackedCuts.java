@@ -53,6 +53,16 @@ record PackedCuts(int words, byte[] bytes) {
     return addDifference(atFirst(), new long[words]);
   }
 
+  /** Whether it has as many rows as it says, and ends in the one that it says. */
+  boolean isWhole() {
+    long[] row = new long[words];
+    int rows = 0;
+    for (ByteBuffer in = atFirst(); in.hasRemaining(); rows++) {
+      addDifference(in, row);
+    }
+    return rows > 0 && rows == rows() && Arrays.equals(row, last());
+  }
+
   /** Lends each row in turn. */
   void forEach(Consumer<long[]> action) {
     long[] row = new long[words];
