@@ -1,0 +1,28 @@
+# checkpoints-fill-disks
+
+## How it showed
+
+Ten ended queries on a run of 70 KiB kept 122 MiB on each replica, with `--query-space 16`.
+
+## Cause
+
+A checkpoint stayed as long as its run, and counted against nothing.
+
+## Fix
+
+Every checkpoint is listed in `CheckpointIndex`, in the transaction that records it. Before one is written, `CheckpointSpace` makes room by dropping those of jobs
+that are no longer open, oldest first. Those of open jobs stay, since a search whose checkpoints kept vanishing would never end; one that finds no room goes on without,
+and is [protected](long-job-restarts-for-ever.md) instead. Ad-hoc queries and suites have a space each: 1,024 checkpoints, `--query-space` for every three workers
+(for suites at least 40 MiB), and an eighth of what the writer's disk would have free.
+
+Searches that save at the same moment may pass the bound by one checkpoint each. Checkpoints that older versions wrote are not listed, and go with their runs or when
+their searches save again. Nothing is dropped until another checkpoint needs the room.
+
+## Test
+
+`SearchCheckpointsTest.thoseOfEndedJobsMakeWayAndThoseOfOpenOnesStayWithinTheSpace`.
+
+## Cost
+
+A new znode, `/checkpoints`, which older nodes ignore. Each save lists its up to 2,048 children; not measured. A larger budget, or a cancelled query that is asked again,
+starts afresh if its checkpoint has made way. More than eight open searches with frontiers of 32 MiB don't all have checkpoints on three nodes.

@@ -1,0 +1,23 @@
+# stopping-node-begins-new-checks
+
+## How it showed
+
+`SchedulingRulesTest.aStoppingNodeFinishes…` failed 69 of 196 histories: a stopping node began checks, was cut off in them, and left jobs behind.
+
+## Cause
+
+The dispatcher was stopped only after the wait, nothing was given away while there were no more jobs than cores, and waiting uploads were still validated.
+
+## Fix
+
+`Handover` stops the dispatcher first, and gives away every first check and query that is not under way, also those that are recorded after the signal. Uploads that wait to be
+validated get 503, on which a peer that passed one on tries another node. A first check that has proved long is still not waited for, but it is given away once it has
+published what it has. Re-checks move when the node has left, as before.
+
+## Test
+
+That test, with its limits as they were, now plays 40 histories and played 5. `aStoppingNodeLeavesNoJobBehindThatItHadNotBegun` also watches that no check begins after the signal.
+
+## Cost
+
+A lone node no longer works off its line of first checks as it stops; they wait for its return. A client has to send an upload again that was waiting at the signal.
