@@ -1,11 +1,5 @@
 package io.cutcheck.check;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import java.util.stream.Stream;
-import java.nio.file.Files;
-import java.io.RandomAccessFile;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,11 +9,17 @@ import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskSpillTest {

@@ -109,7 +109,8 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "MIB",
       description =
           "Heap of each ZooKeeper server that the ad-hoc queries of all runs may take,"
- + " and disk that their checkpoints may, as may those of suites" + DEFAULT)
+              + " and disk that their checkpoints may, as may those of suites"
+              + DEFAULT)
   private long querySpaceMib = 256;
 
   @Option(

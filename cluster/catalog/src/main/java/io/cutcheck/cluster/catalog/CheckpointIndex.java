@@ -10,7 +10,9 @@ import java.util.List;
  * that record, as when the run is deleted.
  */
 public final class CheckpointIndex {
-  /** A checkpoint of so many bytes, and the job that saved it last. A later one has a higher serial. */
+  /**
+   * A checkpoint of so many bytes, and the job that saved it last. A later one has a higher serial.
+   */
   public record Listed(CheckId checkpoint, CheckId job, long bytes, long serial) {
     String path() {
       return CatalogPaths.CHECKPOINTS

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.jobs;
 
-import java.util.function.LongSupplier;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -12,6 +11,7 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.store.RunStore;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * Stores the checkpoints from which a long search goes on after a crash or a preemption. They

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.jobs;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -24,7 +22,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -280,8 +280,9 @@ public final class JobDispatcher {
     try {
       for (long seen = changesSeen; !permit.awaitAdmission(POLL); ) {
         long changes = queue.changes(workClass);
-        if (stopped || changes != seen
-            && (!queue.tookLongestWaiting(workClass) || executor.ownJob(job.id()).isEmpty())) {
+        if (stopped
+            || changes != seen
+                && (!queue.tookLongestWaiting(workClass) || executor.ownJob(job.id()).isEmpty())) {
           return false;
         }
         seen = changes;

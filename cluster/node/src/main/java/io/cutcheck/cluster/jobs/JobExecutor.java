@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.jobs;
 
-import java.util.function.BiFunction;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -184,7 +184,8 @@ public final class JobExecutor {
     }
     if (attempt.failure() != null) {
       failures.increment();
-      amendClaim(attempt, owners::next, claim -> claim.withAttempts(claim.attempts(), attempt.failure()));
+      amendClaim(
+          attempt, owners::next, claim -> claim.withAttempts(claim.attempts(), attempt.failure()));
     } else if (attempt.continuesAs().isPresent()) {
       metrics.counter("cutcheck.job.preemptions").increment();
       amendClaim(attempt, STAYS, RetryPolicy::excused);
@@ -274,7 +275,10 @@ public final class JobExecutor {
   /**
    * If this is lost, the attempt counts as failed and the job stays here, which costs only time.
    */
-  private void amendClaim(JobAttempt attempt, BiFunction<RunEntry, String, String> successor, UnaryOperator<JobClaim> amendment) {
+  private void amendClaim(
+      JobAttempt attempt,
+      BiFunction<RunEntry, String, String> successor,
+      UnaryOperator<JobClaim> amendment) {
     try {
       RunEntry run = catalog.runs().read(attempt.id().run());
       Optional<CheckEntry> check = recordOf(attempt, run);

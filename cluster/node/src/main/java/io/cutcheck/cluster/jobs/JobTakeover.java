@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.jobs;
 
-import java.util.function.BooleanSupplier;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -90,7 +90,10 @@ public final class JobTakeover {
   public void giveAwayWaitingJobs(Predicate<CheckId> isUnderWay)
       throws Unavailable, InterruptedException {
     String self = peers.self().id();
-    move(self, urgentJobsOf(self).stream().filter(job -> !isUnderWay.test(job.id())).toList(), false);
+    move(
+        self,
+        urgentJobsOf(self).stream().filter(job -> !isUnderWay.test(job.id())).toList(),
+        false);
   }
 
   /**
@@ -173,7 +176,9 @@ public final class JobTakeover {
             bids = bids == null ? SuccessorBids.collect(peers, node) : bids;
             bidder = bids.take();
           }
-          (onlyToBidders || bidder.isPresent() ? bidder : leastBusy(owners.others(run, node), queueLengths))
+          (onlyToBidders || bidder.isPresent()
+                  ? bidder
+                  : leastBusy(owners.others(run, node), queueLengths))
               .map(successor -> record.with(record.claim().movedTo(successor)))
               .ifPresent(moved -> changes.add(catalog.change(run).update(check, moved)));
         }

@@ -43,8 +43,8 @@ public record OwnerSelector(
   }
 
   /**
-   * The same for a job whose result could not be stored. The run's replicas may be cut off from each
-   * other and not from the rest, so the job goes from one of them to an outsider, and back.
+   * The same for a job whose result could not be stored. The run's replicas may be cut off from
+   * each other and not from the rest, so the job goes from one of them to an outsider, and back.
    */
   String ableToStore(RunEntry run, String node) {
     List<String> usual = nodesFor.apply(run);

@@ -20,8 +20,8 @@ final class QueuedJob {
 
   /**
    * A first check whose trace was not kept lets those that have theirs pass for so long. In strict
-   * order, most runs of an overloaded night would be parsed twice. It is short, since the run
-   * waits that much longer whenever its node is kept busy.
+   * order, most runs of an overloaded night would be parsed twice. It is short, since the run waits
+   * that much longer whenever its node is kept busy.
    */
   private static final long SETBACK_NANOS = Duration.ofSeconds(30).toNanos();
 

@@ -1,12 +1,12 @@
 package io.cutcheck.cluster.services;
 
-import io.cutcheck.cluster.jobs.CheckpointStore;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.jobs.CheckpointStore;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobExecutor;

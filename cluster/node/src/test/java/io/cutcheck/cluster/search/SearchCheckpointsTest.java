@@ -1,16 +1,16 @@
 package io.cutcheck.cluster.search;
 
-import io.cutcheck.cluster.common.Blob;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.JobOrigin;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.jobs.CheckpointStore;
 import io.cutcheck.cluster.jobs.QuestionContext;
 import io.cutcheck.detect.search.WorkerSession.Checkpoint;

@@ -1,7 +1,5 @@
 package io.cutcheck.detect.search.levels;
 
-import java.util.List;
-import java.nio.BufferUnderflowException;
 import io.cutcheck.detect.search.SearchProgress;
 import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.WorkerSession;
@@ -14,10 +12,12 @@ import io.cutcheck.detect.search.program.Program;
 import io.cutcheck.detect.search.walk.FalseCutWalker;
 import io.cutcheck.query.Schedule;
 import java.math.BigInteger;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
