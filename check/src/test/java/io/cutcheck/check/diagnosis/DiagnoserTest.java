@@ -1,5 +1,7 @@
 package io.cutcheck.check.diagnosis;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.check.CheckOptions;
@@ -134,19 +136,24 @@ class DiagnoserTest {
     assertThat(diagnose(both + " and not " + ordered, Status.HELD).margin()).isPresent();
   }
 
-  /** In the timestamps' order, with the tie broken the other way, it is true. */
-  @Test
-  void whatATighterBoundHidesThroughBeforeMayHaveHappened() throws Exception {
-    String a =
-        "{\"ts\":1,\"label\":\"w\"}\n"
-            + "{\"ts\":5,\"set\":{\"on\":true}}\n"
-            + "{\"ts\":6,\"set\":{\"on\":false}}";
-    String b = "{\"ts\":6,\"set\":{\"on\":true}}";
-    Trace trace = Traces.read(RunSource.ofLogs("run", Map.of("a.jsonl", a, "b.jsonl", b)));
+  /** It is true in one of the two orders of the tie, whichever is tried. */
+  @ParameterizedTest
+  @CsvSource({"a, b", "b, a"})
+  void whatATighterBoundHidesThroughBeforeMayHaveHappened(String first, String second)
+      throws Exception {
+    String onAndOff =
+        """
+        {"ts":1,"label":"w"}
+        {"ts":5,"set":{"on":true}}
+        {"ts":6,"set":{"on":false}}
+        """;
+    String lateOn = "{\"ts\":2}\n".repeat(4) + "{\"ts\":6,\"set\":{\"on\":true}}";
+    var logs = Map.of(first + ".jsonl", onAndOff, second + ".jsonl", lateOn);
+    Trace trace = Traces.read(RunSource.ofLogs("run", logs));
     Question question =
         Question.adHoc(
-            "possibly count(p.on for p in procs) == 2"
-                + " and any(label(w) == \"w\" and not before(w, proc(\"b\")) for w in events)");
+            "possibly count(p.on for p in procs) == 2 and any(label(w) == \"w\""
+                + " and not before(w, proc(\"%s\")) for w in events)".formatted(second));
     assertThat(diagnoser(trace).diagnose(question, Status.HELD, false).happened()).isEmpty();
   }
 
