@@ -1,7 +1,5 @@
 package io.cutcheck.check.diagnosis;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.check.CheckOptions;
@@ -19,6 +17,8 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiagnoserTest {
   /** b is told to start only after a has stopped; c starts when it likes, by its clock at 7.5. */
