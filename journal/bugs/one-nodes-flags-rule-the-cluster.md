@@ -22,4 +22,4 @@ Refusing a node that differs was the other way. It would have needed a new flag 
 
 ## Cost
 
-A new znode and a new call between nodes. One more read of the catalog for each upload and each expiry, and three for each node every 15 s; not measured. One node can raise both values for all. The `--copies` of an older version is not known, and such a node still goes by its own flags.
+A new znode and a new call between nodes. One more read of the catalog for each upload and each expiry, and three for each node every 15 s; not measured. One node can raise both values for all. A node of an older version still goes by its own flags, and only a node with fewer than three copies asks it for its `--copies`.

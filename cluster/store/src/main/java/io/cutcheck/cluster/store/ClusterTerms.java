@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.TermsTable.Promise;
 import io.cutcheck.cluster.catalog.TermsTable.Promises;
@@ -35,11 +36,12 @@ import org.slf4j.LoggerFactory;
  * started with less. If some never return, it ends once more nodes have withdrawn it than are away.
  *
  * <p>Members are also asked themselves, since a catalog that was restored may lack their promise.
- * An older version does not tell its own, so nothing expires here while such a node is about.
+ * An older version does not tell its retention, so nothing expires here while such a node is about.
  */
 public final class ClusterTerms {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTerms.class);
   private static final String PATH = "/peer/terms";
+  private static final int USUAL_COPIES = 3;
   private static final int MOST_NAMED = 5;
   private static final int MOST_ASKED = 50;
   private static final Duration LOOK_AGAIN = Duration.ofSeconds(15);
@@ -50,7 +52,9 @@ public final class ClusterTerms {
 
   /** What one node's flags say. */
   record Terms(int copies, long retentionMillis) {
-    static final Terms UNKNOWN = new Terms(0, FOR_EVER.toMillis());
+    boolean areOfAnOlderVersion() {
+      return retentionMillis == FOR_EVER.toMillis();
+    }
   }
 
   private final Catalog catalog;
@@ -107,6 +111,9 @@ public final class ClusterTerms {
     String id = catalog.id();
     record();
     promisedTo = id;
+    if (own.copies() < USUAL_COPIES) {
+      unasked().forEach(this::ask); // Before this node takes an upload that was promised more.
+    }
     refresh();
   }
 
@@ -150,17 +157,31 @@ public final class ClusterTerms {
 
   private void ask(Member node) {
     try {
-      answers.put(node, peers.get(node, PATH, Terms.class, SILENCE));
+      answers.put(node, termsOf(node));
     } catch (IOException e) {
-      if (Transport.ErrorReply.isUnknownCall(e)) {
-        answers.put(node, Terms.UNKNOWN);
+      LOG.debug("{} is asked for its terms again soon", node.id(), e);
+    }
+  }
+
+  private Terms termsOf(Member node) throws IOException {
+    try {
+      return peers.get(node, PATH, Terms.class, SILENCE);
+    } catch (IOException e) {
+      if (!Transport.ErrorReply.isUnknownCall(e)) {
+        throw e;
       }
     }
+    // An older version tells its copies only in a call that touches every node.
+    int copies =
+        own.copies() < USUAL_COPIES
+            ? peers.get(node, "/v1/cluster", JsonNode.class, SILENCE).at("/replicas/wanted").asInt()
+            : 0;
+    return new Terms(copies, FOR_EVER.toMillis());
   }
 
   private boolean counts(Member node, Terms terms) {
     return peers.find(node.id()).equals(Optional.of(node))
-        || terms.equals(Terms.UNKNOWN) && peers.leftWithin(node.id(), A_RESTART);
+        || terms.areOfAnOlderVersion() && peers.leftWithin(node.id(), A_RESTART);
   }
 
   private long highest(List<Promise> promises, ToLongFunction<Terms> setting) {

@@ -2,11 +2,13 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +95,24 @@ class ClusterTermsTest {
           cluster.clock().sleep(AMPLE);
           assertThat(new RunClient(cluster, stores, "second").entry().record().replicas())
               .hasSize(3);
+        });
+  }
+
+  @Test
+  void norDoesItStoreFewerThanTheNodesOfAnOlderVersion() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, LONG)) {
+            cluster
+                .start("old", "")
+                .serve(
+                    List.of(
+                        PeerEndpoint.get(
+                            "/v1/cluster", _ -> Map.of("replicas", Map.of("wanted", 3)))));
+            start(cluster, stores, "n0", 1, LONG);
+            assertThat(stores.of(cluster.node("n0")).copies()).isEqualTo(3);
+          }
         });
   }
 
