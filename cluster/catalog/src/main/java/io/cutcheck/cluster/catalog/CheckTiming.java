@@ -12,13 +12,19 @@ import java.util.Optional;
  * rebuild they are all the same.
  *
  * @param batches all that the run is in
+ * @param rebuilt whether it joined the batch before this one at the same time
  * @param nextJoinedAt when it joined the batch after this one, or the largest value
  */
 public record CheckTiming(
-    String run, List<String> batches, long askedAt, long joinedAt, long nextJoinedAt) {
-  /** Whether the run had the check before it joined the batch. */
+    String run,
+    List<String> batches,
+    long askedAt,
+    boolean rebuilt,
+    long joinedAt,
+    long nextJoinedAt) {
+  /** Whether the run had the check before it joined the batch, or may have had it. */
   public boolean isEarlier() {
-    return askedAt < joinedAt;
+    return askedAt < joinedAt || rebuilt && askedAt == joinedAt && !isLater();
   }
 
   /** Whether the run got the check only when it was in a later batch too. */
@@ -35,19 +41,21 @@ public record CheckTiming(
     for (RunEntry run : shared) {
       List<String> batches = run.record().batches();
       paths.add(CatalogPaths.check(new CheckId(run.name(), suite)));
-      paths.add(CatalogPaths.member(batch, run.name()));
-      String next = batches.get(Math.min(batches.indexOf(batch) + 1, batches.size() - 1));
-      paths.add(CatalogPaths.member(next, run.name()));
+      for (int step = -1; step <= 1; step++) {
+        int place = Math.clamp(batches.indexOf(batch) + step, 0, batches.size() - 1);
+        paths.add(CatalogPaths.member(batches.get(place), run.name()));
+      }
     }
     List<Long> times =
         catalog.znodes().readAll(paths).stream().map(CheckTiming::createdAt).toList();
     var timings = new ArrayList<CheckTiming>();
     for (int i = 0; i < shared.size(); i++) {
       List<String> batches = shared.get(i).record().batches();
-      long next = batches.getLast().equals(batch) ? Long.MAX_VALUE : times.get(3 * i + 2);
+      List<Long> at = times.subList(4 * i, 4 * i + 4);
+      boolean rebuilt = !batches.getFirst().equals(batch) && at.get(1).equals(at.get(2));
+      long next = batches.getLast().equals(batch) ? Long.MAX_VALUE : at.get(3);
       timings.add(
-          new CheckTiming(
-              shared.get(i).name(), batches, times.get(3 * i), times.get(3 * i + 1), next));
+          new CheckTiming(shared.get(i).name(), batches, at.get(0), rebuilt, at.get(2), next));
     }
     return timings;
   }

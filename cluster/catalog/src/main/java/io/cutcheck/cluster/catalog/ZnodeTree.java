@@ -21,7 +21,7 @@ public interface ZnodeTree {
   /** The children's names, in any order. A missing parent has none. */
   List<String> children(String parent) throws Unavailable;
 
-  /** The children of each, in the order given. */
+  /** The children of each, in the order given. None should have over 10,000. */
   default List<List<String>> childrenOfEach(List<String> parents) throws Unavailable {
     var children = new ArrayList<List<String>>();
     for (String parent : parents) {

@@ -41,6 +41,9 @@ record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes) implements 
   private static final int READS_AT_ONCE = 200;
   private static final int REQUESTS_AT_ONCE = 100;
 
+  /** The names of so many runs' checks fill half an answer if each has all the queries it may. */
+  private static final int LISTINGS_AT_ONCE = 20;
+
   /** A broken connection fails its requests much sooner. */
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
 
@@ -91,7 +94,10 @@ record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes) implements 
   @Override
   public List<List<String>> childrenOfEach(List<String> parents) throws Unavailable {
     List<List<Op>> requests =
-        parents.stream().map(parent -> List.of(Op.getChildren(full(parent)))).toList();
+        parents.stream()
+            .map(parent -> Op.getChildren(full(parent)))
+            .gather(Gatherers.windowFixed(LISTINGS_AT_ONCE))
+            .toList();
     return pipelined(requests).stream().map(ZooKeeperTree::names).toList();
   }
 
