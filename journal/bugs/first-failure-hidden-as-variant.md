@@ -1,0 +1,30 @@
+# A question's first failure passed as a rare variant
+
+## How it showed
+
+Two runs had two lease holders, for the first time, and were also slow. They were filed under an old issue about slowness, and the night passed.
+
+## Cause
+
+A rare group joined any issue that had failed half of its questions, or that explained it, whatever its other questions were.
+
+## Fix
+
+A group with a question that no earlier night has failed founds an issue of its own. So it is new, no mute of another issue covers it, and a person can
+still mute or merge it. "Most of its questions" now means over half.
+
+## Test
+
+`IssueTrackerTest.aQuestionsFirstFailureIsNewThoughItsRunsAlsoFailKnownQuestions`, `aQuestionsFirstFailureIsNewThoughAMutedIssueExplainsIt` and
+`halfOfAGroupsQuestionsAreNotMostOfThem`. `aRareVariantIsNotNewButABugThatReplacesAnotherIs` expected a first failure to pass; its first night now fails that question too.
+
+## Cost
+
+Each question can raise one more false alarm, on the night when a known bug first fails it. What an earlier night had filed as such a variant now shows as an issue of its own.
+
+`bench/false-alarms.py` gave the same output before and after, on tollgate with 33 questions and 20 nights of 30 runs. Payments and Ratis were not run again.
+
+| nights | false alarms in 17 nights | issues | added bugs that were flagged |
+| --- | --- | --- | --- |
+| one bug a run | 0 | 6 | 2 of 2 |
+| all three bugs in every run | 1 | 5 | 2 of 4 |
