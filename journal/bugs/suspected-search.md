@@ -1,4 +1,4 @@
 # Suspected in the search
 
-- **`DiskSpill`'s checksum does not cover a block's place.** True: `DiskSpillTest.neitherZerosNorASoundBlockFromAnotherPlacePass` got another block's cuts with no error.
-  Fixed with [zeroed-spill-poisons-checkpoint](zeroed-spill-poisons-checkpoint.md).
+- **`DiskSpill`'s checksum does not cover a block's place.** True: it covered only the block's bytes. It now covers the file, the place and the length, and
+  `DiskSpillTest.neitherZerosNorASoundBlockFromAnotherPlacePass` puts one block in another's place. See [zeroed-spill-poisons-checkpoint](zeroed-spill-poisons-checkpoint.md).
