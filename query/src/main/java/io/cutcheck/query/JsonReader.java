@@ -1,5 +1,7 @@
 package io.cutcheck.query;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
@@ -25,6 +27,28 @@ public final class JsonReader {
   /** Reads the value of one key, or ignores it. */
   public interface Key {
     void read(String key) throws IOException;
+  }
+
+  /** An object or an array whose end has not yet been read. */
+  private static final class OpenValue {
+    private final Map<String, Object> entries;
+    private final LongArrayList numbers = new LongArrayList();
+    private final List<Object> others = new ArrayList<>();
+    private String key;
+
+    OpenValue(boolean isObject) {
+      entries = isObject ? new LinkedHashMap<>() : null;
+    }
+
+    void add(Object value) {
+      if (entries != null) {
+        entries.put(key, value);
+      } else if (value instanceof Long number) {
+        numbers.add(number.longValue());
+      } else {
+        others.add(value);
+      }
+    }
   }
 
   private final JsonParser parser;
@@ -109,30 +133,37 @@ public final class JsonReader {
    * A map, a list, a string, a boolean or a long. A list of integers, or of nothing, is an array.
    */
   public Object tree() throws IOException {
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> map(JsonReader::tree);
-      case START_ARRAY -> arrayTree();
-      case VALUE_NUMBER_INT -> parser.getLongValue();
-      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
-      case VALUE_STRING -> parser.getText();
-      case null, default -> throw error("unexpected " + parser.getText());
-    };
-  }
-
-  private Object arrayTree() throws IOException {
-    LongArrayList numbers = new LongArrayList();
-    List<Object> others = new ArrayList<>();
-    while (nextElement()) {
-      if (parser.currentToken() == JsonToken.VALUE_NUMBER_INT) {
-        numbers.add(parser.getLongValue());
-      } else {
-        others.add(tree());
+    // Not by recursion: compiled frames can be so large that the deepest JSON overflows the stack.
+    if (parser.currentToken() == JsonToken.END_ARRAY) {
+      throw error("unexpected ]");
+    }
+    Deque<OpenValue> open = new ArrayDeque<>();
+    for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
+      Object value = null;
+      switch (token) {
+        case START_OBJECT, START_ARRAY -> open.push(new OpenValue(token == JsonToken.START_OBJECT));
+        case FIELD_NAME -> open.element().key = parser.currentName();
+        case END_OBJECT -> value = open.pop().entries;
+        case END_ARRAY -> value = asList(open.pop());
+        case VALUE_NUMBER_INT -> value = parser.getLongValue();
+        case VALUE_TRUE, VALUE_FALSE -> value = parser.getBooleanValue();
+        case VALUE_STRING -> value = parser.getText();
+        case null, default -> throw error("unexpected " + parser.getText());
+      }
+      if (value != null) {
+        if (open.isEmpty()) {
+          return value;
+        }
+        open.element().add(value);
       }
     }
-    if (!others.isEmpty() && !numbers.isEmpty()) {
+  }
+
+  private Object asList(OpenValue array) throws IOException {
+    if (!array.others.isEmpty() && !array.numbers.isEmpty()) {
       throw error("a list mixes integers with other values");
     }
-    return others.isEmpty() ? numbers.toLongArray() : others;
+    return array.others.isEmpty() ? array.numbers.toLongArray() : array.others;
   }
 
   public Json.Raw raw() throws IOException {

@@ -1,0 +1,23 @@
+# Reading the deepest legal proof could overflow the stack
+
+## How it showed
+
+`ProofTest.theDeepestProofsThatJsonAllowsAreReadWithoutOverflowingTheStack` passed alone, but often failed after the module's other tests,
+also at 54240ace.
+
+## Cause
+
+`JsonReader.tree` took four frames for each level of up to a thousand. Presumably those are much larger once the quick compiler has had
+them.
+
+## Fix
+
+`JsonReader.tree` keeps a stack of its own.
+
+## Test
+
+That test, unchanged. Run with all of the module's tests, it failed five times of five before, and passed five of five after.
+
+## Cost
+
+None is known; speed was not measured.
