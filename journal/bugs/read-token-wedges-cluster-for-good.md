@@ -22,7 +22,8 @@ an answer, and the client now takes 128 MiB.
 
 ## Test
 
-`ZooKeeperLimitsTest`, against a real server.
+`ZooKeeperLimitsTest`, against a real server. By hand: ten nodes of the earlier version were wedged with 97 queries, and restarted as this one.
+All were ready within 36 s, and the run was described, backed up and deleted with no broken connection.
 
 ## Cost
 

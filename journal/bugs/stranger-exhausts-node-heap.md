@@ -22,5 +22,6 @@ For the threads, see [out-of-memory-wedges-node](out-of-memory-wedges-node.md).
 
 ## Cost
 
-Under a flood of connections a newcomer waits in the system's queue, up to about two seconds with a heap of 1 GiB, and a client whose handshake then takes over a second is closed and must try again.
+Under a flood of connections a newcomer waits in the system's queue. With a heap of 1 GiB and 15,000 hostile connections in 30 s, `/healthz` took under 2 s six times and 6.5 s once,
+and every upload was acknowledged. A client whose handshake then takes over a second may be closed, and must try again.
 Readers that hoard large answers cause 503 for other readers of answers over 16 KiB. Speed was not measured.
