@@ -179,13 +179,15 @@ class ForeignDiskTest {
       servers.start(0, 1, 2, servers.add("--add-keeper"), servers.add("--add-keeper"));
       servers.write(20, 0, 1, 2);
       servers.assertNothingLost(0, 1, 2, 3, 4);
-      servers.kill(0, 1, 2);
-      servers.awaitPhase(3, Phase.JOINING);
-      servers.awaitPhase(4, Phase.JOINING);
+      servers.kill(0, 1, 2, 4);
       for (int k = 0; k < 3; k++) {
         servers.get(k).wipeDisk();
       }
-      servers.start(0, 1, 2);
+      for (int k = 0; k < 2; k++) {
+        servers.start(k);
+        servers.awaitInLog(k, servers.address(4) + "]");
+      }
+      servers.start(2, 4);
       servers.assertNothingLost(0, 1, 2, 3, 4);
     }
   }
