@@ -56,6 +56,19 @@ class ForeignDiskTest {
     }
   }
 
+  @Test
+  void anotherClustersFolderIsSetAside() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3);
+        TestEnsemble strangers = TestEnsemble.of(Files.createDirectory(folder.resolve("s")), 3)) {
+      live(strangers, 5);
+      live(servers, 5);
+      servers.get(0).restoreDisk(strangers.get(0).copyDisk());
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      assertThat(servers.get(0).data().resolve("keeper.foreign/seal")).exists();
+    }
+  }
+
   /** All start at once, so no quorum is at work that could show the way. */
   @Test
   void disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk() throws Exception {

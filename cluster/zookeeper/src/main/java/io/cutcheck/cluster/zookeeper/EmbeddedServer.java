@@ -207,7 +207,9 @@ public final class EmbeddedServer implements AutoCloseable {
     Ensemble ensemble = check.ensemble();
     boolean outsider = !ensemble.has(options.self());
     boolean wasRetired = retired;
-    retired = outsider && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isEmpty();
+    // Not on this disk's word alone, which may be another cluster's.
+    boolean confirmed = retired || check.others().values().stream().anyMatch(s -> !s.blank());
+    retired = outsider && confirmed && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isEmpty();
     everRetired |= retired;
     if (retired != wasRetired) {
       onRoleChange.run();
@@ -232,6 +234,7 @@ public final class EmbeddedServer implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** One that was replaced keeps quiet: its old catalog is no use to blank servers. */
   private void announce() {
     try {
       while (!closed) {
@@ -249,6 +252,7 @@ public final class EmbeddedServer implements AutoCloseable {
   /** Returns only if the disk turns out to be of another history. */
   private void serve(DataDirectory disk, RecoveryCheck check)
       throws IOException, InterruptedException {
+    everRetired = false;
     RestartMarker marker = disk.marker(options.self());
     long position = check.own().position();
     if (check.provenCurrent()) {
