@@ -33,7 +33,7 @@ What is left:
 
 ## Test
 
-`ForeignDiskTest.disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk` and `aDiskFromBeforeTheFirstMarkIsNotBuiltUpon`, with real servers. `SurveyTest` has the table of decisions.
+`ForeignDiskTest.disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk`, `anotherClustersFolderIsSetAside` and `aDiskFromBeforeTheFirstMarkIsNotBuiltUpon`, with real servers. `SurveyTest` has the table of decisions.
 
 ## Cost
 

@@ -198,7 +198,7 @@ class ForeignDiskTest {
       }
       for (int k = 0; k < 2; k++) {
         servers.start(k);
-        servers.awaitInLog(k, servers.address(4) + "]");
+        servers.awaitInLog(k, "no word from .*" + servers.address(4));
       }
       servers.start(2, 4);
       servers.assertNothingLost(0, 1, 2, 3, 4);

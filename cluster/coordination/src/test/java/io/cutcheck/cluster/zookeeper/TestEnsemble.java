@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.CreateMode;
@@ -202,8 +203,9 @@ final class TestEnsemble implements AutoCloseable {
     return names;
   }
 
-  void awaitInLog(int index, String words) {
-    Eventually.holds(index + " to say " + words, () -> get(index).log().contains(words));
+  void awaitInLog(int index, String regex) {
+    Pattern words = Pattern.compile(regex);
+    Eventually.holds(index + " to say " + regex, () -> words.matcher(get(index).log()).find());
   }
 
   /** The acknowledged writes that the server lacks, or empty if it doesn't serve. */
