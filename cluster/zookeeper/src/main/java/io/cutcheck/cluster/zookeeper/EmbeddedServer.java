@@ -209,7 +209,10 @@ public final class EmbeddedServer implements AutoCloseable {
     boolean wasRetired = retired;
     // Not on this disk's word alone, which may be another cluster's.
     boolean confirmed = retired || check.others().values().stream().anyMatch(s -> !s.blank());
-    retired = outsider && confirmed && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isEmpty();
+    retired =
+        outsider
+            && confirmed
+            && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isEmpty();
     everRetired |= retired;
     if (retired != wasRetired) {
       onRoleChange.run();
