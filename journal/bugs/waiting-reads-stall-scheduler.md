@@ -10,13 +10,13 @@ Each decision of the scheduler looked at all permits for each that waited, and e
 
 ## Fix
 
-A decision looks only at the admitted permits for each that waits. Whether one is due is tested again under the lock. Reads may fill the line to 64 a core
-and 512 in all, which is half of what refuses uploads at most, and they are counted and put in line in one step.
+A decision looks only at the admitted permits for each that waits. Whether one is due is tested again under the lock. Reads may fill the line to 256 a core
+and 512 in all, and they are counted and put in line in one step. Only waiting uploads count towards refusing an upload.
 
 ## Test
 
-`OnDemandWorkTest.waitingReadsAreRefusedLongBeforeUploadsWouldBe`. No test of ours measures how long a decision takes.
+`OnDemandWorkTest.aFullLineOfReadsKeepsNoUploadOut`. No test of ours measures how long a decision takes.
 
 ## Cost
 
-Reads get 503 from 64 waiting a core, or 512, and did from 256 a core.
+On more than two cores, reads get 503 sooner: from 512 waiting.

@@ -31,8 +31,7 @@ public record OnDemandWork(
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
   private static final Duration POLL = Duration.ofMillis(200);
 
-  /** Well below the number of waiting permits at which uploads are refused. */
-  private static final int MOST_WAITING_A_CORE = 64;
+  private static final int MOST_WAITING_A_CORE = 256;
 
   /** Each costs time in every decision of the scheduler's, however many cores there are. */
   private static final int MOST_WAITING = 512;

@@ -143,6 +143,11 @@ public final class Scheduler {
     return permits.stream().filter(Permit::isProtected).mapToLong(p -> p.memory).sum();
   }
 
+  /** How much work of this class has not been admitted yet. */
+  public synchronized long waiting(WorkClass workClass) {
+    return permits.stream().filter(p -> p.workClass == workClass && !p.admitted).count();
+  }
+
   /** Whether any work of this class is waiting or running. */
   public synchronized boolean has(WorkClass workClass) {
     return permits.stream().anyMatch(p -> p.workClass == workClass);

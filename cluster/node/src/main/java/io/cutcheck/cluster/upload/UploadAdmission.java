@@ -5,6 +5,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.store.ScratchFolder;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -176,7 +177,7 @@ public final class UploadAdmission {
     }
     if (!takesRuns()
         || queued() >= REFUSE_FROM
-        || scheduler.load().waiting() >= MOST_WAITING_A_CORE * scheduler.cores()) {
+        || scheduler.waiting(WorkClass.UPLOAD) >= MOST_WAITING_A_CORE * scheduler.cores()) {
       throw new Unavailable("the cluster has more uploads than it can take now");
     }
   }

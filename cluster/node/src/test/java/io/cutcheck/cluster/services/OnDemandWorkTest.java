@@ -15,7 +15,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 @Isolated
 class OnDemandWorkTest {
   @Test
-  void waitingReadsAreRefusedLongBeforeUploadsWouldBe() {
+  void aFullLineOfReadsKeepsNoUploadOut() {
     SimulatedCluster.play(
         0,
         cluster -> {
@@ -35,7 +35,7 @@ class OnDemandWorkTest {
               }
             }
             cluster.clock().sleep(Duration.ofMillis(500));
-            assertThat(night.worker("n0").services().scheduler().load().waiting()).isEqualTo(64);
+            assertThat(night.worker("n0").services().scheduler().load().waiting()).isEqualTo(256);
 
             Future<Void> upload = night.storeOn("n0", "small");
             cluster.clock().sleep(Duration.ofSeconds(5));
