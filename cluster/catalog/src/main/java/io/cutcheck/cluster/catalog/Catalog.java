@@ -164,6 +164,10 @@ public final class Catalog {
     return new RunTransaction(znodes, runs, batches, run, listeners);
   }
 
+  List<CatalogListener> listeners() {
+    return listeners;
+  }
+
   Znodes znodes() {
     return znodes;
   }

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,11 +9,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /** Copies records out of the catalog, and back into one that lacks them. It overwrites nothing. */
 public final class CatalogArchive {
   /** Of the longest ad-hoc queries, so many fit one transaction. */
   private static final int CHECKS_AT_ONCE = 10;
+
+  private static final int MANIFESTS_AT_ONCE = 32;
 
   private final Catalog catalog;
 
@@ -51,6 +55,29 @@ public final class CatalogArchive {
         : Optional.empty();
   }
 
+  /** Returns once the store has the manifests of these runs as they are now. */
+  public void awaitManifests(List<String> runs) throws Unavailable {
+    try {
+      runs.stream()
+          .distinct()
+          .gather(Gatherers.mapConcurrent(MANIFESTS_AT_ONCE, this::awaitManifest))
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw new Unavailable(e.getCause().getMessage(), e.getCause());
+    }
+  }
+
+  private String awaitManifest(String run) {
+    try {
+      for (CatalogListener listener : catalog.listeners()) {
+        listener.recordChanged(run);
+      }
+      return run;
+    } catch (Unavailable e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   public SharedRecords sharedRecords() throws Unavailable {
     var shared =
         new SharedRecords(
@@ -74,11 +101,8 @@ public final class CatalogArchive {
 
   public void restore(SharedRecords shared) throws Unavailable {
     restoreSuites(shared.suites());
-    catalog.bindings().restore(shared.bindings());
+
     catalog.issues().restore(shared.issues());
-    for (var batch : shared.started().entrySet()) {
-      catalog.batches().restoreStart(batch.getKey(), batch.getValue());
-    }
     long now = catalog.clock().now();
     for (var batch : shared.rejected().entrySet()) {
       var known =
@@ -93,6 +117,10 @@ public final class CatalogArchive {
         }
       }
     }
+    catalog.bindings().restore(shared.bindings());
+    for (var batch : shared.started().entrySet()) {
+      catalog.batches().restoreStart(batch.getKey(), batch.getValue());
+    }
   }
 
   /** Returns the names under which the catalog has another text. */
@@ -100,7 +128,7 @@ public final class CatalogArchive {
     var different = new TreeSet<String>();
     for (var suite : suites.entrySet()) {
       if (!catalog.suites().read(suite.getKey()).equals(Optional.of(suite.getValue()))
-          && catalog.suites().put(suite.getKey(), suite.getValue())
+          && catalog.suites().create(suite.getKey(), suite.getValue())
               == SuiteTable.Outcome.DIFFERENT) {
         different.add(suite.getKey());
       }

@@ -12,9 +12,14 @@ public interface CatalogListener {
   /** The run's checks or replicas may have changed. It must not block. */
   void checksChanged(String run);
 
-  /** A person has changed an issue. The writer waits for this, and fails if it does. */
-  void issueChanged(SharedRecords change) throws Unavailable;
+  /**
+   * A suite, an issue or a binding may have changed. The writer waits for this, and fails if it
+   * does.
+   *
+   * @param change the suite or issue; bindings are not in it, since they don't last
+   */
+  void sharedChanged(SharedRecords change) throws Unavailable;
 
-  /** A suite was added. It must not block. */
+  /** A suite was added or a binding removed. It must not block. */
   void suitesChanged();
 }

@@ -58,7 +58,7 @@ public final class IssueTable {
     var entry = new StoredIssue(Math.max(nowMillis, after), issue);
     put(key(suite, name), entry);
     for (CatalogListener listener : listeners) {
-      listener.issueChanged(SharedRecords.ofIssue(key(suite, name), entry));
+      listener.sharedChanged(SharedRecords.ofIssue(key(suite, name), entry));
     }
   }
 

@@ -136,6 +136,27 @@ public final class RunTable {
   }
 
   /**
+   * The same, but it spares the other runs of the shard if this one exists: every change of it
+   * depends on its record's version.
+   */
+  public void raiseOwnFence(String run) throws Unavailable {
+    String path = CatalogPaths.run(run);
+    // Versions start again with a new run of this name, but its predecessor's deletion shows here.
+    RunEntry entry = read(run);
+    Optional<Znode> record = znodes.read(path);
+    boolean raised =
+        entry.exists()
+            && record.filter(znode -> znode.version() == entry.version()).isPresent()
+            && znodes.commit(
+                List.of(
+                    znodes.expect(CatalogPaths.shardOf(run), entry.fence()),
+                    new ZnodeOp(ZnodeOp.Type.SET, path, record.get().data(), entry.version())));
+    if (!raised) {
+      raiseFence(run);
+    }
+  }
+
+  /**
    * Removes the run with its checks, jobs and places in batches, if it is still as it was read.
    *
    * <p>One transaction decides that. If the checks are too many for it, it only <i>dooms</i> the

@@ -3,9 +3,11 @@ package io.cutcheck.cluster.catalog;
 import io.cutcheck.cluster.catalog.IssueTable.StoredIssue;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * A copy of the catalog's records that belong to no run.
@@ -28,20 +30,68 @@ public record SharedRecords(
     started = started == null ? new TreeMap<>() : started;
   }
 
+  static SharedRecords none() {
+    return new SharedRecords(new TreeMap<>(), new TreeMap<>(), null, null, null);
+  }
+
+  static SharedRecords ofSuite(String name, String text) {
+    return new SharedRecords(new TreeMap<>(Map.of(name, text)), new TreeMap<>(), null, null, null);
+  }
+
   /** Nothing but one entry of the issues. */
   static SharedRecords ofIssue(String key, StoredIssue entry) {
     return new SharedRecords(
         new TreeMap<>(), new TreeMap<>(), null, new TreeMap<>(Map.of(key, entry)), null);
   }
 
-  /**
-   * These records, to be stored in place of an earlier copy. They keep what that says of issues,
-   * since the catalog may have gone back in time, and nothing else has it.
-   */
-  public SharedRecords replacing(Optional<SharedRecords> earlier) {
+  /** Whether it has a suite or an issue, which are never removed. */
+  public boolean hasLastingRecords() {
+    return !suites.isEmpty() || !issues.isEmpty();
+  }
+
+  /** These records, with the suites and the later states of issues that another copy has. */
+  public SharedRecords withLastingOf(SharedRecords other) {
+    var texts = new TreeMap<>(other.suites);
+    texts.putAll(suites);
     var all = new TreeMap<>(issues);
-    earlier.ifPresent(
-        copy -> copy.issues.forEach((key, issue) -> all.merge(key, issue, StoredIssue::orLater)));
-    return new SharedRecords(suites, rejected, bindings, all, started);
+    other.issues.forEach((key, issue) -> all.merge(key, issue, StoredIssue::orLater));
+    return new SharedRecords(texts, rejected, bindings, all, started);
+  }
+
+  /** Those of which it has any record. */
+  public Set<String> batches() {
+    var names = new TreeSet<>(rejected.keySet());
+    bindings.keySet().forEach(key -> names.add(SuiteBindingTable.batchOf(key)));
+    return names;
+  }
+
+  /** These records, with what only another copy has of those batches. */
+  public SharedRecords withBatchesOf(
+      SharedRecords other, Set<String> batches, Predicate<BatchTable.Rejected> wanted) {
+    var all =
+        new SharedRecords(
+            suites,
+            new TreeMap<>(rejected),
+            new TreeMap<>(bindings),
+            issues,
+            new TreeMap<>(started));
+    for (String batch : batches) {
+      var byRun = new TreeMap<String, BatchTable.Rejected>();
+      other.rejected.getOrDefault(batch, List.of()).stream()
+          .filter(wanted)
+          .forEach(upload -> byRun.put(upload.run(), upload));
+      rejected.getOrDefault(batch, List.of()).forEach(upload -> byRun.put(upload.run(), upload));
+      all.rejected.put(batch, List.copyOf(byRun.values()));
+      if (other.started.containsKey(batch)) {
+        all.started.putIfAbsent(batch, other.started.get(batch));
+      }
+    }
+    other.bindings.forEach(
+        (key, version) -> {
+          if (batches.contains(SuiteBindingTable.batchOf(key))) {
+            all.bindings.putIfAbsent(key, version);
+          }
+        });
+    return all;
   }
 }

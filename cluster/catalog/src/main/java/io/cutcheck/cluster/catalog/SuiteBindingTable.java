@@ -56,6 +56,9 @@ public final class SuiteBindingTable {
   /** Binds the name unless it is bound already. Returns the version that holds. */
   public String bind(String batch, String suite, String stored) throws Unavailable {
     create(batch + SEPARATOR + suite, stored);
+    for (CatalogListener listener : listeners) {
+      listener.sharedChanged(SharedRecords.none());
+    }
     return read(batch, suite).orElseThrow(() -> Catalog.contended(batch));
   }
 
@@ -95,10 +98,15 @@ public final class SuiteBindingTable {
     return all;
   }
 
-  /** Overwrites nothing. */
+  /**
+   * Overwrites nothing. It leaves out batches that don't exist, since a copy may outlast its batch,
+   * and must not choose the questions for the next of that name.
+   */
   void restore(SortedMap<String, String> exported) throws Unavailable {
     for (var binding : exported.entrySet()) {
-      create(binding.getKey(), binding.getValue());
+      if (znodes.read(CatalogPaths.batch(batchOf(binding.getKey()))).isPresent()) {
+        create(binding.getKey(), binding.getValue());
+      }
     }
   }
 
@@ -130,7 +138,7 @@ public final class SuiteBindingTable {
     return Stream.of(key.split(SEPARATOR, 2)).skip(1).findFirst();
   }
 
-  private static String batchOf(String key) {
+  static String batchOf(String key) {
     return key.split(SEPARATOR)[0];
   }
 

@@ -25,7 +25,18 @@ public final class SuiteTable {
     this.znodes = znodes;
   }
 
+  /** Returns once the store has a copy that outlives the catalog, also if it was there already. */
   public Outcome put(String name, String text) throws Unavailable {
+    Outcome outcome = create(name, text);
+    if (outcome != Outcome.DIFFERENT) {
+      for (CatalogListener listener : listeners) {
+        listener.sharedChanged(SharedRecords.ofSuite(name, text));
+      }
+    }
+    return outcome;
+  }
+
+  Outcome create(String name, String text) throws Unavailable {
     if (znodes.commit(znodes.create(path(name), text))) {
       listeners.forEach(CatalogListener::suitesChanged);
       return Outcome.CREATED;

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  */
 public final class TombstoneTable {
   private static final int MOST_NONCES = 100;
+  private static final String BATCH = "batch,";
 
   /**
    * @param nonces tell the runs of this name apart, the latest first
@@ -58,6 +59,20 @@ public final class TombstoneTable {
   /** Whether any run of this name was deleted. */
   public boolean containsName(String run) throws Unavailable {
     return znodes.read(CatalogPaths.tombstone(run)).isPresent();
+  }
+
+  /** Records that a client deletes the batch. No run can have the name under which that is kept. */
+  public void addBatch(String batch) throws Unavailable {
+    for (int attempt = 0; !znodes.commit(add(BATCH + batch, List.of())); attempt++) {
+      if (attempt == Catalog.ATTEMPTS) {
+        throw Catalog.contended(batch);
+      }
+    }
+  }
+
+  /** Whether any batch of this name was deleted. */
+  public boolean containsBatch(String batch) throws Unavailable {
+    return containsName(BATCH + batch);
   }
 
   /** Forgets the tombstones from before that time, in the next of the table's shards. */

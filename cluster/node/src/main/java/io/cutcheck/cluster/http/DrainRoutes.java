@@ -6,6 +6,7 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.DrainStatus;
+import io.cutcheck.cluster.store.ForeignCatalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,7 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
   private record NodeList(List<String> nodes) {}
 
   public void addTo(Routes routes) {
-    routes.listing(PATH, call -> call.reply(200, DrainStatus.read(catalog)));
+    routes.listing(PATH, call -> call.reply(200, status(List.of())));
     routes.add("PUT", PATH, Role.ADMIN, this::start);
     routes.add("DELETE", PATH, Role.ADMIN, this::cancel);
   }
@@ -33,6 +34,7 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
     if (nodes == null || nodes.isEmpty() || nodes.contains(null)) {
       throw new HttpProblem(400, "the body must be like {\"nodes\": [\"n4:7700\"]}");
     }
+    status(nodes); // They may be away when the drain ends.
     update(
         call,
         before -> {
@@ -48,7 +50,7 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
           }
           return after;
         });
-    call.reply(202, DrainStatus.read(catalog));
+    call.reply(202, status(List.of()));
   }
 
   private void update(HttpCall call, UnaryOperator<Set<String>> change) throws IOException {
@@ -58,6 +60,16 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
           catalog.draining().update(change);
           return null;
         });
+  }
+
+  /** Refuses if these nodes, or those that could go, hold runs that the catalog has lost. */
+  private DrainStatus status(List<String> joining) throws IOException {
+    try {
+      DrainStatus.requireRecorded(peers, joining);
+      return DrainStatus.read(catalog, peers);
+    } catch (ForeignCatalog e) {
+      throw new HttpProblem(409, e.getMessage());
+    }
   }
 
   private void requireDrainable(String node) {

@@ -28,20 +28,23 @@ public record JobCanceller(Catalog catalog, Peers peers, SuiteCache suites) {
   /** Returns how many of these checks exist. The caller has caught up with the catalog. */
   public int cancel(List<CheckId> ids) throws Unavailable {
     var owners = new TreeSet<String>();
+    var touched = new ArrayList<String>();
+    int found = 0;
     try {
-      int found = 0;
       for (List<CheckId> some :
           ids.stream().gather(Gatherers.windowFixed(CHECKS_AT_ONCE)).toList()) {
-        found += cancel(some, owners);
+        found += cancel(some, owners, touched);
       }
-      return found;
     } finally {
       peers.live(List.copyOf(owners)).forEach(owner -> peers.tell(owner, REVIEW_PATH));
     }
+    catalog.archive().awaitManifests(touched);
+    return found;
   }
 
   /** Jobs that start and end meanwhile fail a transaction, so one that fails is tried in halves. */
-  private int cancel(List<CheckId> ids, Set<String> owners) throws Unavailable {
+  private int cancel(List<CheckId> ids, Set<String> owners, List<String> touched)
+      throws Unavailable {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       List<RunEntry> runs = catalog.runs().readAll(ids.stream().map(CheckId::run).toList());
       List<Optional<CheckEntry>> checks = catalog.checks().readAll(ids);
@@ -54,11 +57,16 @@ public record JobCanceller(Catalog catalog, Peers peers, SuiteCache suites) {
         }
       }
       if (RunTransaction.commitTogether(changes)) {
+        checks.stream()
+            .flatMap(Optional::stream)
+            .filter(check -> !check.record().isFinal())
+            .forEach(check -> touched.add(check.id().run()));
         return (int) checks.stream().filter(Optional::isPresent).count();
       }
       if (ids.size() > 1) {
         int half = ids.size() / 2;
-        return cancel(ids.subList(0, half), owners) + cancel(ids.subList(half, ids.size()), owners);
+        return cancel(ids.subList(0, half), owners, touched)
+            + cancel(ids.subList(half, ids.size()), owners, touched);
       }
     }
     throw Catalog.contended(ids.getFirst());

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -94,6 +95,14 @@ public final class JobSubmitter {
         throw new Unavailable("too many checks are waiting already");
       }
       if (RunTransaction.commitTogether(changes)) {
+        // Also where it was asked already, by a call that may have failed at this very point.
+        catalog
+            .archive()
+            .awaitManifests(
+                IntStream.range(0, names.size())
+                    .filter(i -> checks.get(i).filter(check -> check.record().isFinal()).isEmpty())
+                    .mapToObj(names::get)
+                    .toList());
         return (int) runs.stream().filter(RunEntry::exists).count();
       }
     }

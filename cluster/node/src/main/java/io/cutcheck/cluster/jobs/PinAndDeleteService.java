@@ -63,6 +63,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    catalog.tombstones().addBatch(batch);
     catalog.batches().expire(batch, Long.MAX_VALUE);
     if (catalog.batches().read(batch).isEmpty()) {
       catalog.bindings().remove(batch);

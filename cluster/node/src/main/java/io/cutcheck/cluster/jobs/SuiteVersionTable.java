@@ -127,7 +127,8 @@ public final class SuiteVersionTable {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       List<SuiteVersion> versions = edits(suite);
       if (!versions.isEmpty() && text(versions.getFirst()).orElse("").equals(text)) {
-        return new Stored(versions.getFirst(), false);
+        // The call that added it may have failed before the store had its copy.
+        return store(versions.getFirst(), text).orElseThrow(() -> Catalog.contended(suite));
       }
       Optional<Stored> stored =
           store(

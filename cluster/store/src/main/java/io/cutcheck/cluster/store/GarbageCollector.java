@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,6 +110,32 @@ final class GarbageCollector {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Whether this node has an acknowledged run, or a record of one, that the catalog lacks. */
+  boolean holdsUnrecorded() throws IOException {
+    catalog.catchUp();
+    if (replicas.isForeignTo(catalog)) {
+      return replicas.runCount() > 0;
+    }
+    String id = catalog.id();
+    List<String> aside = setAside.runs();
+    List<String> names =
+        Stream.concat(replicas.runs().stream(), aside.stream()).distinct().toList();
+    for (RunEntry run : catalog.runs().readAll(names)) {
+      var stored = new ArrayList<RunManifest>();
+      manifests.read(run.name()).filter(local -> !local.isCurrent(run, id)).ifPresent(stored::add);
+      stored.addAll(setAside.manifests(run.name()));
+      for (RunManifest manifest : stored) {
+        if (!rule.isObsolete(manifest, catalog.archive().manifest(run.name()))) {
+          catalog.catchUp(); // The manifest may be younger than what was read.
+          if (!rule.isObsolete(manifest, catalog.archive().manifest(run.name()))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** What this node's manifests of the run know, in use or set aside. */

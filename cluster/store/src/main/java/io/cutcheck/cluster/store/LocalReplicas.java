@@ -94,14 +94,20 @@ public final class LocalReplicas {
     return catalogIds().equals(List.of(catalog.id()));
   }
 
+  /** Whether they belong to a catalog that this one does not succeed. */
+  boolean isForeignTo(Catalog catalog) throws IOException {
+    for (String bound : catalogIds()) {
+      if (!catalog.succeeds(bound)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Ties the files to the catalog, unless they belong to one that it does not succeed. */
   void bindTo(Catalog catalog) throws IOException {
     String id = catalog.id();
-    boolean foreign = false;
-    for (String bound : catalogIds()) {
-      foreign |= !catalog.succeeds(bound);
-    }
-    if (foreign && !byRun.isEmpty()) {
+    if (isForeignTo(catalog) && !byRun.isEmpty()) {
       throw new ForeignCatalog(
           root
               + " holds "

@@ -45,6 +45,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   private final Peers peers;
   private final NodeDisk disk;
   private final GarbageCollector collector;
+  private final SharedRecordsMerger merger;
   private final BackgroundTasks tasks;
   private final ReentrantLock sharedLock = new ReentrantLock();
 
@@ -53,7 +54,9 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
       Peers peers,
       NodeDisk disk,
       GarbageCollector collector,
+      RetentionPolicy retention,
       BackgroundTasks tasks) {
+    merger = new SharedRecordsMerger(catalog, retention);
     this.catalog = catalog;
     this.peers = peers;
     this.disk = disk;
@@ -179,7 +182,8 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
       sharedLock.lock();
       try {
         Path file = disk.sharedRecords();
-        DurableFiles.write(file, shared.replacing(DurableFiles.read(file, SharedRecords.class)));
+        DurableFiles.write(
+            file, merger.merge(shared, DurableFiles.read(file, SharedRecords.class)));
       } finally {
         sharedLock.unlock();
       }
@@ -199,9 +203,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     }
     var able = new ArrayList<>(peers.all());
     BooleanSupplier enough =
-        () ->
-            copies.size() >= Math.min(2, peers.all().size())
-                && Spread.survivesOneLoss(copies, able);
+        () -> copies.size() >= Math.min(2, able.size()) && Spread.survivesOneLoss(copies, able);
     for (Member peer :
         peers.trustedFirst(
             ReplicaPlacement.candidates(List.of(peers.self()), peers.trustedFirst(able)))) {

@@ -1,10 +1,13 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.catalog.CatalogListener;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,6 +20,7 @@ import java.util.concurrent.Semaphore;
 /** Keeps the stored copies of the catalog's records up with this node's own writes. */
 public final class ManifestUpdater implements CatalogListener {
   private static final int WRITERS = 2;
+  private static final int MOST_REMEMBERED = 1000;
   private static final Duration RETRY = Duration.ofSeconds(2);
   private static final Duration SHARED_EVERY = Duration.ofMinutes(1);
 
@@ -27,13 +31,17 @@ public final class ManifestUpdater implements CatalogListener {
 
     void write(SharedRecords shared) throws IOException;
 
-    /** Returns once this change to the issues would survive the catalog and any one machine. */
+    /** Returns once this change would survive the catalog and any one machine. */
     void replicate(SharedRecords change) throws IOException;
 
     /** Whether this node is to renew the shared records from time to time. */
     boolean keepsSharedRecords();
   }
 
+  /** A change that need not be copied again, though each night's clients store their suite anew. */
+  private record Copied(long session, Blob change) {}
+
+  private final Set<Copied> copied = ConcurrentHashMap.newKeySet();
   private final Catalog catalog;
   private final Destination destination;
   private final BackgroundTasks tasks;
@@ -87,11 +95,21 @@ public final class ManifestUpdater implements CatalogListener {
   }
 
   @Override
-  public void issueChanged(SharedRecords change) throws Unavailable {
+  public void sharedChanged(SharedRecords change) throws Unavailable {
+    var copy = new Copied(catalog.session(), Sha256.of(CatalogJson.toBytes(change)));
+    if (copied.contains(copy)) {
+      return;
+    }
     try {
       destination.replicate(change);
     } catch (IOException e) {
-      throw new Unavailable("can't store a copy of the issues: " + e.getMessage(), e);
+      throw new Unavailable("can't store a copy of the suites and issues: " + e.getMessage(), e);
+    }
+    if (copied.size() >= MOST_REMEMBERED) {
+      copied.clear();
+    }
+    if (change.hasLastingRecords()) {
+      copied.add(copy);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  */
 record ReplicaEndpoints(
     Catalog catalog,
+    GarbageCollector collector,
     LocalReplicas disk,
     Replicator replicator,
     ManifestReplicator manifests,
@@ -45,6 +46,7 @@ record ReplicaEndpoints(
         PeerEndpoint.post(
             ManifestReplicator.KNOWLEDGE_PATH + "{run}",
             call -> manifests.ownKnowledgeOf(call.name("run"))),
+        PeerEndpoint.post(DrainStatus.UNRECORDED_PATH, _ -> collector.holdsUnrecorded()),
         PeerEndpoint.post(FileCountAudit.PATH, this::countFiles),
         PeerEndpoint.post("/peer/review/{run}", this::review),
         PeerEndpoint.post("/peer/scrub/{run}", this::scrub));

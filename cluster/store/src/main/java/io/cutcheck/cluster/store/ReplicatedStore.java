@@ -14,7 +14,9 @@ import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,20 +72,31 @@ public final class ReplicatedStore implements RunStore {
     folders = NodeDisk.open(data.resolve("store"), scratch, clock);
     disk = folders.replicas();
     collector = new GarbageCollector(catalog, folders, peers.self().id());
-    manifests = new ManifestReplicator(catalog, peers, folders, collector, tasks);
+    retention = new RetentionPolicy(catalog, terms);
+    manifests = new ManifestReplicator(catalog, peers, folders, collector, retention, tasks);
     updater = ManifestUpdater.listening(catalog, manifests, tasks);
     copies = new ReplicaFetcher(folders, scratch, peers, throttle, clock);
     replicator =
         new Replicator(
             peers, copies, repairs, terms, new StallGuard(scratch.activity(), tasks), tasks);
     repair = new ReplicaRepair(catalog, peers, replicator, repairs, settings.repairAfter());
-    retention = new RetentionPolicy(catalog, terms);
   }
 
   @Override
   public void bind() throws IOException {
     catalog.requireStore(Catalog.DISKS);
     terms.follow();
+    if (disk.runCount() == 0
+        && disk.isForeignTo(catalog)
+        && catalog.runs().count() > 0
+        && Files.exists(folders.sharedRecords())) {
+      // It comes from another cluster, whose suites must not pass for this one's in a rebuild.
+      Path file = folders.sharedRecords();
+      Files.move(
+          file,
+          file.resolveSibling(file.getFileName() + ".foreign"),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
     disk.bindTo(catalog);
     terms.promise();
   }
@@ -334,7 +347,8 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return new ReplicaEndpoints(catalog, disk, replicator, manifests, repairs, throttle, terms)
+    return new ReplicaEndpoints(
+            catalog, collector, disk, replicator, manifests, repairs, throttle, terms)
         .all();
   }
 

@@ -1,13 +1,17 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +106,29 @@ class IncompleteRebuildTest {
           assertThat(Files.exists(mark)).isFalse();
           run.assertReadable();
         });
+  }
+
+  @Test
+  void aDrainDoesNotReleaseRunsThatARestoreHasLostBeforeOrAfterTheyAreSetAside() {
+    for (int seconds : List.of(0, 100)) {
+      Histories.play(
+          Medium.DISKS,
+          Histories.FORTNIGHT,
+          history -> {
+            long before = history.backUp();
+            history.upload("run");
+            history.sleep(1);
+            history.restore(before);
+            history.sleep(seconds);
+            history.catalog().draining().update(_ -> Set.of("n1", "n2"));
+            Peers peers = history.cluster().node("n0").peers();
+            assertThatThrownBy(() -> DrainStatus.read(history.catalog(), peers))
+                .hasMessageContaining("cluster rebuild");
+
+            history.rebuild();
+            assertThat(DrainStatus.read(history.catalog(), peers).nodes()).containsValue(1);
+          });
+    }
   }
 
   private static void assertStaysClosed(Histories history)

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -240,6 +242,28 @@ class WrongBucketTest {
             }
           });
     }
+  }
+
+  @Test
+  void theCleanUpOfOneRunFailsNoSlowUploadToItsShard() {
+    play(
+        history -> {
+          RunEntry searched = history.upload("Aa").entry();
+          var puts = new AtomicInteger();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    // These two names have one hash code.
+                    if (verb.equals("PUT") && key.matches("runs/BB/[0-9a-f]{64}.*")) {
+                      puts.incrementAndGet();
+                      history.stores().of(history.stores().anyNode()).collectGarbage(searched);
+                      history.sleep(7);
+                    }
+                  });
+          assertThat(new RunClient(history.cluster(), history.stores(), "BB").tryUpload()).isTrue();
+          assertThat(puts).hasValue(1);
+        });
   }
 
   private static void play(Histories.Scenario scenario) {

@@ -38,7 +38,7 @@ record BucketCollector(
   /** Returns whether it left files of an acknowledged run that the catalog lacks. */
   boolean collect(String name) throws IOException {
     List<RunObject> listed = layout.objectsOf(name);
-    catalog.runs().raiseFence(name);
+    catalog.runs().raiseOwnFence(name);
     RunEntry run = catalog.runs().read(name);
     var needed = new HashSet<>(run.exists() ? catalog.runs().files(run) : List.<Blob>of());
     SortedMap<String, RunManifest> stored = layout.manifestsOf(name);

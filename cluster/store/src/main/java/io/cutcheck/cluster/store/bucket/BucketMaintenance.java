@@ -18,12 +18,14 @@ import io.cutcheck.cluster.store.ManifestUpdater;
 import io.cutcheck.cluster.store.RebuildSource;
 import io.cutcheck.cluster.store.RecordCodec;
 import io.cutcheck.cluster.store.RetentionPolicy;
+import io.cutcheck.cluster.store.SharedRecordsMerger;
 import io.cutcheck.cluster.store.StoredKnowledge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -38,6 +40,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private static final Logger LOG = LoggerFactory.getLogger(BucketMaintenance.class);
   private static final String SWEEP_PATH = "/peer/sweep";
   private static final Duration LONGEST_LOOK = Duration.ofSeconds(2);
+  private static final int READS_OF_SHARED = 3;
   private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
 
   /** Hints beyond this many are left to the next sweep. */
@@ -52,6 +55,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final RetentionPolicy retention;
   private final BucketCollector collector;
   private final ManifestUpdater updater;
+  private final SharedRecordsMerger merger;
   private final BucketSweeper sweeper;
   private final Duration sweepEvery;
   private final BlockingQueue<BackgroundTasks.Task> hints = new LinkedBlockingQueue<>(MOST_HINTS);
@@ -74,6 +78,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     collector =
         new BucketCollector(catalog, layout, ownership, retention, new DisposalRule(catalog));
     updater = ManifestUpdater.listening(catalog, this, tasks);
+    merger = new SharedRecordsMerger(catalog, retention);
     sweeper = new BucketSweeper(collector);
     sweepEvery = Collections.min(List.of(SWEEP_EVERY, terms.ownRetention().dividedBy(4)));
   }
@@ -160,15 +165,37 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   @Override
   public void write(SharedRecords shared) throws IOException {
     ownership.require();
-    layout.bucket().put(BucketLayout.SHARED_RECORDS, RecordCodec.encode(shared));
+    SharedRecords merged = merger.merge(shared, earlierShared());
+    layout.bucket().put(BucketLayout.SHARED_RECORDS, RecordCodec.encode(merged));
   }
 
-  /** An object of its own, which no slow writer of all the records can overwrite. */
+  /** One wrong answer must not pass for its absence, and a damaged one must not stay for good. */
+  private Optional<SharedRecords> earlierShared() throws IOException {
+    Optional<SharedRecords> found = Optional.empty();
+    for (int attempt = 0; attempt < READS_OF_SHARED && found.isEmpty(); attempt++) {
+      found =
+          layout
+              .bucket()
+              .get(
+                  BucketLayout.SHARED_RECORDS,
+                  in -> RecordCodec.decode(in.readAllBytes(), SharedRecords.class).orElse(null));
+    }
+    return found;
+  }
+
+  /**
+   * What lasts gets an object of its own, which no slow writer of all the records can overwrite.
+   */
   @Override
   public void replicate(SharedRecords change) throws IOException {
-    ownership.require();
-    byte[] bytes = RecordCodec.encode(change);
-    layout.bucket().put(BucketLayout.ISSUES + Sha256.of(bytes).hash(), bytes);
+    if (change.hasLastingRecords()) {
+      byte[] bytes = RecordCodec.encode(change);
+      ownership.require();
+      layout.bucket().put(BucketLayout.ISSUES + Sha256.of(bytes).hash(), bytes);
+    } else {
+      write(catalog.archive().sharedRecords());
+    }
+    ownership.require(); // So a successor's rebuild finds it.
   }
 
   @Override

@@ -77,7 +77,7 @@ record BucketRebuildSource(
         throw new Unavailable(
             layout.bucket().location() + " lists " + object.key() + " and does not have it");
       }
-      all = all.map(records -> records.replacing(change)).or(() -> change);
+      all = all.map(records -> records.withLastingOf(change.get())).or(() -> change);
     }
     return all;
   }

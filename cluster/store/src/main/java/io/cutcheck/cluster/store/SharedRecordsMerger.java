@@ -1,0 +1,52 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Makes the copy of the shared records that is to replace an earlier one. As for runs, the
+ * catalog's silence is no deletion, since it may have gone back in time. Suites and issues stay for
+ * good, and what belongs to a batch until that is deleted or its retention is over.
+ */
+public final class SharedRecordsMerger {
+  private final Catalog catalog;
+  private final RetentionPolicy retention;
+
+  /** For each batch that only the copy has, the cluster's clock when this node first saw that. */
+  private volatile Map<String, Long> missingSince = Map.of();
+
+  public SharedRecordsMerger(Catalog catalog, RetentionPolicy retention) {
+    this.catalog = catalog;
+    this.retention = retention;
+  }
+
+  public SharedRecords merge(SharedRecords current, Optional<SharedRecords> earlier)
+      throws Unavailable {
+    if (earlier.isEmpty() || earlier.get().equals(current)) {
+      return current;
+    }
+    long now = catalog.clock().now();
+    var missing = new HashMap<String, Long>();
+    var kept = new TreeSet<String>();
+    Set<String> known = current.batches();
+    for (String batch : earlier.get().batches()) {
+      if (!known.contains(batch)) {
+        missing.put(batch, missingSince.getOrDefault(batch, now));
+      }
+      if (!retention.isOver(missing.getOrDefault(batch, now), now)
+          && !catalog.tombstones().containsBatch(batch)) {
+        kept.add(batch);
+      }
+    }
+    missingSince = missing;
+    return current
+        .withLastingOf(earlier.get())
+        .withBatchesOf(earlier.get(), kept, upload -> !retention.isOver(upload.clock(), now));
+  }
+}

@@ -1,0 +1,106 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.catalog.BatchTable;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Suites, bindings and rejected uploads outlive the catalog, and a deleted batch does not. */
+@Isolated
+class SharedRecordsAfterLossTest {
+  @ParameterizedTest
+  @EnumSource
+  void anEditAndABindingSurviveTheCatalogAndTheirNodeFromTheMomentThatTheyReturn(Medium medium) {
+    for (boolean binds : List.of(true, false)) {
+      Histories.play(
+          medium,
+          Histories.FORTNIGHT,
+          history -> {
+            history.upload("run");
+            history.sleep(5);
+            SimulatedNode node = history.cluster().node("n2");
+            node.call(
+                () ->
+                    binds
+                        ? node.catalog().bindings().bind("night", "suite", "suite")
+                        : node.catalog().suites().put("suite@v2", "edited"));
+            SharedRecords acknowledged = node.catalog().archive().sharedRecords();
+            node.kill();
+            history.stores().wipe("n2");
+            history.cluster().zooKeeper().restore(0);
+            history.stores().start("n2");
+            history.sleep(3);
+            history.rebuild();
+
+            SharedRecords rebuilt = history.catalog().archive().sharedRecords();
+            assertThat(rebuilt.suites()).isEqualTo(acknowledged.suites());
+            assertThat(rebuilt.bindings()).isEqualTo(acknowledged.bindings());
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatARestoreHasLostWaitsForALateRebuild(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          long before = history.backUp();
+          history.catalog().suites().put("suite@v2", "edited");
+          fillBatch(history);
+          history.restore(before);
+          history.sleep(300);
+          history.rebuild();
+
+          assertThat(history.catalog().suites().read("suite@v2")).contains("edited");
+          assertThat(history.catalog().bindings().read("batch", "suite")).contains("suite");
+          assertThat(history.catalog().batches().rejected("batch", List.of())).hasSize(1);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBatchThatWasDeletedOrHasExpiredDoesNotComeBack(Medium medium) {
+    for (boolean deleted : List.of(true, false)) {
+      Histories.play(
+          medium,
+          deleted ? Histories.FORTNIGHT : Duration.ofSeconds(200),
+          history -> {
+            fillBatch(history);
+            if (deleted) {
+              history.catalog().tombstones().addBatch("batch");
+              history.catalog().batches().expire("batch", Long.MAX_VALUE);
+              history.catalog().bindings().remove("batch");
+            }
+            history.sleep(500);
+            history.rebuild();
+
+            assertThat(history.catalog().batches().names()).isEmpty();
+            assertThat(history.catalog().bindings().read("batch", "suite")).isEmpty();
+          });
+    }
+  }
+
+  private static void fillBatch(Histories history) throws IOException, InterruptedException {
+    Catalog catalog = history.catalog();
+    catalog.bindings().bind("batch", "suite", "suite");
+    catalog
+        .batches()
+        .reject(
+            "batch",
+            new BatchTable.Rejected("broken", TextNode.valueOf("why"), catalog.clock().now()));
+    history.sleep(70);
+  }
+}
