@@ -210,6 +210,7 @@ public final class CatalogArchive {
 
   private static boolean isBehind(CheckEntry known, CheckRecord saved) {
     return known == null
+        || saved.hasTurnedSince(known.record())
         || known.record().finalVerdicts() < saved.finalVerdicts() && !known.record().isFinal();
   }
 

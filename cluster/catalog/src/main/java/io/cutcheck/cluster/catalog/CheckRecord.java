@@ -20,6 +20,8 @@ import java.util.TreeMap;
  * @param warned whether the run itself has warnings
  * @param partlyConfirmed the places of the verdicts that the checker did not confirm in full
  * @param peaks by their places, the values of the verdicts that are measured
+ * @param turns how often it was cancelled or resumed, which tells the later of two copies; null
+ *     once an older version, which does not count, has written the record
  */
 public record CheckRecord(
     String question,
@@ -28,7 +30,8 @@ public record CheckRecord(
     String statuses,
     boolean warned,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> partlyConfirmed,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> peaks) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> peaks,
+    Integer turns) {
   /** The letter of a cancelled verdict, which the file shows as running. */
   public static final char CANCELLED = 'c';
 
@@ -38,6 +41,17 @@ public record CheckRecord(
   public CheckRecord {
     partlyConfirmed = partlyConfirmed == null ? List.of() : List.copyOf(partlyConfirmed);
     peaks = peaks == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(peaks));
+  }
+
+  public CheckRecord(
+      String question,
+      JobClaim claim,
+      Blob file,
+      String statuses,
+      boolean warned,
+      List<Integer> partlyConfirmed,
+      Map<Integer, Long> peaks) {
+    this(question, claim, file, statuses, warned, partlyConfirmed, peaks, 0);
   }
 
   public CheckRecord(String question, JobClaim claim, Blob file, String statuses, boolean warned) {
@@ -86,10 +100,32 @@ public record CheckRecord(
   }
 
   public CheckRecord withStatuses(String letters) {
-    return new CheckRecord(question, claim, file, letters, warned, partlyConfirmed, peaks);
+    return new CheckRecord(question, claim, file, letters, warned, partlyConfirmed, peaks, turns);
   }
 
   public CheckRecord with(JobClaim changed) {
-    return new CheckRecord(question, changed, file, statuses, warned, partlyConfirmed, peaks);
+    return new CheckRecord(
+        question, changed, file, statuses, warned, partlyConfirmed, peaks, turns);
+  }
+
+  /** As it is to be stored in place of the old record. */
+  CheckRecord following(CheckRecord old) {
+    Integer counted = null;
+    if (old.turns != null && turns != null) {
+      int turned = hasCancelledVerdicts() == old.hasCancelledVerdicts() ? 0 : 1;
+      counted = Math.max(turns, old.turns + turned);
+    }
+    return new CheckRecord(
+        question, claim, file, statuses, warned, partlyConfirmed, peaks, counted);
+  }
+
+  /** Whether it has a cancellation or resumption that the other lacks, and no fewer verdicts. */
+  boolean hasTurnedSince(CheckRecord other) {
+    return turns != null
+        && other.turns != null
+        && turns > other.turns
+        && hasCancelledVerdicts() != other.hasCancelledVerdicts()
+        && finalVerdicts() >= other.finalVerdicts()
+        && !other.isFinal();
   }
 }

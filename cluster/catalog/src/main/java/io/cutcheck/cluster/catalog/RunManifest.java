@@ -103,6 +103,7 @@ public record RunManifest(
   private boolean hasAsMuch(RunManifest other, String check) {
     return other.checks.containsKey(check)
         && other.checks.get(check).finalVerdicts() >= checks.get(check).finalVerdicts()
+        && !checks.get(check).hasTurnedSince(other.checks.get(check))
         && Objects.equals(suites.get(check), other.suites.get(check));
   }
 }

@@ -83,7 +83,7 @@ public final class RunTransaction {
     if (old.isFinal() && (id.isSuite() || id.isAdHoc())) {
       throw new IllegalStateException("the verdicts of " + id + " are final");
     }
-    operations.add(znodes.set(CatalogPaths.check(id), record, check.version()));
+    operations.add(znodes.set(CatalogPaths.check(id), record.following(old), check.version()));
     file(old.file(), record.file());
     changesChecks |=
         !record.statuses().equals(old.statuses()) || record.finished() != old.finished();
@@ -120,7 +120,8 @@ public final class RunTransaction {
             old.warned(),
             old.partlyConfirmed(),
             old.peaks());
-    operations.add(znodes.set(CatalogPaths.check(check.id()), record, check.version()));
+    operations.add(
+        znodes.set(CatalogPaths.check(check.id()), record.following(old), check.version()));
     if (old.finished()) {
       enqueue(check.id(), record);
     }

@@ -3,9 +3,13 @@ package io.cutcheck.cluster.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -31,6 +35,28 @@ class JobSubmitterTest {
             .toList();
       }
       assertThat(node.catalog().queues().of(node.self())).hasSize(256);
+    }
+  }
+
+  @Test
+  void aCheckAndItsCancellationAreInTheManifestWhenTheyReturn(@TempDir Path folder)
+      throws Exception {
+    try (var node = LoneStore.start(folder)) {
+      Catalog catalog = node.catalog();
+      node.store().bind();
+      catalog.suites().put("suite", "[q]\nquery = 'possibly true'");
+      node.record(catalog.runs().read("run"), node.keep("run", "logs"));
+      var peers = LoneStore.peers(node.coordination());
+      var owners = new OwnerSelector(peers, node.store()::nodesFor, new Random());
+      Path manifest = folder.resolve("store/manifests/run");
+
+      new JobSubmitter(catalog, owners, Long.MAX_VALUE, Clock.SYSTEM)
+          .check(List.of("run"), "suite");
+      assertThat(Files.readString(manifest)).contains("\"claim\"");
+
+      new JobCanceller(catalog, peers, new SuiteCache(catalog))
+          .cancel(List.of(new CheckId("run", "suite")));
+      assertThat(Files.readString(manifest)).contains("\"statuses\":\"c\"");
     }
   }
 

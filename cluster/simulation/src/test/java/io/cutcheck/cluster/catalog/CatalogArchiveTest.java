@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.VersionedTree;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,6 +75,26 @@ class CatalogArchiveTest {
         .containsExactly("suite");
     assertThat(catalog.suites().read("suite")).contains("text");
     assertThat(catalog.suites().read("new")).contains("text");
+  }
+
+  @Test
+  void theLaterOfACancellationAndAResumptionComesBack() throws Unavailable {
+    var states = new ArrayList<>(List.of(manifest()));
+    for (int turn = 0; turn < 2; turn++) {
+      CheckRecord open = Records.job("n1").withStatuses("r");
+      Records.update(catalog, CHECK, turn == 0 ? open.withStatuses("c").with(null) : open);
+      states.add(manifest());
+    }
+    Catalog restored = LaggingSession.open(new VersionedTree());
+
+    for (int at = 0; at < states.size(); at++) {
+      restore(restored, states.get(at));
+      restore(restored, states.get(Math.max(0, at - 1)));
+      assertThat(restored.checks().read(CHECK).orElseThrow().record().hasCancelledVerdicts())
+          .isEqualTo(at == 1);
+    }
+    assertThat(states.get(1).isCoveredBy(states.get(0))).isFalse();
+    assertThat(states.get(1).isCoveredBy(states.get(2))).isTrue();
   }
 
   private RunManifest manifest() throws Unavailable {

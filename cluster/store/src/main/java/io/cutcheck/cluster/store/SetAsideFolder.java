@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.NameRule;
@@ -158,6 +159,7 @@ final class SetAsideFolder {
             + manifest.record().batches()
             + manifest.record().annotations()
             + manifest.checks().keySet()
+            + manifest.checks().values().stream().map(CheckRecord::turns).toList()
             + manifest.files().stream().map(Blob::hash).toList();
     return folder(manifest.run()).resolve(MANIFEST + Sha256.of(content.getBytes(UTF_8)).hash());
   }

@@ -1,0 +1,21 @@
+# drain-releases-set-aside-runs
+
+## How it showed
+
+After a restore, a drain released nodes that had the only copies of later runs.
+
+## Cause
+
+It counted only what the catalog's records name.
+
+## Fix
+
+When a drain begins, and before it says `may_go`, each draining member compares its manifests, in use or set aside, with the catalog. If one knows more, the answer is 409 and names the rebuild.
+
+## Test
+
+`IncompleteRebuildTest.aDrainDoesNotReleaseRunsThatARestoreHasLostBeforeOrAfterTheyAreSetAside`.
+
+## Cost
+
+A new call, `/peer/unrecorded`, which reads the node's manifests; not measured. A member that does not answer gives 503. A node of an older version is not asked.

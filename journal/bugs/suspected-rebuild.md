@@ -1,0 +1,10 @@
+# What was suspected of clean-up and the rebuild
+
+- **`ReplicatedStore` adds its listener late.** True, and fixed: [joining-node-skips-the-manifest](joining-node-skips-the-manifest.md).
+- **A foreign object under `issues/` fails every rebuild.** True by reading. Keys that are no hash are now passed over; there is no test.
+- **A spurious `NoSuchKey` lets a second cluster take a bucket.** Fixed: [late-name-displaces-running-cluster](late-name-displaces-running-cluster.md).
+- **An owner that is paused before its deletions, and displaced, deletes what its successor has adopted.** Open, and not reproduced. It is narrower now that manifests
+  go first, but a pause just before that deletion still allows it, for a run that was deleted or had expired.
+- **A rebuild deletes a run that was acknowledged again after a restore, if the lost time had deleted it and reused its name.** Open, and not reproduced.
+- **`sweepSetAside` ignores tombstones for files without a manifest.** Open, and not reproduced. It keeps too much, as [rebuild-forgets-acknowledged-calls](rebuild-forgets-acknowledged-calls.md) does.
+- **`SourceBuckets` checks no checksum, and `S3Bucket.get` has no deadline in all.** Not examined.
