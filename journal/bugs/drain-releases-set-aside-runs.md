@@ -18,4 +18,4 @@ When a drain begins, and before it says `may_go`, each draining member compares 
 
 ## Cost
 
-A new call, `/peer/unrecorded`, which reads the node's manifests; not measured. A member that does not answer gives 503. A node of an older version is not asked.
+A new call, `/peer/unrecorded`, which reads the node's manifests; not measured. While a member does not answer, `may_go` is false; one that has left is not waited for. A node of an older version is not asked.

@@ -24,7 +24,7 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
   private record NodeList(List<String> nodes) {}
 
   public void addTo(Routes routes) {
-    routes.listing(PATH, call -> call.reply(200, status(List.of())));
+    routes.listing(PATH, call -> call.reply(200, status(false)));
     routes.add("PUT", PATH, Role.ADMIN, this::start);
     routes.add("DELETE", PATH, Role.ADMIN, this::cancel);
   }
@@ -34,7 +34,7 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
     if (nodes == null || nodes.isEmpty() || nodes.contains(null)) {
       throw new HttpProblem(400, "the body must be like {\"nodes\": [\"n4:7700\"]}");
     }
-    status(nodes); // They may be away when the drain ends.
+
     update(
         call,
         before -> {
@@ -50,7 +50,7 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
           }
           return after;
         });
-    call.reply(202, status(List.of()));
+    call.reply(202, status(true));
   }
 
   private void update(HttpCall call, UnaryOperator<Set<String>> change) throws IOException {
@@ -62,11 +62,9 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
         });
   }
 
-  /** Refuses if these nodes, or those that could go, hold runs that the catalog has lost. */
-  private DrainStatus status(List<String> joining) throws IOException {
+  private DrainStatus status(boolean atStart) throws IOException {
     try {
-      DrainStatus.requireRecorded(peers, joining);
-      return DrainStatus.read(catalog, peers);
+      return atStart ? DrainStatus.atStart(catalog, peers) : DrainStatus.read(catalog, peers);
     } catch (ForeignCatalog e) {
       throw new HttpProblem(409, e.getMessage());
     }

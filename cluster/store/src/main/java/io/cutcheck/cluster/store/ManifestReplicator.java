@@ -204,16 +204,22 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     var able = new ArrayList<>(peers.all());
     BooleanSupplier enough =
         () -> copies.size() >= Math.min(2, able.size()) && Spread.survivesOneLoss(copies, able);
-    for (Member peer :
-        peers.trustedFirst(
-            ReplicaPlacement.candidates(List.of(peers.self()), peers.trustedFirst(able)))) {
-      try {
-        if (!enough.getAsBoolean() && peers.post(peer, SHARED_PATH, "", Boolean.class, SILENCE)) {
-          copies.add(peer);
+    // At first briefly, so that a paused node holds up no edit while another would do.
+    for (Duration patience : List.of(Peers.POLL_TIMEOUT, SILENCE)) {
+      for (Member peer :
+          peers.trustedFirst(
+              ReplicaPlacement.candidates(List.of(peers.self()), peers.trustedFirst(able)))) {
+        try {
+          if (!enough.getAsBoolean()
+              && !copies.contains(peer)
+              && peers.post(peer, SHARED_PATH, "", Boolean.class, patience)) {
+            copies.add(peer);
+          }
+        } catch (IOException e) {
+          able.removeIf(node -> node.equals(peer) && Transport.ErrorReply.isUnknownCall(e));
+          LoggerFactory.getLogger(ManifestReplicator.class)
+              .debug("{} stored no copy", peer.id(), e);
         }
-      } catch (IOException e) {
-        able.removeIf(node -> node.equals(peer) && Transport.ErrorReply.isUnknownCall(e));
-        LoggerFactory.getLogger(ManifestReplicator.class).debug("{} stored no copy", peer.id(), e);
       }
     }
     if (!enough.getAsBoolean()) {
