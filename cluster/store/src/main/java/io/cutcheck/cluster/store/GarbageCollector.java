@@ -181,7 +181,7 @@ final class GarbageCollector {
     }
     boolean waiting =
         setAside.undescribedSince(run).filter(since -> !retention.isOver(since, now)).isPresent();
-    setAside.retainOnly(run, kept, waiting && !traceIsKnown);
+    setAside.retainOnly(run, kept, waiting && !traceIsKnown && !isNameDeleted(run));
   }
 
   /**
@@ -210,11 +210,16 @@ final class GarbageCollector {
       }
     } else if (!files.isEmpty()
         && current.filter(known -> files.contains(known.record().trace())).isEmpty()
-        && !catalog.tombstones().containsName(run)) {
+        && !isNameDeleted(run)) {
       setAside.addUndescribed(run, files, catalog.clock().now());
       LOG.info(
           "no record names the files of {}, as after an abandoned upload; they are set aside", run);
     }
+  }
+
+  /** No rebuild adopts files without a manifest then, unless the catalog is lost first. */
+  private boolean isNameDeleted(String run) throws Unavailable {
+    return catalog.tombstones().containsName(run) || catalog.marks().wasDeleted(run);
   }
 
   private void requireOwnCatalog() throws IOException {

@@ -3,9 +3,13 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.CallIntent;
+import io.cutcheck.cluster.catalog.MarkTable;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,6 +131,34 @@ class IncompleteRebuildTest {
 
             history.rebuild();
             assertThat(DrainStatus.read(history.catalog(), peers).nodes()).containsValue(1);
+          });
+    }
+  }
+
+  @Test
+  void anAbandonedUploadWhoseNameIsDeletedLeavesNothingForARebuildToAdopt() {
+    for (int secondsBefore : List.of(0, 100)) {
+      Histories.play(
+          Medium.DISKS,
+          Histories.FORTNIGHT,
+          history -> {
+            SimulatedNode node = history.cluster().node("n0");
+            NodeDisk disk = history.stores().diskOf(node);
+            try (HashedFile tar =
+                history
+                    .stores()
+                    .of(node)
+                    .scratch()
+                    .spool(new ByteArrayInputStream(new byte[9]), 9)) {
+              disk.replicas().keep("run", tar);
+            }
+            history.sleep(secondsBefore);
+            MarkTable marks = history.catalog().marks();
+            marks.announce(marks.arrival(1), CallIntent.deleteRun("run"));
+            history.sleep(secondsBefore == 0 ? 60 : 700);
+
+            assertThat(disk.replicas().runs()).isEmpty();
+            assertThat(disk.setAside().runs()).isEmpty();
           });
     }
   }
