@@ -20,4 +20,5 @@ where its answer changes. A disagreement fails the question. `verify`'s own audi
 
 ## Cost
 
-COST_INDEX
+Two full-size payments runs, one healthy and one with every bug, took 24.0 s of one core for 22.2 s (medians of three, alternately; 23.3 to 24.2
+against 21.1 to 23.1). That includes the exact warnings and the launcher's trial start. Statuses, witnesses and certificates were the same.

@@ -21,3 +21,8 @@ leaves a run ungrouped whatever its report throws; the run's statuses come from 
 ## Cost
 
 One more pass over raw JSON (not measured). A reason that would have split a character is one char shorter.
+
+## Review
+
+Emoji and lone halves at ten places around the 80th, in values, keys, labels, ids, fields and descriptions, gave valid text, JSON with proofs, HTML
+and JUnit XML from `check`, and `verify` confirmed the report. This was not repeated on a cluster.

@@ -21,3 +21,9 @@ connections, and never throws. An export that is cut off counts as refused, so t
 ## Cost
 
 None. The test takes the ten seconds.
+
+## Review
+
+Six exporters sent spans, and one more stalled in mid-body, while the listener got SIGTERM, SIGINT or SIGKILL. Each of the 12,312 acknowledged spans
+was in the run, after SIGKILL by importing `run.exports`, and no run was sealed. The two older tests that changed are stricter than before: a killed
+command now must exit 4, and a 404 must count as a refusal.

@@ -23,3 +23,8 @@ The JVM decodes arguments in the character set that is in effect. The launcher w
 ## Cost
 
 One more small process at each start. Arguments and paths in Latin-1 are refused, and a real U+FFFD must be written as an escape.
+
+## Review
+
+A query and a path with `ü` gave `held` under seven more settings: missing Turkish, Latin-1 and partial locales, `LC_CTYPE=UTF-8`, POSIX, a false
+`LOCPATH`, and Java's own properties for encoding and language. An argument in Latin-1 was refused.

@@ -29,3 +29,9 @@ Every query was read against its description. These changed, in `suites/` and th
 On a healthy payments run of 512 processes and 2 million events, all eleven questions of the two suites are still `never_held`, confirmed in
 full, with no warning, in about the same time. With all bugs planted they took 8 s for 4 s (one run each). A copy of the old suites stays as
 it was.
+
+## Review
+
+Five of the Raft questions and the first two of two-phase commit were held against the properties written out in Python, on 400 random runs for each
+suite, with initial states and forgetting. No bug was missed. The cookbook was not tried in this way. The suite of `examples/ratis` is its own, and
+its `log_matching` still compares logs at one cut.

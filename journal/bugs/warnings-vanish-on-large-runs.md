@@ -27,3 +27,8 @@ All searches for warnings shared one allowance of 8 terms for each event and mes
 On full-size healthy runs (512 processes, 2 million events, seed 1) of two payment workloads, no status or warning changed. Their suites
 took 8.8 s for 8.4 s, and 21.3 s for 20.4 s (one run each, on a busy machine). Reports of large runs may have warnings that they lacked. The
 engine goes by cuts and the search does not, so a large run may be told, truly, that a filter never selects where a small one is not.
+
+## Review
+
+Twelve slips (long and disjunctive filters on messages, events, history and keys, a join, wrong globs, a typo) were asked alone, behind a costly join,
+and all in one query, of a run of 48 events and one of 600,000. Both runs got the same warnings; only their order differed.
