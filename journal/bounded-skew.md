@@ -26,9 +26,8 @@ are sorted by counting, and others by comparison.
 
 ## Where ticks don't work
 
-**Counting cuts.** A cut appears once for each position that the ticks can have with it. `cuts --skew` therefore projects the
-ticks away, as the search does with events that don't matter. (It first had edges of its own making, which were fewer.) A run whose events times
-processes pass 32 million is reported as incomplete; it has far too many cuts to count anyway.
+**Counting cuts.** A cut appears once for each position that the ticks can have with it. `cuts --skew` therefore uses direct edges
+(`SkewEdges`). For a while it projected the ticks away instead, which was [a bug](bugs/cuts-skew-gives-up.md).
 
 **A bound that contradicts the logs.** Then the order has a cycle. I expected to need a search for cycles that alternate between
 messages and clocks. But if ts never goes back by more than the skew along a causal path, the timestamps that start each step of

@@ -53,6 +53,12 @@ final class CutsCommand implements Callable<Integer> {
       throw new UsageError("cutcheck: " + fault);
     }
     CutCount cuts = CutCount.count(trace, skew, budget, Workers.threads(threads));
+    if (cuts.equals(CutCount.TOO_MANY_EDGES)) {
+      spec.commandLine()
+          .getErr()
+          .println("cutcheck: too many events lie within this skew of each other to count the cuts; no budget helps, but a smaller --skew may");
+      return ExitCode.INCOMPLETE.number();
+    }
     if (!cuts.complete()) {
       spec.commandLine()
           .getErr()

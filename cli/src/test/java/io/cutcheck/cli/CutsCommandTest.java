@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.generate.GeneratedRun;
@@ -26,4 +27,16 @@ class CutsCommandTest {
     assertThat(stopped.out()).isEmpty();
     assertThat(stopped.err()).contains("budget ran out");
   }
+  @Test
+  void aLargeRunWithDistinctTimestampsHasOneCutForEachUnderNoSkew() throws IOException {
+    for (int process = 0; process < 128; process++) {
+      StringBuilder log = new StringBuilder();
+      for (int event = 0; event < 2_100; event++) {
+        log.append("{\"ts\":").append(128 * event + process).append("}\n");
+      }
+      Files.writeString(folder.resolve("p" + process + ".jsonl"), log);
+    }
+    assertThat(Ran.cutcheck("cuts", folder, "--skew", 0).out().strip()).isEqualTo("268801");
+  }
+
 }

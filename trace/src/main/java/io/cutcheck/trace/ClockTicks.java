@@ -43,7 +43,7 @@ public final class ClockTicks {
   }
 
   /** The last tick that the event needs by its own timestamp, or 0. */
-  int lastBefore(int event) {
+  public int lastBefore(int event) {
     return lastBefore[ranks.of(event)];
   }
 

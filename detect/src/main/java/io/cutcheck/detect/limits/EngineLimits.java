@@ -96,7 +96,7 @@ public final class EngineLimits {
   public static final int CLOCK_COLUMN_INTS = 16 << 20;
   public static final int CACHED_AGGREGATES = 1 << 20;
 
-  /** A run that may need more edges for its skew has far too many cuts to count. */
+  /** The edges that counting cuts under a bound on skew may make, which must fit the heap. */
   public static final long SKEW_EDGES = 32L << 20;
 
   public static final long PROJECTION_EDGES = 1L << 23;

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search;
 
+import io.cutcheck.detect.order.SkewEdges;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.search.boxes.CutCounter;
@@ -19,18 +20,17 @@ import java.util.stream.IntStream;
  * @param complete false if the budget ran out, and there are more cuts than the count
  */
 public record CutCount(BigInteger count, boolean complete) {
+  /** Nothing was counted, since the bound on skew orders too many pairs of events to hold. */
+  public static final CutCount TOO_MANY_EDGES = new CutCount(BigInteger.valueOf(-1), false);
+
   /** Counts the cuts that keep to a bound on skew, which the run must allow. */
   public static CutCount count(Trace trace, ClockSkew skew, long budget, Workers workers) {
     if (!skew.isBounded() || !trace.timestamps().any()) {
       return count(trace, budget, workers);
     }
-    int[] events = IntStream.range(0, trace.events().count()).toArray();
-    if ((long) events.length * trace.events().processCount() > EngineLimits.SKEW_EDGES) {
-      return new CutCount(BigInteger.ONE, false);
-    }
-    // With the ticks in, a cut would count once for each position that they can have.
-    EventOrder ticked = EventOrder.of(trace.withSkew(skew.bound().orElseThrow()));
-    return count(EventProjection.onto(ticked, events, SafePoint.ON_INTERRUPT), budget, workers);
+    return SkewEdges.orderOf(trace, skew.bound().orElseThrow(), EngineLimits.SKEW_EDGES)
+        .map(order -> count(SearchSpace.of(order), budget, workers))
+        .orElse(TOO_MANY_EDGES);
   }
 
   public static CutCount count(Trace trace, long budget, Workers workers) {

@@ -50,11 +50,6 @@ public final class EventProjection {
     return worthwhile ? projection.build(safePoint) : SearchSpace.of(order);
   }
 
-  /** As {@link #of}, whatever it costs. */
-  public static SearchSpace onto(EventOrder order, int[] events, SafePoint safePoint) {
-    return new EventProjection(order, events).build(safePoint);
-  }
-
   private int processOf(int move) {
     return order.events().processOf(events[move]);
   }
