@@ -33,7 +33,9 @@ class EngineNameTest {
       add(RandomRuns.small(seed).trace(), () -> Question.adHoc(flat.next()));
       add(RandomRuns.tiny(seed).trace(), () -> Question.adHoc(flat.peak()));
       var deep = new RandomHistoryQueries(seed);
-      add(RandomRuns.withHistory(seed).trace(), () -> Question.adHoc(deep.next()).withSkew(deep.skew()));
+      add(
+          RandomRuns.withHistory(seed).trace(),
+          () -> Question.adHoc(deep.next()).withSkew(deep.skew()));
     }
     assertThat(checksum.getValue())
         .as("verdicts have changed, which needs a new Report.ENGINE")
@@ -43,7 +45,8 @@ class EngineNameTest {
   private void add(Trace trace, Supplier<Question> questions) {
     var checker = new Checker(trace);
     for (int asked = 0; asked < QUESTIONS_A_RUN; asked++) {
-      checksum.update(checker.check(questions.get(), CheckOptions.DEFAULT).withoutStats().toBytes());
+      checksum.update(
+          checker.check(questions.get(), CheckOptions.DEFAULT).withoutStats().toBytes());
     }
   }
 }

@@ -56,7 +56,9 @@ final class CutsCommand implements Callable<Integer> {
     if (cuts.equals(CutCount.TOO_MANY_EDGES)) {
       spec.commandLine()
           .getErr()
-          .println("cutcheck: too many events lie within this skew of each other to count the cuts; no budget helps, but a smaller --skew may");
+          .println(
+              "cutcheck: too many events lie within this skew of each other to count the cuts; no"
+                  + " budget helps, but a smaller --skew may");
       return ExitCode.INCOMPLETE.number();
     }
     if (!cuts.complete()) {

@@ -1,12 +1,12 @@
 package io.cutcheck.cli;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +27,7 @@ class CutsCommandTest {
     assertThat(stopped.out()).isEmpty();
     assertThat(stopped.err()).contains("budget ran out");
   }
+
   @Test
   void aLargeRunWithDistinctTimestampsHasOneCutForEachUnderNoSkew() throws IOException {
     for (int process = 0; process < 128; process++) {
@@ -38,5 +39,4 @@ class CutsCommandTest {
     }
     assertThat(Ran.cutcheck("cuts", folder, "--skew", 0).out().strip()).isEqualTo("268801");
   }
-
 }

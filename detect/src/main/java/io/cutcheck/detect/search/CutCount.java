@@ -1,17 +1,15 @@
 package io.cutcheck.detect.search;
 
-import io.cutcheck.detect.order.SkewEdges;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.SkewEdges;
 import io.cutcheck.detect.search.boxes.CutCounter;
 import io.cutcheck.detect.search.ledger.UnitLedger;
-import io.cutcheck.detect.search.space.EventProjection;
 import io.cutcheck.detect.search.space.SearchSpace;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.math.BigInteger;
-import java.util.stream.IntStream;
 
 /**
  * The number of a run's consistent cuts, the empty one included. It is counted with the units and
