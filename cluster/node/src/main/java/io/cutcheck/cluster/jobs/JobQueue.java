@@ -22,7 +22,7 @@ final class JobQueue {
   /** The same jobs in two orders. A job's history does not change while it waits. */
   private static final class WaitingLine {
     final NavigableSet<QueuedJob> preferred;
-    final NavigableSet<QueuedJob> longestWaiting = sortedBy(ServiceHistory.LONGEST_WAITING);
+    final NavigableSet<QueuedJob> longestWaiting = sortedBy(ServiceHistory.SENIOR);
     long taken;
     long changes;
     long costBeingStarted;

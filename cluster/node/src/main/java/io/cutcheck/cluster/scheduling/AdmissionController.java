@@ -66,6 +66,30 @@ final class AdmissionController {
                 && (others == 0 || others + wanted <= budget / 3 * 2));
   }
 
+  /**
+   * Whether a reader's work is protected, and other work waits that does not fit beside what is.
+   * Readers' long work only takes turns.
+   */
+  boolean doReadersHoldUpOthers() {
+    return admitted(p -> p.isProtected() && p.history.isReaders()).findAny().isPresent()
+        && permits.stream()
+            .filter(p -> isWaiting(p) && !(p.workClass == WorkClass.LONG && p.history.isReaders()))
+            .anyMatch(p -> !fitsBesideProtected(p));
+  }
+
+  /** Whether it could be admitted if all work that is not protected were gone. */
+  private boolean fitsBesideProtected(Permit waiter) {
+    long wanted = waiter.memory == Permit.ALL_MEMORY ? 1 : waiter.memory;
+    long fixed = memoryOf(Permit::isProtected);
+    if (fixed == 0 || waiter.workClass == WorkClass.SPARE) {
+      return true;
+    }
+    List<Permit> sameClass =
+        admitted(p -> p.isProtected() && p.workClass == waiter.workClass).toList();
+    return fixed + wanted <= (isUrgent(waiter) ? budget + overdraft(waiter) : budget / 3 * 2)
+        && (waiter.workClass == WorkClass.UPLOAD || fitsBeside(sameClass, wanted));
+  }
+
   void decide(long now) {
     inside.clear();
     permits.stream().filter(p -> p.admitted).forEach(inside::add);
@@ -200,7 +224,10 @@ final class AdmissionController {
     return isUrgent(permit) || wanted == 0 || others == 0 || others + wanted <= budget / 3 * 2;
   }
 
-  /** Work that becomes long passes the line of long work, which must move all the same. */
+  /**
+   * Work that becomes long passes the line of long work, which must move all the same. A line that
+   * waits for protected work would gain nothing if newcomers were stopped.
+   */
   private void limitOvertaking(long now) {
     boolean lineIsStuck =
         permits.stream()
@@ -208,7 +235,8 @@ final class AdmissionController {
                 p ->
                     isWaiting(p)
                         && p.workClass == WorkClass.LONG
-                        && now - p.requestedAtNanos >= Protection.LEAST_PATIENCE_NANOS);
+                        && now - p.requestedAtNanos >= Protection.LEAST_PATIENCE_NANOS
+                        && fitsBesideProtected(p));
     if (!lineIsStuck) {
       overtakers = 0;
     }

@@ -169,7 +169,10 @@ public final class Permit implements SafePoint, AutoCloseable {
 
   /** Whether it has lost so much that it must be left alone for now. See {@link Protection}. */
   boolean isProtected() {
-    return admitted && stop == null && protection.holds();
+    return admitted
+        && stop == null
+        && protection.holds()
+        && !(history.isReaders() && scheduler.readersAllowance().isSpent());
   }
 
   public boolean isCancelled() {

@@ -6,16 +6,20 @@ import java.time.Duration;
  * Bounds what one piece of work can lose to preemption and theft, whatever keeps arriving.
  *
  * <p>Work that has lost {@link #ALLOWANCE_NANOS} is <em>protected</em>: nothing takes its memory or
- * its job until the attempt has had twice the time that was lost. So the invariant is: <b>work that
+ * its job until the attempt has had a minute, and twice the time that was lost. So the invariant is: <b>work that
  * needs a time W without a checkpoint loses less than the allowance and one and a half W on its way
  * through that stretch</b>. Only an attempt that began with less than the allowance or half of W
  * lost can be stopped, and it loses less than W.
  *
  * <p>An attempt that has saved progress, and has run as long again since, is worth what it cost. It
  * may be stopped, and that is no loss. So a search with checkpoints holds nothing up for long.
+ * Ad-hoc queries and reads are protected only within the {@link ReadersAllowance}.
  */
 final class Protection {
   private static final long ALLOWANCE_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** On an overloaded node the next turn is minutes away, so this one must be worth having. */
+  private static final long SHORTEST_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** An attempt that is stopped before it has had a core must count too. */
   private static final long LEAST_LOSS_NANOS = Duration.ofSeconds(1).toNanos();
@@ -57,7 +61,7 @@ final class Protection {
   boolean holds() {
     long lost = history.lostNanos();
     return (wasOverdue || lost >= ALLOWANCE_NANOS)
-        && usedNanos < 2 * Math.max(lost, ALLOWANCE_NANOS)
+        && usedNanos < Math.max(2 * lost, SHORTEST_NANOS)
         && !hasPaidOff();
   }
 

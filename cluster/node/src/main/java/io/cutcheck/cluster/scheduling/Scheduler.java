@@ -42,6 +42,7 @@ public final class Scheduler {
   private final Clock clock;
   private final List<Permit> permits = new ArrayList<>();
   private final InteractiveBoost boost;
+  private final ReadersAllowance readersAllowance = new ReadersAllowance();
   private final AdmissionController admission;
   private final CoreAllocator allocator;
   private volatile long decidedAtNanos;
@@ -64,6 +65,10 @@ public final class Scheduler {
 
   Processor processor() {
     return processor;
+  }
+
+  ReadersAllowance readersAllowance() {
+    return readersAllowance;
   }
 
   /** The size of the work on a trace, as the backlog counts it. */
@@ -109,6 +114,7 @@ public final class Scheduler {
   private Permit add(
       WorkClass workClass, ServiceHistory history, long memory, long cost, boolean acknowledges) {
     long wanted = memory == Permit.ALL_MEMORY ? memory : Math.min(memory, memoryBytes);
+    history.askedAs(workClass);
     var permit = new Permit(this, clock, workClass, history, wanted, cost, acknowledges);
     update(
         () -> {
@@ -224,6 +230,11 @@ public final class Scheduler {
 
   private void charge(long nanos, long now) {
     boost.refill(nanos);
+    if (!admission.doReadersHoldUpOthers()) {
+      readersAllowance.refill(nanos);
+    } else if (permits.stream().anyMatch(p -> p.running && p.isProtected())) {
+      readersAllowance.charge(nanos);
+    }
     long running =
         permits.stream().filter(p -> p.running && p.workClass != WorkClass.SPARE).count();
     double use = Math.min(1, (double) running / cores);

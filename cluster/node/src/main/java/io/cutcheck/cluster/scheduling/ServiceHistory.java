@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class ServiceHistory {
   private static final long YOUNG_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long KEEPS_ITS_PLACE_NANOS = Duration.ofMinutes(3).toNanos();
 
   /**
    * Of so many turns, one goes to whoever has waited longest, and the rest by {@link #FAVOURED}.
@@ -32,9 +33,19 @@ public final class ServiceHistory {
   public static final Comparator<ServiceHistory> LONGEST_WAITING =
       Comparator.comparingLong(h -> h.servedAtNanos);
 
+  /**
+   * The same for a line that may grow without end, in which a second turn would hardly ever come.
+   * Work keeps its place at first. Then it moves back by the square of the further minutes that it
+   * has had, and at most to the end. So all work has its next turn after a bounded number of
+   * others, and endless work keeps nobody out.
+   */
+  public static final Comparator<ServiceHistory> SENIOR =
+      Comparator.comparingLong(ServiceHistory::placeInLine);
+
   private final long requestedAtNanos;
   private volatile long servedAtNanos;
   private volatile long usedNanos;
+  private volatile boolean readers;
   private final AtomicLong lostNanos = new AtomicLong();
 
   public ServiceHistory(long requestedAtNanos) {
@@ -42,7 +53,7 @@ public final class ServiceHistory {
     this.servedAtNanos = requestedAtNanos;
   }
 
-  /** Whether this turn, counted from 0, goes by {@link #LONGEST_WAITING}. */
+  /** Whether this turn, counted from 0, goes by {@link #LONGEST_WAITING} or {@link #SENIOR}. */
   public static boolean isRoundRobin(long turn) {
     return turn % ROUND == ROUND - 1;
   }
@@ -63,6 +74,21 @@ public final class ServiceHistory {
 
   long requestedAtNanos() {
     return requestedAtNanos;
+  }
+
+  void askedAs(WorkClass workClass) {
+    readers = readers || workClass.isInteractive();
+  }
+
+  /** Whether it began as an ad-hoc query or a read, whatever its class is now. */
+  boolean isReaders() {
+    return readers;
+  }
+
+  private long placeInLine() {
+    double further = Math.max(0, usedNanos - KEEPS_ITS_PLACE_NANOS);
+    double setback = further * further / Duration.ofMinutes(1).toNanos();
+    return requestedAtNanos + Math.min((long) setback, servedAtNanos - requestedAtNanos);
   }
 
   void charge(long nanos, long now) {

@@ -254,9 +254,12 @@ class SchedulerTest {
 
   @Test
   void workWithoutCheckpointsEndsAndLosesLittleWhateverKeepsArriving() {
-    SimulatedCluster.playMany(
-        150,
-        cluster -> {
+    SimulatedCluster.playMany(150, SchedulerTest::workAmongArrivals);
+    // One core that is offered nearly four times what it can do.
+    SimulatedCluster.play(1429, SchedulerTest::workAmongArrivals);
+  }
+
+  private static void workAmongArrivals(SimulatedCluster cluster) {
           RandomGenerator random = cluster.random();
           var node = new TestNode(cluster, 1 + random.nextInt(3));
           var kinds =
@@ -293,8 +296,7 @@ class SchedulerTest {
           arrivals.cancel(true);
           assertThat(forgetful.lost())
               .isLessThan(needed.multipliedBy(3).dividedBy(2).plusSeconds(15));
-        });
-  }
+        }
 
   /** Work of 3 s that is long after one, and whose client does not come back. */
   private static void visit(TestNode node, Permit permit) throws InterruptedException {
@@ -311,6 +313,82 @@ class SchedulerTest {
     } catch (CancellationException e) {
       assertThat(permit.isPreempted() || Thread.currentThread().isInterrupted()).isTrue();
     }
+  }
+
+  /** It has run all day, so the first upload of the night makes it lose a great deal. */
+  @Test
+  void aReadersEndlessQueryHoldsUpOtherWorkOnlyForMinutes() {
+    for (WorkClass heldUp : List.of(WorkClass.UPLOAD, WorkClass.AD_HOC, WorkClass.RECHECK)) {
+      SimulatedCluster.play(
+          0,
+          cluster -> {
+            var node = new TestNode(cluster, 1);
+            new SimulatedWork(
+                cluster, node.scheduler(), WorkClass.AD_HOC, 90, SimulatedWork.ENDLESS, false);
+            node.sleep(Duration.ofMinutes(5).toMillis());
+
+            long start = cluster.clock().nanoTime();
+            Duration waited = Duration.ZERO;
+            while (!cluster.clock().hasElapsed(Duration.ofMinutes(25), start)) {
+              long askedAt = cluster.clock().nanoTime();
+              try (Permit permit =
+                  heldUp == WorkClass.UPLOAD
+                      ? node.scheduler().requestToAcknowledge(50, 1)
+                      : node.scheduler().request(heldUp, 50, 1)) {
+                assertThat(permit.awaitAdmission(Duration.ofMinutes(4))).as("%s", heldUp).isTrue();
+              }
+              waited = waited.plus(cluster.clock().since(askedAt));
+              node.sleep(30_000);
+            }
+            if (heldUp != WorkClass.RECHECK) {
+              assertThat(waited).isLessThan(Duration.ofMinutes(7));
+            }
+          });
+    }
+  }
+
+  @Test
+  void aReadersQueryOfMinutesEndsBesideUploadsThoughAnEndlessOneHasUsedUpTheAllowance() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          var endless =
+              new SimulatedWork(
+                  cluster, node.scheduler(), WorkClass.AD_HOC, 90, SimulatedWork.ENDLESS, false);
+          cluster
+              .clients()
+              .submit(
+                  () -> {
+                    while (true) {
+                      node.sleep(20_000);
+                      visit(node, node.scheduler().requestToAcknowledge(50, 1));
+                    }
+                  });
+          node.sleep(Duration.ofMinutes(10).toMillis());
+          endless.cancel();
+          new SimulatedWork(
+                  cluster, node.scheduler(), WorkClass.AD_HOC, 90, Duration.ofMinutes(2), false)
+              .await();
+        });
+  }
+
+  @Test
+  void aLineThatWaitsForProtectedWorkStopsNoSearchThatFitsBesideIt() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 2);
+          var history = new ServiceHistory(0);
+          history.hasLostAtLeast(Duration.ofHours(1));
+          try (Permit _ = node.scheduler().request(WorkClass.LONG, history, FULL_SIZE, 1);
+              Permit _ = node.scheduler().request(WorkClass.LONG, FULL_SIZE, 1)) {
+            for (int i = 0; i < 12; i++) {
+              assertThat(node.start(WorkClass.AD_HOC, FULL_SIZE, Duration.ofSeconds(10)).await())
+                  .isLessThan(Duration.ofSeconds(11));
+            }
+          }
+        });
   }
 
   @Test

@@ -132,6 +132,16 @@ class EveryJobEndsTest {
 
   @Test
   void aLongJobEndsThoughNewerOnesKeepComingAndGoing() {
+    playNewerOnes(4);
+  }
+
+  /** They come faster than they can be done, so the line grows and grows. */
+  @Test
+  void aLongJobEndsThoughNewerOnesKeepComingAndNoneGoes() {
+    playNewerOnes(Integer.MAX_VALUE);
+  }
+
+  private static void playNewerOnes(int mostOpen) {
     play(
         2,
         FOR_ONE_LONG_CHECK,
@@ -144,7 +154,7 @@ class EveryJobEndsTest {
           for (int i = 1; i < arrivals && !ended; i++) {
             ended = night.endWithin(Duration.ofSeconds(7), List.of(first));
             newer.add(night.assign("stored-" + i, new JobClaim("n" + i % 2, BACKGROUND, 0, null)));
-            if (newer.size() > 4) {
+            if (newer.size() > mostOpen) {
               night.worker("n0").services().canceller().cancel(List.of(newer.remove()));
             }
           }
