@@ -6,10 +6,10 @@ import java.time.Duration;
  * Bounds what one piece of work can lose to preemption and theft, whatever keeps arriving.
  *
  * <p>Work that has lost {@link #ALLOWANCE_NANOS} is <em>protected</em>: nothing takes its memory or
- * its job until the attempt has had a minute, and twice the time that was lost. So the invariant is: <b>work that
- * needs a time W without a checkpoint loses less than the allowance and one and a half W on its way
- * through that stretch</b>. Only an attempt that began with less than the allowance or half of W
- * lost can be stopped, and it loses less than W.
+ * its job until the attempt has had a minute, and twice the time that was lost. So the invariant
+ * is: <b>work that needs a time W without a checkpoint loses less than the allowance and one and a
+ * half W on its way through that stretch</b>. Only an attempt that began with less than the
+ * allowance or half of W lost can be stopped, and it loses less than W.
  *
  * <p>An attempt that has saved progress, and has run as long again since, is worth what it cost. It
  * may be stopped, and that is no loss. So a search with checkpoints holds nothing up for long.

@@ -260,43 +260,41 @@ class SchedulerTest {
   }
 
   private static void workAmongArrivals(SimulatedCluster cluster) {
-          RandomGenerator random = cluster.random();
-          var node = new TestNode(cluster, 1 + random.nextInt(3));
-          var kinds =
-              List.of(WorkClass.UPLOAD, WorkClass.AD_HOC, WorkClass.READ, WorkClass.RECHECK);
-          Duration needed = Duration.ofSeconds(random.nextInt(5, 50));
-          var forgetful =
-              new SimulatedWork(
-                  cluster,
-                  node.scheduler(),
-                  kinds.get(random.nextInt(kinds.size())),
-                  random.nextInt(20, 101),
-                  needed,
-                  false);
-          long gapMillis = random.nextLong(500, 8000);
-          long largest = random.nextLong(20, 101);
-          var arrivals =
-              cluster
-                  .clients()
-                  .submit(
-                      () -> {
-                        while (true) {
-                          node.sleep(gapMillis);
-                          int kind = random.nextInt(kinds.size() + 1);
-                          long memory = random.nextLong(1, largest);
-                          Permit permit =
-                              kind == kinds.size()
-                                  ? node.scheduler().requestToAcknowledge(memory, 1)
-                                  : node.scheduler().request(kinds.get(kind), memory, 1);
-                          cluster.clients().once("a visitor", () -> visit(node, permit));
-                        }
-                      });
+    RandomGenerator random = cluster.random();
+    var node = new TestNode(cluster, 1 + random.nextInt(3));
+    var kinds = List.of(WorkClass.UPLOAD, WorkClass.AD_HOC, WorkClass.READ, WorkClass.RECHECK);
+    Duration needed = Duration.ofSeconds(random.nextInt(5, 50));
+    var forgetful =
+        new SimulatedWork(
+            cluster,
+            node.scheduler(),
+            kinds.get(random.nextInt(kinds.size())),
+            random.nextInt(20, 101),
+            needed,
+            false);
+    long gapMillis = random.nextLong(500, 8000);
+    long largest = random.nextLong(20, 101);
+    var arrivals =
+        cluster
+            .clients()
+            .submit(
+                () -> {
+                  while (true) {
+                    node.sleep(gapMillis);
+                    int kind = random.nextInt(kinds.size() + 1);
+                    long memory = random.nextLong(1, largest);
+                    Permit permit =
+                        kind == kinds.size()
+                            ? node.scheduler().requestToAcknowledge(memory, 1)
+                            : node.scheduler().request(kinds.get(kind), memory, 1);
+                    cluster.clients().once("a visitor", () -> visit(node, permit));
+                  }
+                });
 
-          forgetful.await();
-          arrivals.cancel(true);
-          assertThat(forgetful.lost())
-              .isLessThan(needed.multipliedBy(3).dividedBy(2).plusSeconds(15));
-        }
+    forgetful.await();
+    arrivals.cancel(true);
+    assertThat(forgetful.lost()).isLessThan(needed.multipliedBy(3).dividedBy(2).plusSeconds(15));
+  }
 
   /** Work of 3 s that is long after one, and whose client does not come back. */
   private static void visit(TestNode node, Permit permit) throws InterruptedException {
