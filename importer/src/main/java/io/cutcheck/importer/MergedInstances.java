@@ -45,8 +45,8 @@ record MergedInstances(Collection<SpanOrigin> origins) {
         .min(String::compareTo)
         .map(
             ("%s has no service.instance.id, nor both host.name and process.pid. If such a service"
-                 + " has several instances, they are merged into one process, which hides races"
-                 + " between them")
+                    + " has several instances, they are merged into one process, which hides races"
+                    + " between them")
                 ::formatted);
   }
 
