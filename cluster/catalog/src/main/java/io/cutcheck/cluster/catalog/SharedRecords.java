@@ -30,8 +30,9 @@ public record SharedRecords(
     started = started == null ? new TreeMap<>() : started;
   }
 
-  static SharedRecords none() {
-    return new SharedRecords(new TreeMap<>(), new TreeMap<>(), null, null, null);
+  static SharedRecords ofBinding(String key, String version) {
+    return new SharedRecords(
+        new TreeMap<>(), new TreeMap<>(), new TreeMap<>(Map.of(key, version)), null, null);
   }
 
   static SharedRecords ofSuite(String name, String text) {
@@ -56,6 +57,30 @@ public record SharedRecords(
     var all = new TreeMap<>(issues);
     other.issues.forEach((key, issue) -> all.merge(key, issue, StoredIssue::orLater));
     return new SharedRecords(texts, rejected, bindings, all, started);
+  }
+
+  /** These records, with one suite, issue or binding that has just been written. */
+  public SharedRecords with(SharedRecords change) {
+    SharedRecords lasting = change.withLastingOf(this);
+    var bound = new TreeMap<>(bindings);
+    bound.putAll(change.bindings);
+    return new SharedRecords(lasting.suites, rejected, bound, lasting.issues, started);
+  }
+
+  /** The batches of which it has a record that the other copy lacks. */
+  public Set<String> batchesBeyond(SharedRecords other) {
+    var names = new TreeSet<String>();
+    rejected.forEach(
+        (batch, uploads) -> {
+          if (!uploads.equals(other.rejected.get(batch))) {
+            names.add(batch);
+          }
+        });
+    bindings.keySet().stream()
+        .filter(key -> !other.bindings.containsKey(key))
+        .forEach(key -> names.add(SuiteBindingTable.batchOf(key)));
+    started.keySet().stream().filter(batch -> !other.started.containsKey(batch)).forEach(names::add);
+    return names;
   }
 
   /** Those of which it has any record. */

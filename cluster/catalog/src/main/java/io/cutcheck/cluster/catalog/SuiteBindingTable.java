@@ -56,10 +56,11 @@ public final class SuiteBindingTable {
   /** Binds the name unless it is bound already. Returns the version that holds. */
   public String bind(String batch, String suite, String stored) throws Unavailable {
     create(batch + SEPARATOR + suite, stored);
+    String bound = read(batch, suite).orElseThrow(() -> Catalog.contended(batch));
     for (CatalogListener listener : listeners) {
-      listener.sharedChanged(SharedRecords.none());
+      listener.sharedChanged(SharedRecords.ofBinding(batch + SEPARATOR + suite, bound));
     }
-    return read(batch, suite).orElseThrow(() -> Catalog.contended(batch));
+    return bound;
   }
 
   /** Forgets the batch's bindings, so that a later batch of its name starts afresh. */

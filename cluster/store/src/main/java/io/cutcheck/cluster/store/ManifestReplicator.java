@@ -191,14 +191,31 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     return ours;
   }
 
+  /** Adds one change to this node's copy, and says so, unless that belongs to another catalog. */
+  boolean addShared(SharedRecords change) throws IOException {
+    if (!disk.replicas().belongsTo(catalog)) {
+      return false;
+    }
+    sharedLock.lock();
+    try {
+      Path file = disk.sharedRecords();
+      Optional<SharedRecords> earlier = DurableFiles.read(file, SharedRecords.class);
+      DurableFiles.write(file, earlier.map(copy -> copy.with(change)).orElse(change));
+      return true;
+    } finally {
+      sharedLock.unlock();
+    }
+  }
+
   /**
-   * This node and one more copy all the shared records at once. The coordinators renew their copies
-   * every minute.
+   * This node and one more add the change to their copies. Reading all the shared records from the
+   * catalog takes too long to wait for, so the nodes that have a copy do that every minute. A peer
+   * of version 2.0 ignores the change, and reads them all.
    */
   @Override
   public void replicate(SharedRecords change) throws IOException {
     var copies = new ArrayList<Member>();
-    if (refreshShared()) {
+    if (addShared(change)) {
       copies.add(peers.self());
     }
     var able = new ArrayList<>(peers.all());
@@ -212,7 +229,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
         try {
           if (!enough.getAsBoolean()
               && !copies.contains(peer)
-              && peers.post(peer, SHARED_PATH, "", Boolean.class, patience)) {
+              && peers.post(peer, SHARED_PATH + "?change=1", change, Boolean.class, patience)) {
             copies.add(peer);
           }
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
@@ -42,7 +43,10 @@ record ReplicaEndpoints(
         PeerEndpoint.post(
             ManifestReplicator.PATH,
             call -> manifests.accept(call.json(RunManifest.class, MOST_MANIFEST_BYTES))),
-        PeerEndpoint.post(ManifestReplicator.SHARED_PATH, _ -> manifests.refreshShared()),
+        PeerEndpoint.post(ManifestReplicator.SHARED_PATH, call ->
+                call.number("change", 0) == 0
+                    ? manifests.refreshShared()
+                    : manifests.addShared(call.json(SharedRecords.class, MOST_MANIFEST_BYTES))),
         PeerEndpoint.post(
             ManifestReplicator.KNOWLEDGE_PATH + "{run}",
             call -> manifests.ownKnowledgeOf(call.name("run"))),

@@ -35,7 +35,7 @@ public final class SharedRecordsMerger {
     var missing = new HashMap<String, Long>();
     var kept = new TreeSet<String>();
     Set<String> known = current.batches();
-    for (String batch : earlier.get().batches()) {
+    for (String batch : earlier.get().batchesBeyond(current)) {
       if (!known.contains(batch)) {
         missing.put(batch, missingSince.getOrDefault(batch, now));
       }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -91,6 +92,28 @@ class SharedRecordsAfterLossTest {
             assertThat(history.catalog().bindings().read("batch", "suite")).isEmpty();
           });
     }
+  }
+
+  @Test
+  void anEditWaitsNoLongerForAllThatWasStoredBefore() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          long early = nanosToStore(history, 0, 30);
+          nanosToStore(history, 30, 200);
+          assertThat(nanosToStore(history, 200, 230)).isLessThan(3 * early);
+        });
+  }
+
+  private static long nanosToStore(Histories history, int from, int to) throws IOException {
+    long start = history.cluster().clock().nanoTime();
+    for (int number = from; number < to; number++) {
+      history.catalog().suites().put("suite-" + number, "text");
+      history.catalog().bindings().bind("night-" + number, "suite", "suite-" + number);
+    }
+    return history.cluster().clock().nanoTime() - start;
   }
 
   private static void fillBatch(Histories history) throws IOException, InterruptedException {
