@@ -79,7 +79,9 @@ public record SharedRecords(
     bindings.keySet().stream()
         .filter(key -> !other.bindings.containsKey(key))
         .forEach(key -> names.add(SuiteBindingTable.batchOf(key)));
-    started.keySet().stream().filter(batch -> !other.started.containsKey(batch)).forEach(names::add);
+    started.keySet().stream()
+        .filter(batch -> !other.started.containsKey(batch))
+        .forEach(names::add);
     return names;
   }
 

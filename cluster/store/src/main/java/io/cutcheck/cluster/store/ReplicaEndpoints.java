@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
@@ -43,7 +43,9 @@ record ReplicaEndpoints(
         PeerEndpoint.post(
             ManifestReplicator.PATH,
             call -> manifests.accept(call.json(RunManifest.class, MOST_MANIFEST_BYTES))),
-        PeerEndpoint.post(ManifestReplicator.SHARED_PATH, call ->
+        PeerEndpoint.post(
+            ManifestReplicator.SHARED_PATH,
+            call ->
                 call.number("change", 0) == 0
                     ? manifests.refreshShared()
                     : manifests.addShared(call.json(SharedRecords.class, MOST_MANIFEST_BYTES))),
