@@ -10,13 +10,17 @@ Clean-up set the files aside, since a name that had no run gets a mark and no to
 
 ## Fix
 
-**In part.** Clean-up removes files without a manifest if their name has either. They can still come back if the catalog is lost before that: within a scan, or within
-ten minutes if they were set aside before the deletion.
+Clean-up removes files without a manifest if their name has either. That leaves the time until it does, so the files also say what they are: before a node keeps the first file of a name
+for a first upload, it notes the name in `store/unacknowledged`. The run's manifest, which comes before any acknowledgement, removes the note, and so does any other request to hold the run's files.
+A rebuild makes no run of noted files, also in a healthy cluster. Files of 1.0, and those of a run that has lost its manifests, have no note and come back as before.
+
+An upload that an older node stores has no note either, so only clean-up stands between it and a rebuild.
 
 ## Test
 
-`IncompleteRebuildTest.anAbandonedUploadWhoseNameIsDeletedLeavesNothingForARebuildToAdopt`.
+`IncompleteRebuildTest.anAbandonedUploadWhoseNameIsDeletedLeavesNothingForARebuildToAdopt`, and `AbandonedUploadTest`, which loses the catalog at once.
 
 ## Cost
 
-None.
+One more empty file and one more sync of a folder for each copy of a new run (not measured). `/peer/hold` has `firstUpload`; older nodes ignore it, and the folder.
+A run whose upload got no answer, and which had its record but no manifest yet when the catalog was lost, no longer comes back.

@@ -22,7 +22,8 @@ One mechanism, for every route under `/v1` that writes.
 A writing route that answers 2xx without the guard fails with 500. Marks go after 6 to 16 hours, and a call from before that is refused, so no timeout is trusted.
 
 What no node can know: a request that is held back on its way, with its close, looks like a new one. So does one whose client, unable to close, gives up, repeats it and changes its mind within
-a pause of under 250 ms, or within the second in which the arrival is noted. A client closes that gap with `Expect: 100-continue` and a body. `POST /admin/rebuild` only looks for its client, since there may be no catalog.
+a pause of under 250 ms, or within the second in which the arrival is noted. No fix is possible for a client that says no more than method, path and body: its late request has the same bytes,
+at the same moment, as that of a client who means it now, and a node must serve that one. Our own clients [say when they sent it](held-back-call-undoes-later-ones.md). `POST /admin/rebuild` only looks for its client, since there may be no catalog.
 
 During an upgrade, older nodes leave no marks and heed none. A call on a new node still spares a run that an older one has made since.
 

@@ -140,9 +140,9 @@ class Client:
     def _send(self, method, url, body, content_type, silence):
         server = self._servers[self._current]
         watchdog = _Watchdog(server, self._ssl_context, silence)
-        request = urllib.request.Request(server + url, method=method)
-        if self._token:
-            request.add_unredirected_header("Authorization", f"Bearer {self._token}")
+        request = self._request(method, server + url)
+        if method != "GET" and (position := self._position(server, silence)):
+            request.add_header("Cutcheck-Sent-At", position)
         if body:
             request.add_header("Content-Type", content_type)
         if isinstance(body, Path):
@@ -151,6 +151,23 @@ class Client:
                 return watchdog.answer(request)
         request.data = body or None
         return watchdog.answer(request)
+
+    def _position(self, server, silence):
+        """With it, an attempt that is held back on its way undoes nothing that is done meanwhile. Older nodes have none."""
+        request = self._request("GET", server + _url("cluster", "position"))
+        try:
+            return _Watchdog(server, self._ssl_context, silence).answer(request).get("position")
+        except urllib.error.HTTPError as refusal:
+            if refusal.code in _RETRIED_STATUSES:
+                raise
+            refusal.close()
+            return None
+
+    def _request(self, method, url):
+        request = urllib.request.Request(url, method=method)
+        if self._token:
+            request.add_unredirected_header("Authorization", f"Bearer {self._token}")
+        return request
 
 
 class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):

@@ -1,10 +1,12 @@
 """Runs the client against a real cluster of three nodes."""
 
+import http.server
 import json
 import os
 import signal
 import socket
 import subprocess
+import threading
 
 import pytest
 
@@ -66,6 +68,31 @@ def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes,
     client.check_batch("night", "more")
     assert client.check("r1", "more")["verdicts"][0]["status"] == "never_held"
     assert "r1" in json.dumps(client.batch_summary("night", "safety"))
+
+
+@pytest.mark.parametrize("is_older, expected", [(False, ["c:1", "c:2"]), (True, [None, None])])
+def test_each_attempt_at_a_write_says_at_which_position_it_is_sent(is_older, expected):
+    stated = []
+
+    class Node(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.answer(404 if is_older else 200, {"position": f"c:{len(stated) + 1}"})
+
+        def do_DELETE(self):
+            stated.append(self.headers["Cutcheck-Sent-At"])
+            self.answer(503 if len(stated) == 1 else 200, {})
+
+        def answer(self, status, body):
+            self.send_response(status)
+            self.send_header("Retry-After", "0")
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        Client(f"http://127.0.0.1:{node.server_port}").cancel("r", "s")
+        node.shutdown()
+    assert stated == expected
 
 
 def test_no_error_quotes_a_token(monkeypatch):

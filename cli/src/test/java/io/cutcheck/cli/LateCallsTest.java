@@ -62,7 +62,26 @@ class LateCallsTest {
    * @param route as {@code /openapi.json} has it
    * @param observed a path whose answer shows whether the late call has undone the later one
    */
-  private record Case(String route, Call late, Call later, String observed) {}
+  private record Case(String route, Call late, Call later, String observed, boolean isRepeated) {
+    Case(String route, Call late, Call later, String observed) {
+      this(route, late, later, observed, true);
+    }
+
+    JsonNode moveOn() {
+      if (isRepeated) {
+        late.make();
+      }
+      return later.make();
+    }
+  }
+
+  /** What makes a call late. */
+  private enum Delay {
+    PAUSE_AND_CLOSE,
+    PAUSE,
+    /** The node never stands still, and sees no close. */
+    NETWORK
+  }
 
   @BeforeAll
   static void start() throws Exception {
@@ -79,12 +98,36 @@ class LateCallsTest {
 
   @Test
   void aCallWhoseClientHasClosedItsConnectionUndoesNothing() throws Exception {
-    playAll("closed", true);
+    playAll("closed", Delay.PAUSE_AND_CLOSE);
   }
 
   @Test
   void aCallWhoseClientIsCutOffUndoesNothing() throws Exception {
-    playAll("open", false);
+    playAll("open", Delay.PAUSE);
+  }
+
+  @Test
+  void aCallThatIsHeldBackOnItsWayUndoesNothingIfItSaysWhenItWasSent() throws Exception {
+    playAll("held", Delay.NETWORK);
+  }
+
+  @Test
+  void aCallThatSaysWhenItWasSentIsNotRefusedByANodeThatHasJustStoodStill() throws Exception {
+    String run = stored("prompt", "");
+    cluster.awaitReady(PAUSED);
+    Socket socket;
+    cluster.node(PAUSED).pause();
+    try {
+      Thread.sleep(500);
+      put(at(run) + "/pin", "").make();
+      socket = begin(PAUSED, delete(at(run) + "/pin"), sentNow(), true);
+    } finally {
+      cluster.node(PAUSED).resume();
+    }
+    try (socket) {
+      // It may have lost its session, which is another reason.
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).doesNotContain("undo");
+    }
   }
 
   @Test
@@ -121,7 +164,7 @@ class LateCallsTest {
     assertThat(upload.make().path("report").asText()).endsWith("bound@v2");
   }
 
-  private static void playAll(String prefix, boolean closes) throws Exception {
+  private static void playAll(String prefix, Delay delay) throws Exception {
     var cases = new ArrayList<>(runs(prefix));
     cases.addAll(checks(prefix));
     cases.addAll(suites(prefix));
@@ -129,10 +172,10 @@ class LateCallsTest {
     String node = cluster.api(PAUSED).persist("/v1/cluster").json().at("/nodes/3/id").asText();
     Call drain = put(DRAIN, "{\"nodes\": [\"%s\"]}".formatted(node));
     cases.add(new Case("PUT " + DRAIN, drain, delete(DRAIN), DRAIN));
-    play(cases, closes);
+    play(cases, delay);
 
     var lateCancellation = new Case("DELETE " + DRAIN, delete(DRAIN), drain, DRAIN);
-    play(List.of(lateCancellation), closes);
+    play(List.of(lateCancellation), delay);
     delete(DRAIN).make();
     assertThat(cluster.api(0).persist(DRAIN).json().path("may_go").asBoolean()).isFalse();
     cases.add(lateCancellation);
@@ -144,8 +187,12 @@ class LateCallsTest {
     }
   }
 
-  private static void play(List<Case> cases, boolean closes) throws Exception {
+  private static void play(List<Case> cases, Delay delay) throws Exception {
     cluster.awaitReady(PAUSED);
+    if (delay == Delay.NETWORK) {
+      playHeldBack(cases);
+      return;
+    }
     var sockets = new ArrayList<Socket>();
     Map<String, String> before;
     cluster.node(PAUSED).pause();
@@ -153,14 +200,10 @@ class LateCallsTest {
       var steps = new ArrayList<Callable<JsonNode>>();
       for (Case each : cases) {
         sockets.add(begin(PAUSED, each.late(), false));
-        if (closes) {
+        if (delay == Delay.PAUSE_AND_CLOSE) {
           sockets.getLast().shutdownOutput();
         }
-        steps.add(
-            () -> {
-              each.late().make();
-              return each.later().make();
-            });
+        steps.add(each::moveOn);
       }
       Thread.sleep(500); // The clients' patience.
       for (var step : clients.invokeAll(steps)) {
@@ -176,6 +219,23 @@ class LateCallsTest {
       }
     }
     assertThat(observe(cases)).containsExactlyInAnyOrderEntriesOf(before);
+  }
+
+  private static void playHeldBack(List<Case> cases) throws Exception {
+    String sent = sentNow();
+    cases.forEach(Case::moveOn);
+    Map<String, String> before = observe(cases);
+    for (Case each : cases) {
+      try (Socket socket = begin(0, each.late(), sent, true)) {
+        socket.getInputStream().readAllBytes();
+      }
+    }
+    assertThat(observe(cases)).containsExactlyInAnyOrderEntriesOf(before);
+  }
+
+  private static String sentNow() {
+    String position = get("/v1/cluster/position").make().path("position").asText();
+    return "Cutcheck-Sent-At: " + position + "\r\n";
   }
 
   private static List<Case> runs(String prefix) {
@@ -194,6 +254,10 @@ class LateCallsTest {
             at(run)));
     run = stored(prefix + "-delete", "");
     cases.add(new Case("DELETE /v1/runs/{run}", delete(at(run)), upload(run, ""), at(run)));
+    run = stored(prefix + "-keep", "");
+    cases.add(
+        new Case(
+            "DELETE /v1/runs/{run}", delete(at(run)), put(at(run) + "/pin", ""), at(run), false));
     run = stored(prefix + "-batch", "batch=" + prefix + "-batch");
     cases.add(
         new Case(
@@ -332,6 +396,11 @@ class LateCallsTest {
   }
 
   private static Socket begin(int node, Call call, boolean holdsBody) throws IOException {
+    return begin(node, call, holdsBody ? "Expect: 100-continue\r\n" : "", !holdsBody);
+  }
+
+  private static Socket begin(int node, Call call, String headers, boolean sendsBody)
+      throws IOException {
     var socket = new Socket(cluster.url(node).getHost(), cluster.url(node).getPort());
     socket.setSoTimeout(120_000);
     String head =
@@ -340,9 +409,9 @@ class LateCallsTest {
                 call.method(),
                 call.path(),
                 call.body().length,
-                holdsBody ? "Expect: 100-continue\r\n" : "");
+                headers);
     socket.getOutputStream().write(head.getBytes(UTF_8));
-    socket.getOutputStream().write(holdsBody ? new byte[0] : call.body());
+    socket.getOutputStream().write(sendsBody ? call.body() : new byte[0]);
     return socket;
   }
 

@@ -14,6 +14,24 @@ import java.util.List;
  */
 public record CallArrival(
     long nonce, String catalog, long earliest, long latest, List<Long> answered) {
+  /**
+   * That of a call whose client has asked for the {@link #position} just before sending it. No delay
+   * on the way can make it look any newer.
+   *
+   * @throws NumberFormatException if that is no position
+   */
+  public static CallArrival sentAt(String position, long nonce) {
+    int colon = position.lastIndexOf(':');
+    long transaction = Long.parseLong(position.substring(colon + 1));
+    return new CallArrival(
+        nonce, position.substring(0, Math.max(0, colon)), transaction, transaction, List.of());
+  }
+
+  /** As a client is told it. */
+  public String position() {
+    return catalog + ":" + latest;
+  }
+
   /** The same for a call that may have been waiting since the other's time. */
   public CallArrival orAsEarlyAs(CallArrival other, List<Long> answeredBefore) {
     boolean comparable = other != null && other.catalog.equals(catalog) && other.latest <= latest;

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -18,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -38,6 +40,10 @@ final class RetryingSender implements AutoCloseable {
 
   private static final int MOST_SILENCES = 8;
   private static final Duration LONGEST_CALL = Duration.ofMinutes(30);
+
+  private static final String POSITION = "/v1/cluster/position";
+  private static final Set<Integer> BUSY = Set.of(408, 429, 502, 503, 504);
+  private static final ObjectMapper JSON = new ObjectMapper();
 
   private final List<ServerHealth> servers;
   private final String token;
@@ -102,7 +108,7 @@ final class RetryingSender implements AutoCloseable {
       long pauseMillis = attempt < Math.min(servers.size(), 3) ? 0 : 300;
       try {
         HttpResponse<byte[]> response =
-            exchange(server, allowedSilence(silences), method, path, body, reader);
+            attempt(server, allowedSilence(silences), method, path, body, reader);
         int status = response.statusCode();
 
         if (status < 500 && status != 408 && status != 429) {
@@ -155,7 +161,11 @@ final class RetryingSender implements AutoCloseable {
     return SILENCE.multipliedBy(Math.min(MOST_SILENCES, silences + (servers.size() == 1 ? 2 : 1)));
   }
 
-  private HttpResponse<byte[]> exchange(
+  /**
+   * A call that writes says at which position of the catalog it is sent. If it is held back on its
+   * way, and given up, it then undoes nothing that is done meanwhile. Older nodes tell no position.
+   */
+  private HttpResponse<byte[]> attempt(
       ServerHealth server,
       Duration allowedSilence,
       String method,
@@ -163,10 +173,32 @@ final class RetryingSender implements AutoCloseable {
       BodyPublisher body,
       BodyHandler<byte[]> reader)
       throws IOException, InterruptedException {
-    var request = HttpRequest.newBuilder(server.url().resolve(path)).method(method, body);
-    if (token != null) {
-      request.header("Authorization", "Bearer " + token);
+    var request = request(server, path).method(method, body);
+    if (!method.equals("GET") && path.startsWith("/v1/")) {
+      HttpResponse<byte[]> position =
+          exchange(server, allowedSilence, request(server, POSITION), BodyHandlers.ofByteArray());
+      if (BUSY.contains(position.statusCode())) {
+        return position;
+      }
+      if (position.statusCode() == 200
+          && JSON.readTree(position.body()).path("position").textValue() instanceof String at) {
+        request.header("Cutcheck-Sent-At", at);
+      }
     }
+    return exchange(server, allowedSilence, request, reader);
+  }
+
+  private HttpRequest.Builder request(ServerHealth server, String path) {
+    var request = HttpRequest.newBuilder(server.url().resolve(path));
+    return token == null ? request : request.header("Authorization", "Bearer " + token);
+  }
+
+  private HttpResponse<byte[]> exchange(
+      ServerHealth server,
+      Duration allowedSilence,
+      HttpRequest.Builder request,
+      BodyHandler<byte[]> reader)
+      throws IOException, InterruptedException {
     var answer = http.sendAsync(request.build(), reader);
     try {
       for (Duration waited = LOOK_EVERY;

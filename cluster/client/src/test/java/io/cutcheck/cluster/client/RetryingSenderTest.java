@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,44 @@ class RetryingSenderTest {
       assertThat(sender.send("PUT", "/path", ofString("body")).statusCode()).isEqualTo(201);
     }
     assertThat(received).hasSize(6).containsOnly("PUT /path Bearer secret body");
+  }
+
+  @Test
+  void eachAttemptAtAWriteSaysAtWhichPositionItIsSent() throws Exception {
+    URI server = answering(200);
+    var positions = new AtomicInteger();
+    var stated = new ConcurrentLinkedQueue<String>();
+    servers
+        .getFirst()
+        .createContext(
+            "/v1/",
+            call -> {
+              try (call) {
+                boolean asks = call.getRequestURI().getPath().equals("/v1/cluster/position");
+                if (!asks) {
+                  stated.add(call.getRequestHeaders().getFirst("Cutcheck-Sent-At") + "");
+                }
+                int position = asks ? positions.incrementAndGet() : 0;
+                byte[] body = "{\"position\": \"c:%d\"}".formatted(position).getBytes(UTF_8);
+                boolean fails = asks ? position == 1 : stated.size() == 1;
+                call.getResponseHeaders().add("Retry-After", "0");
+                call.sendResponseHeaders(fails ? 503 : 200, body.length);
+                call.getResponseBody().write(body);
+              }
+            });
+    try (var sender = new RetryingSender(List.of(server), null, null, PATIENT)) {
+      assertThat(sender.send("DELETE", "/v1/runs/r", ofString("")).statusCode()).isEqualTo(200);
+    }
+    assertThat(stated).containsExactly("c:2", "c:3");
+  }
+
+  @Test
+  void aNodeThatTellsNoPositionIsWrittenToAllTheSame() throws Exception {
+    URI server = answering(200);
+    servers.getFirst().createContext("/v1/runs", call -> answer(call, 201));
+    try (var sender = new RetryingSender(List.of(server), null, null, PATIENT)) {
+      assertThat(sender.send("PUT", "/v1/runs/r", ofString("")).statusCode()).isEqualTo(201);
+    }
   }
 
   @Test

@@ -19,10 +19,13 @@ import java.util.concurrent.ThreadLocalRandom;
  * <p>A call may have waited before the node took it up: in the socket of a paused node, or for the
  * catalog. If its client has given up meanwhile, the connection is usually closed, but the close of
  * a client that is cut off never arrives. So this notices when the node has stood still, and dates
- * the calls that may have waited back to where the catalog was before.
+ * the calls that may have waited back to where the catalog was before. That is a guess on the
+ * safe side, and not needed for a client that says at which position it has sent its call.
  */
 public final class ArrivalClock implements AutoCloseable {
   static final Duration TICK = Duration.ofMillis(50);
+
+  private static final String SENT_AT = "Cutcheck-Sent-At";
 
   /** A longer time between two ticks is a pause. */
   private static final Duration PAUSE = Duration.ofMillis(250);
@@ -41,15 +44,19 @@ public final class ArrivalClock implements AutoCloseable {
 
   private record Sighting(long nanos, CallArrival place) {}
 
+  private record EarlySighting(long turn, CallArrival place) {}
+
   private record Answer(long nanos, long call) {}
 
   private final Catalog catalog;
   private final Clock clock;
   private final Deque<Sighting> sightings = new ArrayDeque<>();
+  private final Deque<EarlySighting> early = new ArrayDeque<>();
   private final Deque<Answer> answers = new ArrayDeque<>();
   private final Thread ticker = Thread.ofPlatform().daemon().name("pauses").unstarted(this::watch);
   private long tickedAtNanos;
   private Instant tickedAt;
+  private long turns;
   private int turnsLeft;
   private long caughtUpAtNanos;
 
@@ -69,9 +76,18 @@ public final class ArrivalClock implements AutoCloseable {
 
   /** Takes the call up before the handler reads its body, or anything from the catalog. */
   void handle(HttpCall call, Routes.Handler handler) throws IOException, InterruptedException {
-    CallArrival arrival = arrivalOf(call.beganAtNanos());
+    CallArrival found = arrivalOf(call.beganAtNanos());
+    CallArrival arrival = call.requestHeader(SENT_AT).map(at -> stated(at, found)).orElse(found);
     call.arrived(arrival, catalog.marks(), () -> answered(arrival));
     handler.handle(call);
+  }
+
+  private static CallArrival stated(String position, CallArrival found) {
+    try {
+      return CallArrival.sentAt(position, found.nonce());
+    } catch (NumberFormatException e) {
+      throw new HttpProblem(400, SENT_AT + " must be what GET /v1/cluster/position has answered");
+    }
   }
 
   CallArrival arrivalOf(long beganAtNanos) throws Unavailable {
@@ -88,6 +104,10 @@ public final class ArrivalClock implements AutoCloseable {
     if (turnsLeft > 0) {
       turnsLeft--;
       caughtUpAtNanos = clock.nanoTime();
+    }
+    turns++;
+    while (!early.isEmpty() && turns - early.getLast().turn() >= TURNS_TO_CATCH_UP) {
+      remember(sightings, new Sighting(clock.nanoTime(), early.removeLast().place()));
     }
   }
 
@@ -119,11 +139,17 @@ public final class ArrivalClock implements AutoCloseable {
     return now.orAsEarlyAs(before, answered);
   }
 
-  /** What is seen just after a pause is younger than the calls that are still to be read. */
+  /**
+   * What is seen just after a pause is younger than the calls that are still to be read, so it counts
+   * only once they are. It must count then, or a node that keeps pausing would refuse a call for ever.
+   */
   private synchronized void sighted(CallArrival place) {
     tick();
     if (turnsLeft == 0) {
+      early.clear();
       remember(sightings, new Sighting(clock.nanoTime(), place));
+    } else {
+      remember(early, new EarlySighting(turns, place));
     }
   }
 

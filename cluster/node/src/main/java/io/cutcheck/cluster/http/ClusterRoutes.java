@@ -42,8 +42,15 @@ public record ClusterRoutes(
             call.reply(
                 200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape().getBytes(UTF_8)));
     routes.get("/v1/cluster", this::cluster);
+    routes.get("/v1/cluster/position", this::position);
     routes.peer("GET", "/peer/status", call -> call.reply(200, status.get()));
     routes.peer("POST", "/peer/survey", this::survey);
+  }
+
+  private void position(HttpCall call) throws IOException {
+    catalog.catchUp();
+    call.header("Cache-Control", "no-store")
+        .reply(200, Map.of("position", catalog.marks().arrival(0).position()));
   }
 
   private void ready(HttpCall call) throws IOException {

@@ -50,6 +50,31 @@ class ArrivalClockTest {
         });
   }
 
+  @Test
+  void aNodeThatKeepsPausingDoesNotDateCallsBackEverFurther() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Clock clock = cluster.clock();
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          try (var arrivals = new ArrivalClock(catalog, clock)) {
+            run(arrivals, clock);
+            arrivals.look();
+            long first = arrivals.arrivalOf(clock.nanoTime()).latest();
+            for (int turn = 1; turn <= 25; turn++) {
+              clock.sleep(Duration.ofMillis(300));
+              arrivals.turn();
+              arrivals.look();
+              clock.sleep(Duration.ofMillis(1));
+              assertThat(arrivals.arrivalOf(clock.nanoTime()).earliest() >= first)
+                  .as("after %d turns", turn)
+                  .isEqualTo(turn > 20);
+            }
+          }
+        });
+  }
+
   /** For two seconds, without a pause. */
   private static void run(ArrivalClock arrivals, Clock clock) throws InterruptedException {
     for (int tick = 0; tick < 40; tick++) {

@@ -50,6 +50,9 @@ record DiskRebuildSource(
   @Override
   public Optional<RunManifest> inspectUndescribed(String run, RunImporter.TraceInspector inspector)
       throws IOException {
+    if (disk.unacknowledged().contains(run)) {
+      return Optional.empty();
+    }
     var files = new ArrayList<Blob>();
     if (disk.manifests().read(run).isEmpty()) {
       files.addAll(disk.replicas().files(run));

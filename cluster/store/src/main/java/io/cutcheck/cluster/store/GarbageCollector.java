@@ -33,6 +33,7 @@ final class GarbageCollector {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
 
   private final Catalog catalog;
+  private final NodeDisk disk;
   private final LocalReplicas replicas;
   private final ManifestFolder manifests;
   private final SetAsideFolder setAside;
@@ -41,6 +42,7 @@ final class GarbageCollector {
 
   GarbageCollector(Catalog catalog, NodeDisk disk, String self) {
     this.catalog = catalog;
+    this.disk = disk;
     this.replicas = disk.replicas();
     this.manifests = disk.manifests();
     this.setAside = disk.setAside();
@@ -159,6 +161,7 @@ final class GarbageCollector {
         lock.unlock();
       }
     }
+    disk.sweepUnacknowledged();
   }
 
   private void sweepSetAside(String run, RetentionPolicy retention) throws IOException {

@@ -13,9 +13,11 @@ import java.util.stream.Stream;
 /** The manifests of this node's runs, as {@code manifests/RUN}. */
 final class ManifestFolder {
   private final Path folder;
+  private final UnacknowledgedFolder unacknowledged;
   private final List<ReentrantLock> locks = Stream.generate(ReentrantLock::new).limit(256).toList();
 
-  ManifestFolder(Path store) throws IOException {
+  ManifestFolder(Path store, UnacknowledgedFolder unacknowledged) throws IOException {
+    this.unacknowledged = unacknowledged;
     folder = Files.createDirectories(store.resolve("manifests"));
     DurableFiles.sync(store);
   }
@@ -43,6 +45,7 @@ final class ManifestFolder {
 
   void write(RunManifest manifest) throws IOException {
     DurableFiles.write(file(manifest.run()), manifest);
+    unacknowledged.remove(manifest.run());
   }
 
   /**

@@ -32,6 +32,7 @@ public final class ReplicaFetcher {
    * @param thorough whether files that it has already must be read through and synced
    * @param paced whether missing files can wait, and are copied within the {@link RepairThrottle}
    * @param replyTo the caller's name in the {@link ProtocolLog}, if it writes one
+   * @param firstUpload whether the run has no record yet; older nodes never say so
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Hold(
@@ -40,22 +41,27 @@ public final class ReplicaFetcher {
       List<String> nodes,
       boolean thorough,
       boolean paced,
-      String replyTo) {
+      String replyTo,
+      boolean firstUpload) {
     public Hold {
       NameRule.require(run);
     }
 
     /** A request from this node. */
     public Hold(String run, List<Blob> files, List<String> nodes, boolean thorough) {
-      this(run, files, nodes, thorough, false, ProtocolLog.address());
+      this(run, files, nodes, thorough, false, ProtocolLog.address(), false);
     }
 
     Hold pacedIf(boolean canWait) {
-      return new Hold(run, files, nodes, thorough, canWait, replyTo);
+      return new Hold(run, files, nodes, thorough, canWait, replyTo, firstUpload);
     }
 
     Hold byName() {
-      return new Hold(run, files, nodes, false);
+      return new Hold(run, files, nodes, false, false, ProtocolLog.address(), firstUpload);
+    }
+
+    Hold ofFirstUpload() {
+      return new Hold(run, files, nodes, thorough, paced, replyTo, true);
     }
   }
 
@@ -80,6 +86,7 @@ public final class ReplicaFetcher {
     T take(InputStream in) throws IOException;
   }
 
+  private final NodeDisk folders;
   private final LocalReplicas disk;
   private final SetAsideFolder setAside;
   private final ScratchFolder scratch;
@@ -92,6 +99,7 @@ public final class ReplicaFetcher {
       NodeDisk disk, ScratchFolder scratch, Peers peers, RepairThrottle throttle, Clock clock) {
     this.throttle = throttle;
     this.clock = clock;
+    this.folders = disk;
     this.disk = disk.replicas();
     this.setAside = disk.setAside();
     this.scratch = scratch;
@@ -108,6 +116,11 @@ public final class ReplicaFetcher {
    * can be computed again, so one that can't be had must not keep a trace from being repaired.
    */
   Held hold(Hold request) throws IOException, InterruptedException {
+    if (!request.firstUpload()) {
+      folders.unacknowledged().remove(request.run());
+    } else if (lacksAny(request)) {
+      folders.expectFirstUpload(request.run());
+    }
     hold(request, request.files().getFirst());
     var missing = new ArrayList<Blob>();
     for (Blob blob : request.files().subList(1, request.files().size())) {

@@ -199,6 +199,7 @@ public final class ReplicatedStore implements RunStore {
       throw new Unavailable("this node is draining");
     }
     terms.refresh();
+    folders.expectFirstUpload(run);
     disk.keep(run, trace);
     CrashPoint.UPLOAD_KEPT.reach();
     return replicator.place(run, trace.blob(), hasBytes, draining);

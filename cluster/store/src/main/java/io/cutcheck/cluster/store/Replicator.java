@@ -102,7 +102,7 @@ public final class Replicator {
             peers, run, List.copyOf(nodes), Set.copyOf(spared.asMap().keySet())));
     nodes.removeIf(node -> draining.contains(node.id()));
     List<String> first = nodes.stream().limit(wanted()).map(Member::id).toList();
-    var request = new Hold(run, List.of(trace), first, true);
+    var request = new Hold(run, List.of(trace), first, true).ofFirstUpload();
     List<Member> staying =
         peers.workers().stream().filter(node -> !draining.contains(node.id())).toList();
     return gather(request, nodes, staying, true).stream()

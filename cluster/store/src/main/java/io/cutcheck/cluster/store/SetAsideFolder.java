@@ -25,7 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Files that the catalog neither names nor remembers deleting, as {@code set-aside/RUN/HASH}. With
  * a manifest beside them, they were acknowledged and the catalog has lost them. Without one they
- * are most likely an abandoned upload. A rebuild adopts both.
+ * are most likely an abandoned upload. A rebuild adopts both, unless the {@link
+ * UnacknowledgedFolder} knows that they are.
  *
  * <p>Callers that change a run's folder hold its lock in the {@link ManifestFolder}.
  */
