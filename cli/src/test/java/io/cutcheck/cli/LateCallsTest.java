@@ -128,6 +128,7 @@ class LateCallsTest {
       // It may have lost its session, which is another reason.
       assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).doesNotContain("undo");
     }
+    cluster.awaitReady(PAUSED);
   }
 
   @Test
