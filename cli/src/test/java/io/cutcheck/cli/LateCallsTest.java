@@ -406,11 +406,7 @@ class LateCallsTest {
     socket.setSoTimeout(120_000);
     String head =
         "%s %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: %d\r\n%s\r\n"
-            .formatted(
-                call.method(),
-                call.path(),
-                call.body().length,
-                headers);
+            .formatted(call.method(), call.path(), call.body().length, headers);
     socket.getOutputStream().write(head.getBytes(UTF_8));
     socket.getOutputStream().write(sendsBody ? call.body() : new byte[0]);
     return socket;

@@ -61,7 +61,8 @@ final class DataFolder {
     if (!has(store, "catalog-[0-9a-f-]{36}")
         && anyFile(store.resolve("runs"), file -> Blob.isHash(file.getFileName().toString()))
             .isEmpty()) {
-      for (String part : List.of("runs", "manifests", "set-aside", "unacknowledged", "shared-records")) {
+      for (String part :
+          List.of("runs", "manifests", "set-aside", "unacknowledged", "shared-records")) {
         anyFile(store.resolve(part), _ -> true).ifPresent(found::add);
       }
     }

@@ -15,8 +15,8 @@ import java.util.List;
 public record CallArrival(
     long nonce, String catalog, long earliest, long latest, List<Long> answered) {
   /**
-   * That of a call whose client has asked for the {@link #position} just before sending it. No delay
-   * on the way can make it look any newer.
+   * That of a call whose client has asked for the {@link #position} just before sending it. No
+   * delay on the way can make it look any newer.
    *
    * @throws NumberFormatException if that is no position
    */

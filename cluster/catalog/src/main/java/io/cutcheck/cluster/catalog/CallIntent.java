@@ -64,7 +64,8 @@ public record CallIntent(
   }
 
   public static CallIntent deleteRun(String run) {
-    return new CallIntent(List.of(deletionOf(run)), List.of(mark(STORED, RUN, run), pinMark(run, true)));
+    return new CallIntent(
+        List.of(deletionOf(run)), List.of(mark(STORED, RUN, run), pinMark(run, true)));
   }
 
   /** The deletion of all that a batch has besides its runs. */

@@ -19,8 +19,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * <p>A call may have waited before the node took it up: in the socket of a paused node, or for the
  * catalog. If its client has given up meanwhile, the connection is usually closed, but the close of
  * a client that is cut off never arrives. So this notices when the node has stood still, and dates
- * the calls that may have waited back to where the catalog was before. That is a guess on the
- * safe side, and not needed for a client that says at which position it has sent its call.
+ * the calls that may have waited back to where the catalog was before. That is a guess on the safe
+ * side, and not needed for a client that says at which position it has sent its call.
  */
 public final class ArrivalClock implements AutoCloseable {
   static final Duration TICK = Duration.ofMillis(50);
@@ -140,8 +140,9 @@ public final class ArrivalClock implements AutoCloseable {
   }
 
   /**
-   * What is seen just after a pause is younger than the calls that are still to be read, so it counts
-   * only once they are. It must count then, or a node that keeps pausing would refuse a call for ever.
+   * What is seen just after a pause is younger than the calls that are still to be read, so it
+   * counts only once they are. It must count then, or a node that keeps pausing would refuse a call
+   * for ever.
    */
   private synchronized void sighted(CallArrival place) {
     tick();

@@ -82,7 +82,10 @@ public final class RunImporter {
     throw Catalog.contended(name);
   }
 
-  /** For files from version 1.0, which wrote no manifests, and for uploads to older nodes that were cut short. */
+  /**
+   * For files from version 1.0, which wrote no manifests, and for uploads to older nodes that were
+   * cut short.
+   */
   RebuildReport fromLogsAlone(String run) throws IOException, InterruptedException {
     if (catalog.runs().read(run).exists()
         || catalog.tombstones().containsName(run)
