@@ -13,9 +13,12 @@ import java.util.stream.Collectors;
  * The parameters and definitions of a suite, which all of its files share.
  *
  * @param parameters each is a Long, a Boolean, a String, or a list of one of those
+ * @param traced whether each token keeps the uses that led to it, of which there may be only so
+ *     many; if not, it keeps only the one in its query
  */
-record Definitions(Map<String, Object> parameters, Map<String, Definition> definitions) {
-  static final Definitions NONE = new Definitions(Map.of(), Map.of());
+record Definitions(
+    Map<String, Object> parameters, Map<String, Definition> definitions, boolean traced) {
+  static final Definitions NONE = new Definitions(Map.of(), Map.of(), true);
 
   /**
    * One entry of {@code [define]}.
@@ -93,7 +96,7 @@ record Definitions(Map<String, Object> parameters, Map<String, Definition> defin
   }
 
   /** Checks all that can be checked of them before they are used. */
-  static Definitions of(Map<String, Object> parameters, List<Definition> all) throws SuiteError {
+  static Definitions of(Map<String, Object> parameters, List<Definition> all, boolean traced) throws SuiteError {
     Map<String, Definition> byName = new LinkedHashMap<>();
     for (String name : parameters.keySet()) {
       requireOwnName("params", name);
@@ -109,7 +112,7 @@ record Definitions(Map<String, Object> parameters, Map<String, Definition> defin
             "define: " + Json.quote(name) + " is defined twice; all the files share definitions");
       }
     }
-    Definitions definitions = new Definitions(parameters, byName);
+    Definitions definitions = new Definitions(parameters, byName, traced);
     Map<String, Set<String>> uses = new LinkedHashMap<>();
     for (Definition definition : all) {
       try {

@@ -256,7 +256,7 @@ final class Expander {
 
   private void writeInParentheses(Stretch stretch) {
     // A chain of definitions adds no characters, but each link is kept for the way back.
-    if (++uses > Queries.MAX_LENGTH) {
+    if (isTraced() && ++uses > Queries.MAX_LENGTH) {
       throw SourceMap.errorAt(
           stretch.frame.use().outermost(),
           "this uses definitions and arguments more than " + Queries.MAX_LENGTH + " times");
@@ -353,13 +353,17 @@ final class Expander {
   }
 
   private void append(String token, Place place) {
-    origins.add(new Origin(text.length(), place));
+    origins.add(new Origin(text.length(), isTraced() ? place : place.outermost()));
     text.append(token);
     if (text.length() > Queries.MAX_LENGTH) {
       throw SourceMap.errorAt(
           place.outermost(),
           "this expands to more than " + Queries.MAX_LENGTH + " characters, the most in a query");
     }
+  }
+
+  private boolean isTraced() {
+    return definitions == null || definitions.traced();
   }
 
   private static QueryError error(Stretch stretch, int at, String message) {

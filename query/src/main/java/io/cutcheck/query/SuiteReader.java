@@ -36,6 +36,7 @@ public final class SuiteReader {
   private final Map<Path, Set<Path>> included = new HashMap<>();
 
   private final long mostParts;
+  private final boolean traced;
   private long parts;
   private long length;
   private boolean selfContained = true;
@@ -46,14 +47,27 @@ public final class SuiteReader {
 
   /** A reader that refuses a suite as soon as it has more {@link #parts} than this. */
   public SuiteReader(Suite.Overrides overrides, long mostParts) {
+    this(overrides, mostParts, true);
+  }
+
+  private SuiteReader(Suite.Overrides overrides, long mostParts, boolean traced) {
     this.mostParts = mostParts;
     this.overrides = overrides;
+    this.traced = traced;
+  }
+
+  /**
+   * A reader for a suite that was stored before there were limits on its parts. To stay small, its
+   * errors and warnings point to a query's use of a definition, and not into the definition.
+   */
+  public static SuiteReader beyondLimits() {
+    return new SuiteReader(Suite.Overrides.NONE, Long.MAX_VALUE, false);
   }
 
   /** The suite in a file's text. With a null file, there is nothing for it to include. */
   public Suite read(String toml, Path file) throws SuiteError {
     collect(toml, file, true);
-    Definitions shared = Definitions.of(parameters.resolve(overrides.parameters()), definitions);
+    Definitions shared = Definitions.of(parameters.resolve(overrides.parameters()), definitions, traced);
     if (entries.containsKey("params") && !shared.parameters().isEmpty()
         || entries.containsKey("define") && !definitions.isEmpty()) {
       throw new SuiteError("a question is named like the table [params] or [define]; rename it");

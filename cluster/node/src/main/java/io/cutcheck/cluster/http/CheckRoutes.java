@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** A run's checks against suites, and its ad-hoc queries. */
 public record CheckRoutes(
@@ -86,11 +85,14 @@ public record CheckRoutes(
 
   private Report await(HttpCall call, CheckId id, Duration wait, String what)
       throws IOException, InterruptedException {
-    Optional<Report> report =
-        call.flag("proofs")
-            ? reports.awaitWithProofs(id, wait, call::clientHasGone)
-            : reports.await(id, wait);
-    return report.orElseThrow(() -> HttpProblem.notFound(what));
+    if (!call.flag("proofs")) {
+      return reports.await(id, wait).orElseThrow(() -> HttpProblem.notFound(what));
+    }
+    try (var _ = call.hold(lookup.heldBytes(id))) {
+      return reports
+          .awaitWithProofs(id, wait, call::clientHasGone)
+          .orElseThrow(() -> HttpProblem.notFound(what));
+    }
   }
 
   private static void send(HttpCall call, Json answer) throws IOException {

@@ -56,6 +56,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private CallArrival arrival;
   private MarkTable marks;
   private Runnable onAnswer = () -> {};
+  private Runnable onReplyMade = () -> {};
   private boolean guarded;
 
   HttpCall(Request request, Response response) {
@@ -262,6 +263,7 @@ public final class HttpCall implements PeerEndpoint.Request {
 
   public void reply(int status, String mediaType, byte[] bytes) throws IOException {
     charge(bytes.length);
+    onReplyMade.run();
     start(status, mediaType, bytes.length);
     Content.Sink.write(response, true, ByteBuffer.wrap(bytes));
   }
@@ -293,6 +295,11 @@ public final class HttpCall implements PeerEndpoint.Request {
   /** From now on the body and the answer count against this share, or against none if null. */
   void chargeTo(CallerMemory.Share share) {
     memory = share;
+  }
+
+  /** For what is needed until the answer is in memory and counted, and not while it is sent. */
+  void whenReplyIsMade(Runnable action) {
+    onReplyMade = action;
   }
 
   /** Counts something that the call makes of its body, until the result is closed. */

@@ -10,6 +10,7 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.view.PageAssets;
 import io.cutcheck.view.diagram.DiagramRequest;
 import io.cutcheck.view.diagram.DiagramWindow;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -69,8 +70,8 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
   private void diagram(HttpCall call, CheckId id) throws IOException, InterruptedException {
     DiagramRequest request = request(call);
     RunEntry run = lookup.run(call);
-    AnsweredQuestion asked = answeredQuestion(call, run, id);
-    try {
+    try (var _ = hold(call, id)) {
+      AnsweredQuestion asked = answeredQuestion(call, run, id);
       call.reply(
           200,
           jobs.views()
@@ -89,11 +90,18 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
   private void diagnosis(HttpCall call, CheckId id) throws IOException, InterruptedException {
     boolean withMargin = call.flag("margin");
     RunEntry run = lookup.run(call);
-    AnsweredQuestion asked = answeredQuestion(call, run, id);
-    call.reply(
-        200,
-        jobs.views()
-            .diagnosis(run, asked.question(), asked.verdict(), withMargin, call::clientHasGone));
+    try (var _ = hold(call, id)) {
+      AnsweredQuestion asked = answeredQuestion(call, run, id);
+      call.reply(
+          200,
+          jobs.views()
+              .diagnosis(run, asked.question(), asked.verdict(), withMargin, call::clientHasGone));
+    }
+  }
+
+  /** Of a suite's check, these calls keep one verdict, and share the questions. */
+  private Closeable hold(HttpCall call, CheckId id) throws IOException {
+    return call.hold(id.isAdHoc() ? lookup.heldBytes(id) : 0);
   }
 
   private record AnsweredQuestion(Question question, Verdict verdict) {}

@@ -13,7 +13,7 @@ import java.util.Optional;
 /** Backing the catalog up, and rebuilding it. */
 public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, ScratchFolder scratch) {
   public void addTo(Routes routes) {
-    routes.listing("/v1/cluster/backup", this::backUp);
+    routes.dump("/v1/cluster/backup", this::backUp);
     // Outside /v1, which a node does not serve until it has its catalog.
     routes.add("POST", "/admin/rebuild", Role.ADMIN, this::rebuild);
     PeerRoutes.add(routes, rebuilder.endpoint());

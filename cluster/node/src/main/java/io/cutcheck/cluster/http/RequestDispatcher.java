@@ -21,6 +21,10 @@ import org.slf4j.LoggerFactory;
 final class RequestDispatcher extends Handler.Abstract {
   private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
   private static final int MOST_CLIENT_CALLS = 4096;
+
+  /** The others are kept for uploads, and for whoever may send them. */
+  private static final int MOST_READERS_CALLS = 3072;
+
   private static final int MOST_HEADERS = 100;
 
   /** Checks may use three quarters of the heap. */
@@ -36,6 +40,8 @@ final class RequestDispatcher extends Handler.Abstract {
 
   /** Probes and peers are not counted, so that clients can't crowd them out. */
   private final Semaphore clientCalls = new Semaphore(MOST_CLIENT_CALLS);
+
+  private final Semaphore readersCalls = new Semaphore(MOST_READERS_CALLS);
 
   private final CallerMemory readers = new CallerMemory(BYTES_A_ROLE);
   private final CallerMemory writers = new CallerMemory(BYTES_A_ROLE);
@@ -101,7 +107,11 @@ final class RequestDispatcher extends Handler.Abstract {
     GuardedConnector.trust(request);
     try (CallerMemory.Share share = memoryOf(role).share()) {
       call.chargeTo(share);
-      run(route, call);
+      if (role == Role.READ && isClientCall(route)) {
+        runForReader(route, call);
+      } else {
+        run(route, call);
+      }
     } finally {
       call.chargeTo(null);
       if (role == Role.READ) {
@@ -137,8 +147,23 @@ final class RequestDispatcher extends Handler.Abstract {
     return role;
   }
 
+  private static boolean isClientCall(Route route) {
+    return route.pattern().startsWith("/v1/");
+  }
+
+  private void runForReader(Route route, HttpCall call) throws IOException, InterruptedException {
+    if (!readersCalls.tryAcquire()) {
+      throw new Unavailable("this node has too many calls open that only read");
+    }
+    try {
+      run(route, call);
+    } finally {
+      readersCalls.release();
+    }
+  }
+
   private void run(Route route, HttpCall call) throws IOException, InterruptedException {
-    if (!route.pattern().startsWith("/v1/")) {
+    if (!isClientCall(route)) {
       route.handler().handle(call);
       return;
     }

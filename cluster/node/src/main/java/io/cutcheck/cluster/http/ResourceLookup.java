@@ -2,6 +2,8 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Unavailable;
@@ -157,5 +159,15 @@ public record ResourceLookup(
 
   private static HttpProblem noSuite(String name) {
     return HttpProblem.notFound("suite " + name + "; PUT it to /v1/suites/" + name);
+  }
+
+  /** What a call keeps of a check while it waits for a core: the report, and a query's tree. */
+  long heldBytes(CheckId id) throws Unavailable {
+    CheckRecord check = catalog.checks().read(id).map(CheckEntry::record).orElse(null);
+    if (check == null) {
+      return 0;
+    }
+    return (check.file() == null ? 0 : check.file().bytes())
+        + (check.question() == null ? 0 : AdHocQuestion.treeBytes(check.question()));
   }
 }

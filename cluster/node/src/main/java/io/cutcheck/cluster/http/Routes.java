@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The table of HTTP routes. It is filled before the server starts. */
 public final class Routes {
@@ -26,6 +27,7 @@ public final class Routes {
 
   private final Semaphore listings = new Semaphore(16, true);
   private final Semaphore walks = new Semaphore(8, true);
+  private final Semaphore dumps = new Semaphore(4, true);
   private final List<Route> routes = new ArrayList<>();
   private Handler peerGuard = _ -> {};
 
@@ -53,6 +55,12 @@ public final class Routes {
     fewAtOnce(walks, pattern, handler);
   }
 
+  /** A GET that is made while it is sent, so that a slow client keeps its place. */
+  public void dump(String pattern, Handler handler) {
+    fewAtOnce(dumps, pattern, handler);
+  }
+
+  /** A place is for making the answer. It is free again before the client has taken that. */
   private void fewAtOnce(Semaphore places, String pattern, Handler handler) {
     get(
         pattern,
@@ -60,10 +68,13 @@ public final class Routes {
           if (!places.tryAcquire(LISTING_WAIT_SECONDS, TimeUnit.SECONDS)) {
             throw new Unavailable("this node is making too many listings");
           }
+          var held = new AtomicBoolean(true);
+          Runnable release = () -> places.release(held.getAndSet(false) ? 1 : 0);
+          call.whenReplyIsMade(release);
           try {
             handler.handle(call);
           } finally {
-            places.release();
+            release.run();
           }
         });
   }

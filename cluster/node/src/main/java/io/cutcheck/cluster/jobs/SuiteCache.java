@@ -26,6 +26,9 @@ public final class SuiteCache {
   /** In characters of written text. The heaviest new suite fits. */
   private static final int CACHED_WEIGHT = 5 << 19;
 
+  /** An older suite may be heavier. If it were not kept, each check would hold a copy. */
+  private static final int MOST_WEIGHT = 9 << 18;
+
   /** The name is a suite's, or else the text of an ad-hoc query, which no name can equal. */
   private record Key(long session, String name) {}
 
@@ -86,16 +89,21 @@ public final class SuiteCache {
 
   private static Parsed parse(String text) {
     try {
-      var reader = new SuiteReader(Suite.Overrides.NONE);
-      Suite suite = reader.read(text, null);
-      int expanded = suite.questions().stream().mapToInt(q -> q.query().text().length()).sum();
-      return new Parsed(
-          suite,
-          text.length()
-              + CHARACTERS_A_PART * (int) reader.parts()
-              + expanded / EXPANDED_A_CHARACTER);
-    } catch (SuiteError e) {
-      throw new IllegalStateException("a stored suite no longer parses: " + e.getMessage(), e);
+      return parse(text, new SuiteReader(Suite.Overrides.NONE));
+    } catch (SuiteError beyondLimits) {
+      try {
+        return parse(text, SuiteReader.beyondLimits());
+      } catch (SuiteError e) {
+        throw new IllegalStateException("a stored suite no longer parses: " + e.getMessage(), e);
+      }
     }
+  }
+
+  private static Parsed parse(String text, SuiteReader reader) throws SuiteError {
+    Suite suite = reader.read(text, null);
+    int expanded = suite.questions().stream().mapToInt(q -> q.query().text().length()).sum();
+    long weight =
+        text.length() + CHARACTERS_A_PART * reader.parts() + expanded / EXPANDED_A_CHARACTER;
+    return new Parsed(suite, (int) Math.min(weight, MOST_WEIGHT));
   }
 }

@@ -95,13 +95,15 @@ public final class ReportReader {
       throws IOException, InterruptedException {
     if (wait.isPositive()) {
       int places = placesToWait(id);
-      if (!waits.tryAcquire(places)) {
+      if (waits.tryAcquire(places)) {
+        try {
+          awaitFinal(id, clock.nanoTime() + wait.toNanos());
+        } finally {
+          waits.release(places);
+        }
+      } else if (isOpen(catalog.checks().read(id))) {
+        // Only then, or those who wait would keep everybody else from their finished reports.
         throw new Unavailable("too many calls are waiting on this node");
-      }
-      try {
-        awaitFinal(id, clock.nanoTime() + wait.toNanos());
-      } finally {
-        waits.release(places);
       }
     }
     for (int attempt = 1; ; attempt++) {

@@ -9,6 +9,8 @@ import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.cluster.upload.PeerSelector.Bid;
+import io.cutcheck.cluster.peer.Transport.ErrorReply;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +48,7 @@ public final class UploadForwarder {
   public static final String MEMORY_PATH = "/peer/memory";
 
   private static final int ASKED_FOR_MEMORY = 64;
+  private static final int OLDER_PEERS_TRIED = 4;
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
@@ -125,9 +128,10 @@ public final class UploadForwarder {
   }
 
   /**
-   * The answer of the peer with the most memory, if that is more than this.
+   * The answer of the peer with the most memory, if that is more than this. Those of an earlier
+   * version don't say how much they have, so a few of them are tried too.
    *
-   * @throws Unavailable if that peer can't take the upload now
+   * @throws Unavailable if a peer that might take the upload can't do so now
    */
   Optional<UploadReceipt> passToLarger(
       UploadRequest upload, ReceivedUpload received, long estimate, long memoryBytes)
@@ -138,6 +142,8 @@ public final class UploadForwarder {
     }
     Member largest = null;
     long most = memoryBytes;
+    var older = new ArrayList<Member>();
+    Member silent = null;
     for (var answer : asked.entrySet()) {
       try {
         if (answer.getValue().get() > most) {
@@ -146,10 +152,12 @@ public final class UploadForwarder {
         }
       } catch (ExecutionException e) {
         LOG.debug("{} does not say how much memory it has", answer.getKey().id(), e);
+        if (e.getCause() instanceof IOException failure && ErrorReply.isUnknownCall(failure)) {
+          older.add(answer.getKey());
+        } else {
+          silent = answer.getKey();
+        }
       }
-    }
-    if (largest == null) {
-      return Optional.empty();
     }
     var offer =
         new Offer(
@@ -162,7 +170,20 @@ public final class UploadForwarder {
             false);
     offered.put(uploadId(upload), received.file());
     try {
-      return Optional.of(send(offer, largest));
+      UploadReceipt receipt = largest == null ? null : send(offer, largest);
+      if (receipt != null && !receipt.lacksMemory()) {
+        return Optional.of(receipt);
+      }
+      for (Member peer : older.stream().limit(OLDER_PEERS_TRIED).toList()) {
+        UploadReceipt theirs = send(offer, peer);
+        if (theirs.kind() != UploadReceipt.Kind.REJECTED) {
+          return Optional.of(theirs);
+        }
+      }
+      if (silent != null) {
+        throw new Unavailable(silent.id() + " might take this run, and does not answer");
+      }
+      return Optional.ofNullable(receipt);
     } finally {
       offered.remove(uploadId(upload));
     }

@@ -128,7 +128,8 @@ public final class UploadRouter {
       }
       // That peer may have lower limits, or an earlier version, so this node looks for itself.
       if (receipt.isPresent() && !peers.isWorker()) {
-        return orOfLargerPeer(receipt.get(), upload, received, estimate, 0);
+        // It may not, and asks a peer of its own version instead.
+        return forwarder.passToLarger(upload, received, estimate, 0).orElse(receipt.get());
       }
       admission.awaitRoom(estimate);
     }
@@ -138,21 +139,11 @@ public final class UploadRouter {
       return validateHere(upload, estimate, () -> store.scratch().duplicate(received.hashed()));
     } catch (RejectedRun e) {
       UploadReceipt rejection = UploadReceipt.rejected(upload.run(), e);
-      return orOfLargerPeer(rejection, upload, received, estimate, memoryBytes());
+      // A run is too large for the cluster only if it is for the node with the most memory.
+      return rejection.lacksMemory()
+          ? forwarder.passToLarger(upload, received, estimate, memoryBytes()).orElse(rejection)
+          : rejection;
     }
-  }
-
-  /** A run is too large for the cluster only if it is for the node with the most memory. */
-  private UploadReceipt orOfLargerPeer(
-      UploadReceipt rejection,
-      UploadRequest upload,
-      ReceivedUpload received,
-      long estimate,
-      long memoryBytes)
-      throws IOException, InterruptedException {
-    return rejection.lacksMemory()
-        ? forwarder.passToLarger(upload, received, estimate, memoryBytes).orElse(rejection)
-        : rejection;
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -29,6 +30,28 @@ class SuiteCacheTest {
         .hasMessageContaining("500000 tokens");
     assertThatThrownBy(() -> suites.parseNew(unset + questions(2000, "1", "unset.own = 0")))
         .hasMessageContaining("copies of unset names");
+  }
+
+  @Test
+  void aSuiteThatWasStoredBeforeTheseLimitsIsStillReadAndOnlyOnce() {
+    String suite =
+        "[define]\nd0 = '1'\n"
+            + lines(100, n -> "d%d = 'd%d'".formatted(n + 1, n))
+            + questions(1, "d100+".repeat(3000) + "1", "");
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          catalog.suites().put("old", suite);
+          var suites = new SuiteCache(catalog);
+
+          Suite read = suites.suite("old").orElseThrow();
+
+          assertThat(read.questions().getFirst().query().text())
+              .isEqualTo("possibly " + "1+".repeat(3000) + "1 < 0");
+          assertThat(suites.suite("old")).containsSame(read);
+        });
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
+import io.cutcheck.cluster.upload.UploadReceipt;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
@@ -165,6 +166,11 @@ final class SimulatedNight implements AutoCloseable {
   /** Sends one node a run that is not checked, in the background. It may be refused. */
   Future<Void> storeOn(String id, String run) {
     return worker(id).node().tasks().submit(() -> worker(id).upload(run, null, tar, COPYING));
+  }
+
+  /** The same at once, with that node's answer. */
+  UploadReceipt answerOf(String id, String run) throws IOException, InterruptedException {
+    return worker(id).node().call(() -> worker(id).answer(run, null, tar, COPYING));
   }
 
   /** Gives a node the check of a stored run. */

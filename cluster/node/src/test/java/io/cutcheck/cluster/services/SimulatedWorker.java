@@ -10,6 +10,7 @@ import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ReplicatedStore;
 import io.cutcheck.cluster.store.StoreSettings;
 import io.cutcheck.cluster.upload.StateOnArrival;
+import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.query.Report;
 import io.cutcheck.trace.Limits;
@@ -98,6 +99,13 @@ final class SimulatedWorker {
   /** For one of the node's own threads, as a client's PUT is. The suite may be null. */
   Void upload(String run, String suite, byte[] tar, Duration receiving)
       throws IOException, InterruptedException {
+    answer(run, suite, tar, receiving);
+    return null;
+  }
+
+  /** The same, with what the client is told. */
+  UploadReceipt answer(String run, String suite, byte[] tar, Duration receiving)
+      throws IOException, InterruptedException {
     node.catalog().catchUp();
     CallArrival arrival = node.catalog().marks().arrival(node.tasks().random().nextLong());
     var found = StateOnArrival.read(node.catalog(), run, suite, arrival);
@@ -105,11 +113,10 @@ final class SimulatedWorker {
     long nonce = arrival.nonce();
     try (ReceivedUpload received =
         store.scratch().upload(new ByteArrayInputStream(tar), tar.length)) {
-      services
+      return services
           .uploads()
           .accept(new UploadRequest(run, suite, null, Map.of(), nonce, found, null), received);
     }
-    return null;
   }
 
   /** The same for a client's GET that waits for the final report. */
