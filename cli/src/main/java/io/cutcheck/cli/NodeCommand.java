@@ -109,7 +109,8 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "MIB",
       description =
           "Heap of each ZooKeeper server that the ad-hoc queries of all runs may take,"
-              + " and disk that their checkpoints may, as may those of suites"
+              + " and disk that their checkpoints may, as may those of suites."
+              + " The suites' texts may take as much heap again, and at least 256 MiB"
               + DEFAULT)
   private long querySpaceMib = 256;
 

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.testkit.Eventually;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.ByteArrayOutputStream;
+import java.util.Scanner;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -80,6 +84,35 @@ class GreedyCallersTest {
     assertThat(status(send(put))).isEqualTo(200);
     hangUp();
     Eventually.holds("room again", () -> status(send(get)) == 200);
+  }
+
+  @Test
+  void aCallThatKeepsAStoredQueryWhileItWaitsForACoreIsCounted() throws Exception {
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.ofLogs("run", Map.of("a.jsonl", "{\"set\":{\"x\":1}}\n")), tar);
+    succeed("PUT /v1/runs/run", tar.toString(UTF_8));
+    succeed("PUT /v1/suites/hoarded", "[q]\nquery = 'possibly true'\n#" + "y".repeat(480_000));
+    String query = "{\"query\":\"possibly 1" + "+1".repeat(1500) + "<0\"}";
+    Socket asked = succeed("POST /v1/runs/run/queries?wait=50", query);
+    String path =
+        new Scanner(asked.getInputStream(), UTF_8).findWithinHorizon("/v1/runs/\\S+(?=\r)", 0);
+    String diagnosis = request("GET " + path + "/diagnosis", Role.READ, 0);
+    Eventually.holds("a diagnosis", () -> status(send(diagnosis)) == 200);
+
+    for (int i = 0; i < 30; i++) {
+      send(request("GET /v1/suites/hoarded", Role.READ, 0).repeat(40));
+    }
+
+    Eventually.holds("a refusal", () -> status(send(diagnosis)) == 503);
+    hangUp();
+    Eventually.holds("room again", () -> status(send(diagnosis)) == 200);
+  }
+
+  /** The connection, on which the rest of the answer can be read. */
+  private Socket succeed(String line, String body) throws IOException {
+    String call = request(line, Role.WRITE, body.length()) + body;
+    Eventually.holds(line, () -> status(send(call)) < 300);
+    return open.getLast();
   }
 
   private static String request(String line, Role role, int length) throws IOException {

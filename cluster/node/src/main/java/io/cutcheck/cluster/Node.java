@@ -157,9 +157,11 @@ public final class Node implements AutoCloseable {
 
   private void addRoutes() {
     var sources = new SourceBuckets(s3, settings.s3().sources(), store.scratch());
+    long suiteSpace =
+        Math.max(SuiteVersionTable.LEAST_SPACE_BYTES, settings.jobs().querySpaceBytes());
     var lookup =
         new ResourceLookup(
-            catalog, jobs.suites(), new SuiteVersionTable(catalog), settings.jobs().maxBudget());
+            catalog, jobs.suites(), new SuiteVersionTable(catalog, suiteSpace), settings.jobs().maxBudget());
     new SuiteRoutes(catalog, lookup).addTo(routes);
     new SourceRoutes(sources).addTo(routes);
     var housekeeping = new PinAndDeleteService(catalog, store);

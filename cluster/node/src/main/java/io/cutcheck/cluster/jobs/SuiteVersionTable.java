@@ -23,11 +23,17 @@ public final class SuiteVersionTable {
   private record Index(
       long session, int count, SortedMap<String, List<SuiteVersion>> newestFirst) {}
 
+  /** However little the ad-hoc queries are given. */
+  public static final long LEAST_SPACE_BYTES = 256 << 20;
+
   private final Catalog catalog;
+  private final SuiteQuota quota;
   private volatile Index index = new Index(0, -1, new TreeMap<>());
 
-  public SuiteVersionTable(Catalog catalog) {
+  /** All texts together may take so many bytes. */
+  public SuiteVersionTable(Catalog catalog, long spaceBytes) {
     this.catalog = catalog;
+    this.quota = new SuiteQuota(catalog.suites(), spaceBytes);
   }
 
   /**
@@ -160,6 +166,7 @@ public final class SuiteVersionTable {
   }
 
   private Optional<Stored> store(SuiteVersion version, String text) throws Unavailable {
+    quota.requireRoom(version.storedName(), text);
     return switch (catalog.suites().put(version.storedName(), text)) {
       case CREATED -> Optional.of(new Stored(version, true));
       case SAME -> Optional.of(new Stored(version, false));

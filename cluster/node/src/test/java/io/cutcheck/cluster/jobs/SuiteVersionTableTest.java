@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.common.Unavailable;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -16,7 +18,7 @@ class SuiteVersionTableTest {
         cluster -> {
           Catalog catalog = cluster.start("a", "").catalog();
           catalog.open();
-          var versions = new SuiteVersionTable(catalog);
+          var versions = new SuiteVersionTable(catalog, Long.MAX_VALUE);
           versions.put("nightly", "first");
           SuiteVersion draft = SuiteVersion.draft("nightly", "own");
 
@@ -24,6 +26,29 @@ class SuiteVersionTableTest {
           assertThat(versions.put("nightly@v2@v1", "other")).isEmpty();
           assertThat(catalog.suites().names()).containsExactly("nightly");
           assertThat(versions.draft("nightly", "own").orElseThrow().version()).isEqualTo(draft);
+        });
+  }
+
+  @Test
+  void beyondTheirSpaceNewTextsAreRefusedAndStoredOnesStillServe() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          String text = "x".repeat(40_000);
+          new SuiteVersionTable(catalog, 100_000).put("first", text);
+          var versions = new SuiteVersionTable(catalog, 100_000);
+          versions.put("second", text);
+
+          var refused = assertThatExceptionOfType(Unavailable.class);
+          refused.isThrownBy(() -> versions.put("third", text));
+          refused.isThrownBy(() -> versions.add("first", text + "y"));
+          refused.isThrownBy(() -> versions.draft("first", text + "y"));
+          assertThat(versions.put("first", text)).isPresent();
+          assertThat(versions.add("first", text).created()).isFalse();
+          versions.delete("second");
+          assertThat(versions.meaning("second")).isEmpty();
         });
   }
 }

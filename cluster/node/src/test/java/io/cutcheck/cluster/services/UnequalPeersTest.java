@@ -37,13 +37,10 @@ class UnequalPeersTest {
         cluster -> {
           try (var night = new SimulatedNight(cluster, 3, SimulatedNight.PAYMENTS, 1)) {
             String problems = "[{\"code\":\"malformed\",\"message\":\"a map is no value\"}]";
-            night.answerOf("n0", "to-warm-up-on");
             startOld(cluster, Kind.REJECTED, problems);
-            night.start("cold"); // It passes uploads on until it is warm.
-            if (draining) {
-              night.catalog().draining().update(_ -> Set.of("cold"));
-              cluster.clock().sleep(Duration.ofSeconds(10));
-            }
+            // A node passes uploads on until it has warmed up, which this one never begins.
+            night.startUnready("cold");
+            night.worker("cold").node().peers().setDraining(draining ? Set.of("cold") : Set.of());
 
             assertThat(night.answerOf("cold", "run").kind()).isEqualTo(Kind.CREATED);
             assertThat(offers).hasValue(1);
