@@ -111,8 +111,9 @@ class GreedyCallersTest {
   /** The connection, on which the rest of the answer can be read. */
   private Socket succeed(String line, String body) throws IOException {
     String call = request(line, Role.WRITE, body.length()) + body;
-    Eventually.holds(line, () -> status(send(call)) < 300);
-    return open.getLast();
+    var tries = new ArrayList<Socket>();
+    Eventually.holds(line, () -> tries.add(send(call)) && status(tries.getLast()) < 300);
+    return tries.getLast();
   }
 
   private static String request(String line, Role role, int length) throws IOException {
