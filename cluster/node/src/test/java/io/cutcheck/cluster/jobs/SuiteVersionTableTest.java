@@ -48,7 +48,7 @@ class SuiteVersionTableTest {
           assertThat(versions.put("first", text)).isPresent();
           assertThat(versions.add("first", text).created()).isFalse();
           versions.delete("second");
-          assertThat(versions.meaning("second")).isEmpty();
+          assertThat(versions.current("second")).isEmpty();
         });
   }
 }
