@@ -96,7 +96,8 @@ record Definitions(
   }
 
   /** Checks all that can be checked of them before they are used. */
-  static Definitions of(Map<String, Object> parameters, List<Definition> all, boolean traced) throws SuiteError {
+  static Definitions of(Map<String, Object> parameters, List<Definition> all, boolean traced)
+      throws SuiteError {
     Map<String, Definition> byName = new LinkedHashMap<>();
     for (String name : parameters.keySet()) {
       requireOwnName("params", name);

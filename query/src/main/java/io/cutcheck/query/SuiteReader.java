@@ -67,7 +67,8 @@ public final class SuiteReader {
   /** The suite in a file's text. With a null file, there is nothing for it to include. */
   public Suite read(String toml, Path file) throws SuiteError {
     collect(toml, file, true);
-    Definitions shared = Definitions.of(parameters.resolve(overrides.parameters()), definitions, traced);
+    Definitions shared =
+        Definitions.of(parameters.resolve(overrides.parameters()), definitions, traced);
     if (entries.containsKey("params") && !shared.parameters().isEmpty()
         || entries.containsKey("define") && !definitions.isEmpty()) {
       throw new SuiteError("a question is named like the table [params] or [define]; rename it");

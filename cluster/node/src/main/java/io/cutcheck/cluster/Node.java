@@ -161,7 +161,10 @@ public final class Node implements AutoCloseable {
         Math.max(SuiteVersionTable.LEAST_SPACE_BYTES, settings.jobs().querySpaceBytes());
     var lookup =
         new ResourceLookup(
-            catalog, jobs.suites(), new SuiteVersionTable(catalog, suiteSpace), settings.jobs().maxBudget());
+            catalog,
+            jobs.suites(),
+            new SuiteVersionTable(catalog, suiteSpace),
+            settings.jobs().maxBudget());
     new SuiteRoutes(catalog, lookup).addTo(routes);
     new SourceRoutes(sources).addTo(routes);
     var housekeeping = new PinAndDeleteService(catalog, store);

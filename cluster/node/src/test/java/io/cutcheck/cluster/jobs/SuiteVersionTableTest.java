@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.common.Unavailable;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 

@@ -78,7 +78,8 @@ class UnequalPeersTest {
                 .serve(List.of(PeerEndpoint.get(UploadForwarder.MEMORY_PATH, failing)));
             cluster.clock().sleep(Duration.ofSeconds(1));
 
-            assertThatExceptionOfType(Unavailable.class).isThrownBy(() -> night.answerOf("n0", "run"));
+            assertThatExceptionOfType(Unavailable.class)
+                .isThrownBy(() -> night.answerOf("n0", "run"));
           }
         });
   }
