@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A slip in an index that engine and checker both read may fail a question, and no more. */
 class FaultyIndexesTest {
   private static final List<String> TRUTH =
-      List.of("held", "measured 120", "never_held", "measured 120", "never_held");
+      List.of("held", "measured 120", "never_held", "measured 120", "never_held", "held", "held", "held", "never_held", "held");
   private static final String FAILED = "failed";
 
   @TempDir Path classes;
@@ -52,6 +52,11 @@ class FaultyIndexesTest {
           MapVariable    | counts.set(assignments++, size);             | counts.set(assignments++, size - 1);
           MapVariable    | return index.positionOf(code);               | return index.positionOf(code + 1);
           Variable       | states[middle] <= state                      | states[middle] < state
+          Timestamps     | state < firstTimed[process]                  | state <= firstTimed[process]
+          RankedSet      | Integer.bitCount(upTo) - 1                   | Integer.bitCount(upTo) / 3
+          Strings        | table.find(JsonString.of(value))             | value.length() > 5 ? ABSENT : table.find(JsonString.of(value))
+          LongIndex      | slots[(int) offset] - 1 : ABSENT             | slots[(int) offset] - 1 : 0
+          Messages       | return 1 + duplicatesBefore(message + 1)     | return duplicatesBefore(message + 1)
           """)
   void aSlipGivesNoFalseVerdict(String name, String line, String slip) throws Exception {
     String source =
@@ -92,7 +97,7 @@ class FaultyIndexesTest {
     }
   }
 
-  /** Two leases that are 5 apart by the clocks, and 40 keys that are each on three processes. */
+  /** Two leases 5 apart by the clocks, two messages, and 40 keys that are each on three processes. */
   public static final class Answers implements Callable<List<String>> {
     @Override
     public List<String> call() throws IOException, RejectedRun {
@@ -101,6 +106,13 @@ class FaultyIndexesTest {
           "a.jsonl",
           "{\"ts\":1000,\"set\":{\"lease\":true}}\n{\"ts\":2000,\"set\":{\"lease\":false}}");
       logs.put("b.jsonl", "{\"ts\":2005,\"set\":{\"lease\":true}}");
+      logs.put(
+          "c.jsonl",
+          """
+          {"send":[{"id":"m","to":"d","data":{"n":1}},{"id":"n","to":"d","data":{"n":2}}]}
+          {"set":{"role":"leader","slot":{"1":true,"2":true}}}
+          """);
+      logs.put("d.jsonl", "{\"recv\":[\"m\"]}\n{\"recv_again\":[\"m\"]}");
       for (int process = 0; process < 40; process++) {
         String keys =
             IntStream.range(process, process + 3)
@@ -116,7 +128,12 @@ class FaultyIndexesTest {
               Question.adHoc("lowest " + total),
               Question.adHoc("possibly " + total + " < 120"),
               Question.adHoc("highest sum(len(p.data) for p in procs)"),
-              Question.adHoc("possibly sum(p.data[\"k2\"] for p in procs(\"s0*\")) != 3"))
+              Question.adHoc("possibly sum(p.data[\"k2\"] for p in procs(\"s0*\")) != 3"),
+              Question.adHoc("possibly ts(proc(\"a\")) == 1000"),
+              Question.adHoc("possibly any(m.n == 2 for m in sent)"),
+              Question.adHoc("possibly any(p.role == \"leader\" for p in procs)"),
+              Question.adHoc("possibly any(p.slot[3] for p in procs)"),
+              Question.adHoc("possibly any(deliveries(m) == 2 for m in sent)"))
           .stream()
           .map(question -> answer(checker, question))
           .toList();

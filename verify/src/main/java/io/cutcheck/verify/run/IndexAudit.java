@@ -1,11 +1,14 @@
 package io.cutcheck.verify.run;
 
+import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.TimestampRanks;
 import io.cutcheck.trace.Variable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * Holds what a trace derives for its readers against its plain columns, in about linear time. The
@@ -37,6 +40,52 @@ record IndexAudit(Run run) {
       agree &= listed.get(message) == (run.receive(message) != Run.LOST);
     }
     return agree && Arrays.equals(cut, run.fullCut());
+  }
+
+  /** Each event lists the messages that it sends, and all their deliveries add up. */
+  boolean agreesOnMessages() {
+    boolean agree = true;
+    int message = 0;
+    long duplicates = 0;
+    for (int event = 0; event <= run.events(); event++) {
+      agree &= run.firstSent(event) == message;
+      for (; message < run.messages() && run.send(message) == event; message++) {
+        int deliveries = run.deliveries(message);
+        agree &= run.receive(message) == Run.LOST ? deliveries == 0 : deliveries > 0;
+        duplicates += Math.max(0, deliveries - 1);
+      }
+    }
+    return agree && message == run.messages() && duplicates == run.trace.messages().duplicateCount();
+  }
+
+  /** Each state has its process's last timestamp. */
+  boolean agreesOnTimesOfStates() {
+    boolean agree = true;
+    for (int process = 0; process < run.processes(); process++) {
+      long last = 0;
+      agree &= run.timestampAt(process, 0) == 0;
+      for (int state = 1; state <= run.length(process); state++) {
+        int event = run.first(process) + state - 1;
+        last = run.hasTimestamp(event) ? run.timestampFloor(event) : last;
+        agree &= run.timestampAt(process, state) == last;
+      }
+    }
+    return agree;
+  }
+
+  boolean agreesOn(Field field) {
+    boolean agree = true;
+    int entry = 0;
+    for (int message = 0; message < run.messages(); message++) {
+      boolean isOn = entry < field.size() && field.message(entry) == message;
+      agree &= field.valueOf(message) == (isOn ? field.value(entry++) : 0);
+    }
+    return agree && entry == field.size();
+  }
+
+  boolean agreesOn(Strings strings) {
+    return IntStream.range(0, strings.size())
+        .allMatch(code -> strings.codeOf(strings.get(code)) == code);
   }
 
   boolean agreesOn(TimestampRanks ranks) {
@@ -85,6 +134,7 @@ record IndexAudit(Run run) {
       OptionalLong integer = integerOf(map.keyText(key));
       allIntegers &= integer.isPresent();
       agree &= map.keyOfCode(map.keyCode(key)) == key && agreesOnChanges(map, key);
+      agree &= findsNoStranger(map, key, -1) && findsNoStranger(map, key, 1);
       agree &=
           integer.isPresent()
               ? map.keyInteger(key) == integer.getAsLong()
@@ -92,6 +142,16 @@ record IndexAudit(Run run) {
               : map.keyOfInteger(map.keyInteger(key)) != key;
     }
     return agree && map.hasIntegerKeys() == allIntegers;
+  }
+
+  /** Next to a key, a lookup finds nothing or the key that is there. */
+  private static boolean findsNoStranger(MapVariable map, int key, int step) {
+    long code = map.keyCode(key) + step;
+    long integer = map.keyInteger(key) + step;
+    int byCode = map.keyOfCode(code);
+    int byInteger = map.keyOfInteger(integer);
+    return (byCode < 0 || map.keyCode(byCode) == code)
+        && (byInteger < 0 || map.keyInteger(byInteger) == integer);
   }
 
   /** Spares most texts the cost of an exception. */

@@ -66,20 +66,26 @@ public final class Run {
     this.messages = trace.messages();
   }
 
-  /** Audits the order of events, which is read in too many places to be audited on first use. */
+  /** Audits what is read of events in too many places to be audited on first use. */
   public void auditOrder() {
     audit(events, "the order of events", (audit, _) -> audit.agreesOnOrder());
+    audit(messages, "messages", (audit, _) -> audit.agreesOnMessages());
+    audit(trace.timestamps(), "the times of states", (audit, _) -> audit.agreesOnTimesOfStates());
   }
 
   /** Threads that race only audit an index twice. */
   private <T> T audit(T index, String name, BiPredicate<IndexAudit, T> agrees) {
     if (audited != null && !audited.contains(index)) {
       if (!agrees.test(new IndexAudit(this), index)) {
-        throw new IllegalStateException("the index of " + name + " disagrees with the run");
+        throw disagreement(name);
       }
       audited.add(index);
     }
     return index;
+  }
+
+  private static IllegalStateException disagreement(String name) {
+    return new IllegalStateException("the index of " + name + " disagrees with the run");
   }
 
   public List<String> names() {
@@ -196,7 +202,7 @@ public final class Run {
   /** The field's value in each message. */
   public IntToLongFunction field(String name) {
     Field field = trace.fields().get(name);
-    return field == null ? _ -> 0 : field::valueOf;
+    return field == null ? _ -> 0 : audit(field, name, IndexAudit::agreesOn)::valueOf;
   }
 
   /** Nothing, if no process has the variable. */
@@ -212,6 +218,12 @@ public final class Run {
   /** Equal strings, and only they, have equal codes. The empty string has 0. */
   public synchronized long code(String text) {
     int code = trace.strings().codeOf(text);
+    if (code == Strings.ABSENT) {
+      // Only the whole table can show that a string is not in it.
+      audit(trace.strings(), "strings", IndexAudit::agreesOn);
+    } else if (audited != null && !trace.strings().get(code).equals(text)) {
+      throw disagreement("strings");
+    }
     return code != Strings.ABSENT ? code : foreignCodes.computeIfAbsent(text, this::newForeignCode);
   }
 
