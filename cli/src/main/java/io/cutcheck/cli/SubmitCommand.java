@@ -208,7 +208,7 @@ final class SubmitCommand implements Callable<Integer> {
     }
     for (JsonNode upload : members.path("rejected")) {
       String run = upload.path("run").asText();
-      var rejected = new NamedResult(run, UploadResult.rejected(run, upload.path("problem")));
+      var rejected = new NamedResult(run, UploadResult.refused(run, upload.path("problem")));
       items.add(item(run, Optional.empty(), CompletableFuture.completedFuture(rejected), readers));
     }
     return items;
@@ -254,6 +254,8 @@ final class SubmitCommand implements Callable<Integer> {
     JsonNode json =
         switch (upload) {
           case UploadResult.Rejected rejected -> rejected.report();
+          case UploadResult.Conflict(String message) when runs.isEmpty() ->
+              throw new UsageError(run + ": " + message);
           case UploadResult.Conflict _ ->
               throw new UsageError(run + ": the cluster has other logs under this name");
           case UploadResult.Stored stored ->

@@ -4,7 +4,10 @@ import static io.cutcheck.cli.Ran.cutcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -87,6 +90,55 @@ class BatchGateTest {
 
     assertThat(gate.exit()).isEqualTo(2);
     assertThat(gate.out()).contains("large-b", "large-c", "too_large");
+  }
+
+  @Test
+  void norDoesOneThatLacksLogsWhoseNameWasTaken() throws Exception {
+    Path suite = suite("taken", "x");
+    assertThat(submit(suite, "taken-1", run("taken-a")).exit()).isZero();
+    Path other = run("second/taken-a", "x");
+    assertThat(submit(suite, "taken-1", other).exit()).isEqualTo(2);
+    assertThat(submit(suite, "taken-1", run("taken-a")).exit()).isZero();
+
+    Ran gate = submit(suite, "taken-1");
+    assertThat(gate.exit()).isEqualTo(2);
+    assertThat(gate.err()).contains("the name taken-a has other logs");
+    assertThat(digest("taken-1", GATE).exit()).isEqualTo(2);
+
+    submit(suite, "taken-1", Files.move(other, folder.resolve("taken-b")));
+    assertThat(submit(suite, "taken-1").err()).as("mended").doesNotContain("other logs");
+  }
+
+  @Test
+  void norIfAnotherBatchHasThatName() throws Exception {
+    Path suite = suite("elsewhere", "x");
+    submit(suite, "elsewhere-1", run("elsewhere-a"));
+    submit(suite, "elsewhere-2", run("elsewhere-b"));
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.of(run("elsewhere-a", "y")), tar);
+
+    api.put("/v1/runs/elsewhere-a?batch=elsewhere-2", tar.toByteArray()).is(409);
+    assertThat(submit(suite, "elsewhere-2").exit()).isEqualTo(2);
+
+    api.put("/v1/runs/elsewhere-c?batch=elsewhere-2", tar.toByteArray()).is(201);
+    assertThat(submit(suite, "elsewhere-2").exit()).isZero();
+  }
+
+  @Test
+  void norIfOneOfItsRunsWasRejectedWhenItCameAgain() throws Exception {
+    Path suite = suite("twice", "x");
+    Path run = run("twice-a");
+    assertThat(submit(suite, "twice-1", run).exit()).isZero();
+    Path manifest = run.resolve("manifest.json");
+    Files.writeString(manifest, "{\"processes\":{\"a\":1,\"lost\":4}}");
+    assertThat(submit(suite, "twice-1", run).exit()).isEqualTo(2);
+
+    Ran gate = submit(suite, "twice-1");
+    assertThat(gate.exit()).isEqualTo(2);
+    assertThat(gate.out()).contains("twice-a", "truncated");
+
+    Files.writeString(manifest, "{\"processes\":{\"a\":1}}");
+    assertThat(submit(suite, "twice-1", run, GATE).exit()).as("mended").isZero();
   }
 
   @Test

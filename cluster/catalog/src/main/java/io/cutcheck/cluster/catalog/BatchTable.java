@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Named groups of runs, each with the uploads that were meant for it and were rejected. */
@@ -101,6 +103,35 @@ public final class BatchTable {
         .flatMap(Optional::stream)
         .map(znode -> znode.as(Rejected.class))
         .toList();
+  }
+
+  public boolean has(String batch, String run) throws Unavailable {
+    return znodes.read(CatalogPaths.member(batch, run)).isPresent();
+  }
+
+  /** Mended ones count too. */
+  public boolean hasRejections(String batch) throws Unavailable {
+    return znodes.countChildren(CatalogPaths.rejected(batch)) > 0;
+  }
+
+  /** Of the rejections that the batch has under these names. */
+  public Map<String, Integer> rejectionVersions(String batch, List<String> names)
+      throws Unavailable {
+    var versions = new TreeMap<String, Integer>();
+    for (String name : names) {
+      znodes
+          .read(CatalogPaths.rejected(batch) + "/" + name)
+          .ifPresent(found -> versions.put(name, found.version()));
+    }
+    return versions;
+  }
+
+  /** Forgets each, unless it has happened again since it had that version. */
+  public void forgetRejections(String batch, Map<String, Integer> versions) throws Unavailable {
+    for (var rejection : versions.entrySet()) {
+      String path = CatalogPaths.rejected(batch) + "/" + rejection.getKey();
+      znodes.commit(znodes.delete(path, rejection.getValue()));
+    }
   }
 
   /** Forgets the rejections from before that time, and then the batch if nothing is left of it. */

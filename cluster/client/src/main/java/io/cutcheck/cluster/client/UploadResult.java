@@ -18,7 +18,10 @@ public sealed interface UploadResult {
   }
 
   /** For an earlier upload, of which a batch has kept the first problem. */
-  static UploadResult rejected(String run, JsonNode problem) {
+  static UploadResult refused(String run, JsonNode problem) {
+    if (problem.path("code").asText().equals("name_taken")) {
+      return new Conflict(problem.path("message").asText());
+    }
     ObjectNode report = JsonNodeFactory.instance.objectNode().put("run", run);
     report.putArray("rejected").add(problem);
     return new Rejected(report);

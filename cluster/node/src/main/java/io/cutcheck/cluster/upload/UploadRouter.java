@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.upload;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -19,6 +17,7 @@ import io.cutcheck.trace.RunSource;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -33,6 +32,7 @@ public final class UploadRouter {
   }
 
   private final Catalog catalog;
+  private final BatchRefusals refusals;
   private final Peers peers;
   private final RunStore store;
   private final UploadAdmission admission;
@@ -52,6 +52,7 @@ public final class UploadRouter {
       MeterRegistry metrics,
       BackgroundTasks tasks) {
     this.catalog = catalog;
+    this.refusals = new BatchRefusals(catalog);
     this.peers = peers;
     this.store = store;
     this.admission = admission;
@@ -84,6 +85,9 @@ public final class UploadRouter {
   public UploadReceipt accept(UploadRequest upload, ReceivedUpload received)
       throws IOException, InterruptedException {
     CrashPoint.UPLOAD_RECEIVED.reach();
+    String batch = upload.batch();
+    Map<String, Integer> mended =
+        batch == null ? Map.of() : refusals.mendedBy(upload.run(), batch, received);
     UploadReceipt receipt;
     open.incrementAndGet();
     try {
@@ -96,18 +100,19 @@ public final class UploadRouter {
     String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
     metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
     LOG.info("upload of {}, {} bytes: {}", upload.run(), received.bytes(), outcome);
-    if (receipt.kind() == UploadReceipt.Kind.REJECTED && upload.batch() != null) {
-      recordRejection(upload.run(), upload.batch(), receipt);
+    if (batch != null) {
+      switch (receipt.kind()) {
+        case REJECTED -> refusals.rejected(upload.run(), batch, receipt);
+        case CONFLICT -> refusals.nameTaken(upload.run(), batch, received);
+        case CREATED, SAME -> catalog.batches().forgetRejections(batch, mended);
+      }
     }
     return receipt;
   }
 
   /** Tells the batch, which must not pass without that run. */
   public void recordRejection(String run, String batch, UploadReceipt receipt) throws Unavailable {
-    ObjectNode first = receipt.problems().get(0).deepCopy();
-    first.remove("cycle");
-    first.put("message", "%.300s".formatted(first.path("message").asText()));
-    catalog.batches().reject(batch, new Rejected(run, first, catalog.clock().now()));
+    refusals.rejected(run, batch, receipt);
   }
 
   private UploadReceipt route(UploadRequest upload, ReceivedUpload received)

@@ -1,0 +1,55 @@
+package io.cutcheck.cluster.upload;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells a batch of the uploads that were meant for it and were refused, since it must not pass
+ * without them. A rejection counts as mended while the batch has a run of its name. So where that
+ * name is taken already, it goes by one that no run can have, and the upload that mends it removes
+ * it.
+ */
+record BatchRefusals(Catalog catalog) {
+  private static final int HASH_DIGITS = 16;
+
+  void rejected(String run, String batch, UploadReceipt receipt) throws Unavailable {
+    ObjectNode first = receipt.problems().get(0).deepCopy();
+    first.remove("cycle");
+    first.put("message", "%.300s".formatted(first.path("message").asText()));
+    add(batch, catalog.batches().has(batch, run) ? sentAgain(run) : run, first);
+  }
+
+  void nameTaken(String run, String batch, ReceivedUpload received) throws IOException {
+    String message =
+        "the name %s has other logs; upload this same tar under another name, or delete the batch";
+    ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "name_taken");
+    add(batch, otherLogs(received), problem.put("message", message.formatted(run)));
+  }
+
+  /** The refusals that this upload mends if it is stored, each with its version. */
+  Map<String, Integer> mendedBy(String run, String batch, ReceivedUpload received)
+      throws IOException {
+    return catalog.batches().hasRejections(batch)
+        ? catalog.batches().rejectionVersions(batch, List.of(sentAgain(run), otherLogs(received)))
+        : Map.of();
+  }
+
+  private void add(String batch, String name, ObjectNode problem) throws Unavailable {
+    catalog.batches().reject(batch, new Rejected(name, problem, catalog.clock().now()));
+  }
+
+  private static String sentAgain(String run) {
+    return run + "+again";
+  }
+
+  private static String otherLogs(ReceivedUpload received) throws IOException {
+    return "logs+" + received.hashed().blob().hash().substring(0, HASH_DIGITS);
+  }
+}
