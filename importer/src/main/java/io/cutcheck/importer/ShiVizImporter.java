@@ -102,7 +102,7 @@ public final class ShiVizImporter {
 
   /**
    * An event's text may look like a delimiter. But a pattern of several lines may also run over a
-   * true one, which shows in that a host then counts from the start again.
+   * true one, which shows in that the match has no clock, or a host then counts from the start again.
    */
   private List<MatchResult> delimiters(JavaScriptPattern delimiter) throws ImportException {
     List<MatchResult> delimiters = new ArrayList<>();
@@ -117,16 +117,24 @@ public final class ShiVizImporter {
       for (; hasEvent && event.end() <= found.start(); hasEvent = event.find()) {
         hosts.add(pattern.group(event, "host"));
       }
-      boolean isInEvent = hasEvent && event.start() < found.end();
+      boolean isInEvent = hasEvent && event.start() < found.end() && hasClock(event);
       if (isInEvent && event.start() < found.start()) {
         hosts.add(pattern.group(event, "host"));
       }
       if (!isInEvent || beginsAgain(found.end(), end, hosts)) {
         delimiters.add(found);
         hosts.clear();
+        if (hasEvent && event.start() < found.end()) {
+          hasEvent = event.region(found.end(), text.length()).find();
+        }
       }
     }
     return delimiters;
+  }
+
+  private boolean hasClock(MatchResult event) {
+    String clock = pattern.group(event, "clock");
+    return clock != null && LIKE_A_CLOCK.matcher(clock).find();
   }
 
   private boolean beginsAgain(int start, int end, Set<String> hosts) throws ImportException {

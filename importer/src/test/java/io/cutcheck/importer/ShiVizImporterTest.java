@@ -144,7 +144,6 @@ class ShiVizImporterTest {
     assertThat(new JavaScriptPattern(pattern).matcher(text).matches()).isTrue();
   }
 
-  /** Each event's line, with a vector clock worked out from the trace's messages. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -171,6 +170,15 @@ class ShiVizImporterTest {
     assertThat(read(log.replace("=== enter ===", "enter"), severalLines).runs()).hasSize(2);
   }
 
+  @Test
+  void aLoosePatternThatRunsOverADelimiterDoesNotHideIt() throws Exception {
+    String execution = "1 read x\na {\"a\":1}\n2 write x\na {\"a\":2}\n";
+    String log = "=== one ===\n" + execution + "=== two ===\n" + execution;
+    String loose = "(?<timestamp>\\d*) (?<event>.*)\\n(?<host>\\w*) (?<clock>.*)";
+    assertThat(read(log, loose).runs()).hasSize(2);
+  }
+
+  /** Each event's line, with a vector clock worked out from the trace's messages. */
   private static List<String> linesOf(Trace trace) {
     Events events = trace.events();
     Messages messages = trace.messages();
