@@ -16,9 +16,15 @@ where its answer changes. A disagreement fails the question. `verify`'s own audi
 
 ## Test
 
-`FaultyIndexesTest` compiles six slips into the trace, and allows only the truth or `failed`.
+`FaultyIndexesTest` compiles eleven slips into the trace, and allows only the truth or `failed`.
 
 ## Cost
 
 Two full-size payments runs, one healthy and one with every bug, took 24.0 s of one core for 22.2 s (medians of three, alternately; 23.3 to 24.2
 against 21.1 to 23.1). That includes the exact warnings and the launcher's trial start. Statuses, witnesses and certificates were the same.
+
+## Review
+
+Five more slips were planted. Three gave false verdicts: in the table of strings, in the lookup of a key that is absent, and in a message's deliveries.
+Those indexes are now audited too, as are fields, each event's sends and each state's time. A query that names a string which the run lacks costs one pass
+over the run's strings; none of this was timed. Runs with halves of surrogate pairs, odd keys, huge timestamps or no events pass the audit.

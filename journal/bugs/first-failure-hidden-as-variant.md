@@ -28,3 +28,8 @@ Each question can raise one more false alarm, on the night when a known bug firs
 | --- | --- | --- | --- |
 | one bug a run | 0 | 6 | 2 of 2 |
 | all three bugs in every run | 1 | 5 | 2 of 4 |
+
+## Review
+
+On a live mixed cluster, a question that a recheck added to a batch that had passed was new, and so was one in a later batch. A night that is compared with itself by `--since` passes.
+The changed test is as strict for what it is about: its old first night was the bug, and two new tests hold the opposite.

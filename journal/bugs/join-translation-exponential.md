@@ -20,3 +20,7 @@ so they can't multiply from level to level. Otherwise it is evaluated as written
 ## Cost
 
 A larger nest is no longer turned into a join of its members.
+
+## Review
+
+Sums of 23 extremes or `abs`, and six kinds of arithmetic nested 14 and 22 deep, ended within seconds under a budget of 0.

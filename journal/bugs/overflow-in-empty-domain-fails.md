@@ -19,3 +19,7 @@ The evaluator takes such an aggregate for its constant.
 ## Cost
 
 None.
+
+## Review
+
+Six more queries over `received` and `pairs`, with peaks and `definitely` among them, were decided and confirmed. A glob that matches nothing is `invalid`.

@@ -19,3 +19,7 @@ At most 256 changed keys of a map become facts, and facts are grouped in one pas
 ## Cost
 
 Of more changed keys than that, a reason chooses among the first.
+
+## Review
+
+An event with 20,000 messages, a run with 200,000 duplicates, and three other questions about an emptied map each had their verdict within 3 s.

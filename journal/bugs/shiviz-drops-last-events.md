@@ -20,3 +20,9 @@ unless a host counts from the start again after it.
 ## Cost
 
 More skipped JSON that begins with a count is taken for a clock, and stops the import.
+
+## Review
+
+The five real logs, alone and doubled with delimiters, were imported by this version and by 54240ace. The fix had broken one: a loose pattern matched from
+inside a delimiter, which was then taken for an event's text, and the import stopped. A match now hides a delimiter only if it has a clock
+(`aLoosePatternThatRunsOverADelimiterDoesNotHideIt`), and all give the same runs as before.

@@ -20,3 +20,7 @@ With `--proofs` the tuple is written under `bindings`, and tried first. A witnes
 ## Cost
 
 A new key in reports with proofs. A true report without proofs may exit 3 where it exited 0, and a hard witness is tried for longer.
+
+## Review
+
+False witnesses of five queries (messages, histories, events, keys, a peak) were refused with their own bindings, and with four kinds of forged ones.

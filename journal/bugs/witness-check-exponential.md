@@ -19,3 +19,7 @@ It does not split one whose filters have another that could be split, so no part
 ## Cost
 
 The outer aggregate of such a pair can't look up the equalities of each part.
+
+## Review
+
+Ten other kinds of condition, nested 14 and 22 deep in filters and bodies, ended within seconds under a budget of 0.
