@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 /** Named groups of runs, each with the uploads that were meant for it and were rejected. */
 public final class BatchTable {
   private static final int MAX_REJECTED = 25_000;
+  private static final int MOST_COPIED_AT_ONCE = 10;
 
   /** A batch at a glance. */
   public record Batch(String name, String created, int runs, int rejected) {}
@@ -23,8 +24,10 @@ public final class BatchTable {
   public record Rejected(String run, JsonNode problem, long clock) {}
 
   private final Znodes znodes;
+  private final List<CatalogListener> listeners;
 
-  BatchTable(Znodes znodes) {
+  BatchTable(Znodes znodes, List<CatalogListener> listeners) {
+    this.listeners = listeners;
     this.znodes = znodes;
   }
 
@@ -91,6 +94,25 @@ public final class BatchTable {
     if (znodes.countChildren(CatalogPaths.rejected(batch)) < MAX_REJECTED
         && !znodes.commit(znodes.create(path, rejected))) {
       znodes.commit(znodes.set(path, rejected, -1));
+    }
+  }
+
+  /**
+   * The same, and waits for a copy outside the catalog, so that a rebuilt batch does not pass. That
+   * is dear, and a batch with many rejections fails by its first ones.
+   */
+  public void rejectAndCopy(String batch, Rejected rejected) throws Unavailable {
+    int before = znodes.countChildren(CatalogPaths.rejected(batch));
+    reject(batch, rejected);
+    if (before < MOST_COPIED_AT_ONCE && znodes.countChildren(CatalogPaths.rejected(batch)) > before) {
+      try {
+        for (CatalogListener listener : listeners) {
+          listener.sharedChanged(SharedRecords.none());
+        }
+      } catch (Unavailable _) {
+        // The client must still hear why its logs were refused. A copy follows in the background.
+        listeners.forEach(CatalogListener::suitesChanged);
+      }
     }
   }
 

@@ -42,7 +42,7 @@ public final class Catalog {
     runs = new RunTable(znodes, checks, tombstones, listeners);
     queues = new QueueTable(znodes);
     suites = new SuiteTable(znodes, listeners);
-    batches = new BatchTable(znodes);
+    batches = new BatchTable(znodes, listeners);
   }
 
   /** Lays out a new catalog if there is none, and returns the id that tells it from any other. */

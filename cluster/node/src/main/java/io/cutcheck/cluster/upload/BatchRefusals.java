@@ -42,7 +42,7 @@ record BatchRefusals(Catalog catalog) {
   }
 
   private void add(String batch, String name, ObjectNode problem) throws Unavailable {
-    catalog.batches().reject(batch, new Rejected(name, problem, catalog.clock().now()));
+    catalog.batches().rejectAndCopy(batch, new Rejected(name, problem, catalog.clock().now()));
   }
 
   private static String sentAgain(String run) {

@@ -52,6 +52,33 @@ class SharedRecordsAfterLossTest {
 
   @ParameterizedTest
   @EnumSource
+  void soDoesABatchsRejection(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          history.sleep(5);
+          SimulatedNode node = history.cluster().node("n2");
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), 0);
+          node.call(
+              () -> {
+                node.catalog().batches().rejectAndCopy("night", rejected);
+                return null;
+              });
+          node.kill();
+          history.stores().wipe("n2");
+          history.cluster().zooKeeper().restore(0);
+          history.stores().start("n2");
+          history.sleep(3);
+          history.rebuild();
+
+          assertThat(history.catalog().batches().rejected("night", List.of())).hasSize(1);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void whatARestoreHasLostWaitsForALateRebuild(Medium medium) {
     Histories.play(
         medium,
