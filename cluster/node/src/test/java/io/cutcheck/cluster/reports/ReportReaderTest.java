@@ -31,8 +31,8 @@ class ReportReaderTest {
   @Test
   void aRunIsNotMixedWithTheCheckOfItsSuccessor(@TempDir Path folder) throws Exception {
     try (var node = LoneStore.start(folder)) {
-      node.catalog().suites().put(ID.name(), "[q]\nquery = 'possibly true'");
       node.store().bind();
+      node.catalog().suites().put(ID.name(), "[q]\nquery = 'possibly true'");
       store(node, 1);
       ZnodeTree tree = node.coordination().tree();
       var replaced = new AtomicBoolean();
