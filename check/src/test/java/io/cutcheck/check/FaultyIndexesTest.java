@@ -31,7 +31,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A slip in an index that engine and checker both read may fail a question, and no more. */
 class FaultyIndexesTest {
   private static final List<String> TRUTH =
-      List.of("held", "measured 120", "never_held", "measured 120", "never_held", "held", "held", "held", "never_held", "held");
+      List.of(
+          "held",
+          "measured 120",
+          "never_held",
+          "measured 120",
+          "never_held",
+          "held",
+          "held",
+          "held",
+          "never_held",
+          "held");
   private static final String FAILED = "failed";
 
   @TempDir Path classes;
@@ -97,7 +107,9 @@ class FaultyIndexesTest {
     }
   }
 
-  /** Two leases 5 apart by the clocks, two messages, and 40 keys that are each on three processes. */
+  /**
+   * Two leases 5 apart by the clocks, two messages, and 40 keys that are each on three processes.
+   */
   public static final class Answers implements Callable<List<String>> {
     @Override
     public List<String> call() throws IOException, RejectedRun {

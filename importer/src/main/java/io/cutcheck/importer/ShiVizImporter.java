@@ -102,7 +102,8 @@ public final class ShiVizImporter {
 
   /**
    * An event's text may look like a delimiter. But a pattern of several lines may also run over a
-   * true one, which shows in that the match has no clock, or a host then counts from the start again.
+   * true one, which shows in that the match has no clock, or a host then counts from the start
+   * again.
    */
   private List<MatchResult> delimiters(JavaScriptPattern delimiter) throws ImportException {
     List<MatchResult> delimiters = new ArrayList<>();

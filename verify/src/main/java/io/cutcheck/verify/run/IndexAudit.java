@@ -55,7 +55,9 @@ record IndexAudit(Run run) {
         duplicates += Math.max(0, deliveries - 1);
       }
     }
-    return agree && message == run.messages() && duplicates == run.trace.messages().duplicateCount();
+    return agree
+        && message == run.messages()
+        && duplicates == run.trace.messages().duplicateCount();
   }
 
   /** Each state has its process's last timestamp. */

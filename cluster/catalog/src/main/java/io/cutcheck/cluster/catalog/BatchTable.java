@@ -104,7 +104,8 @@ public final class BatchTable {
   public void rejectAndCopy(String batch, Rejected rejected) throws Unavailable {
     int before = znodes.countChildren(CatalogPaths.rejected(batch));
     reject(batch, rejected);
-    if (before < MOST_COPIED_AT_ONCE && znodes.countChildren(CatalogPaths.rejected(batch)) > before) {
+    if (before < MOST_COPIED_AT_ONCE
+        && znodes.countChildren(CatalogPaths.rejected(batch)) > before) {
       try {
         for (CatalogListener listener : listeners) {
           listener.sharedChanged(SharedRecords.none());
