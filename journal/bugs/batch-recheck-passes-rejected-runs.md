@@ -28,7 +28,7 @@ A batch's first ten rejections are copied outside the catalog before they are an
 `submit --fail-on-new` asks for a digest even if its runs all pass. So it now exits 1, 2 or 3 for the batch's other runs, as it did already beside a known
 failure: 3 if they are still running, or were asked another suite only. Jobs that share a batch should gate once, at the end.
 
-An upload to a batch reads one more znode; if the batch has rejections, two more, and its tar is hashed once more. Each of its first ten rejections waits for a copy of the shared records. Neither was timed. A night that is run again
+An upload to a batch reads one more znode; if the batch has rejections, two more, and its tar is hashed once more. Each of its first ten rejections waits for two disks or the bucket. Neither was timed. A night that is run again
 under its old batch name, with other logs, keeps that batch from passing until it is deleted. An older node neither records nor removes the two new kinds.
 
 ## Review

@@ -99,7 +99,7 @@ public final class BatchTable {
 
   /**
    * The same, and waits for a copy outside the catalog, so that a rebuilt batch does not pass. That
-   * is dear, and a batch with many rejections fails by its first ones.
+   * takes two disks, and a batch with many rejections fails by its first ones.
    */
   public void rejectAndCopy(String batch, Rejected rejected) throws Unavailable {
     int before = znodes.countChildren(CatalogPaths.rejected(batch));
@@ -108,7 +108,7 @@ public final class BatchTable {
         && znodes.countChildren(CatalogPaths.rejected(batch)) > before) {
       try {
         for (CatalogListener listener : listeners) {
-          listener.sharedChanged(SharedRecords.none());
+          listener.sharedChanged(SharedRecords.ofRejection(batch, rejected));
         }
       } catch (Unavailable _) {
         // The client must still hear why its logs were refused. A copy follows in the background.

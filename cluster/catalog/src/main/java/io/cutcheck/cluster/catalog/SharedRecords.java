@@ -35,6 +35,11 @@ public record SharedRecords(
         new TreeMap<>(), new TreeMap<>(), new TreeMap<>(Map.of(key, version)), null, null);
   }
 
+  static SharedRecords ofRejection(String batch, BatchTable.Rejected upload) {
+    return new SharedRecords(
+        new TreeMap<>(), new TreeMap<>(Map.of(batch, List.of(upload))), null, null, null);
+  }
+
   static SharedRecords ofSuite(String name, String text) {
     return new SharedRecords(new TreeMap<>(Map.of(name, text)), new TreeMap<>(), null, null, null);
   }
@@ -59,12 +64,13 @@ public record SharedRecords(
     return new SharedRecords(texts, rejected, bindings, all, started);
   }
 
-  /** These records, with one suite, issue or binding that has just been written. */
+  /** These records, with one suite, issue, binding or rejection that has just been written. */
   public SharedRecords with(SharedRecords change) {
     SharedRecords lasting = change.withLastingOf(this);
     var bound = new TreeMap<>(bindings);
     bound.putAll(change.bindings);
-    return new SharedRecords(lasting.suites, rejected, bound, lasting.issues, started);
+    return new SharedRecords(lasting.suites, rejected, bound, lasting.issues, started)
+        .withBatchesOf(change, change.rejected.keySet(), _ -> true);
   }
 
   /** The batches of which it has a record that the other copy lacks. */
