@@ -20,3 +20,7 @@ too. A new log is now opened for appending; it was not, so the parent would have
 ## Cost
 
 One `fstat` for each event; not measured.
+
+## Review
+
+Two forked children in turn, of which the second set the first value again, both had their events written.

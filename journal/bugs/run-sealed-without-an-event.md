@@ -28,3 +28,7 @@ bug; those values moved to the first of the two.
 
 A program that caught the `TypeError` of a refused value and went on logging now fails at each later event. A new kind of file may lie in a run's
 folder.
+
+## Review
+
+In Python, a clock that raises, a wrong keyword, and a refused value in a field, a pickled copy or a resumed log each left the run unsealed. The Java library was only read.

@@ -20,3 +20,7 @@ its tags, its processes, and any count that is higher than the log's, so a secon
 ## Cost
 
 A manifest left from an earlier run in the same folder now makes the new run `truncated`, and one that is no JSON stops the seal.
+
+## Review
+
+In Python, last lines that end in a carriage return or a space, or have braces and escapes in a string, were kept. The Java library was only read.
