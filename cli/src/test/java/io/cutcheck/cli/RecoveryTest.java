@@ -54,6 +54,34 @@ class RecoveryTest {
   }
 
   @Test
+  void anEditAfterARestoreTakesNoLostVersionsNameAndStaysTheNewest() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      String suite = "[%s]\nquery = 'possibly false'\n";
+      api.put("/v1/suites/s", suite.formatted("first")).is(201);
+      node.kill();
+      Path old = node.copyDisk();
+      node.start();
+      cluster.awaitReady(0);
+      api.post("/v1/suites/s/versions", suite.formatted("second")).is(201);
+      api.post("/v1/suites/s/versions", suite.formatted("third")).is(201);
+      node.kill();
+      Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
+      Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
+      node.start();
+      cluster.awaitReady(0);
+
+      api.post("/v1/suites/s/versions", suite.formatted("latest")).is(201);
+      Ran rebuild = cutcheck("cluster", "rebuild", "--server", cluster.servers());
+
+      assertThat(rebuild.exit()).as(rebuild.err()).isZero();
+      assertThat(api.get("/v1/suites/s").is(200).text()).contains("latest");
+      assertThat(api.get("/v1/suites/s@v2").is(200).text()).contains("second");
+    }
+  }
+
+  @Test
   void withEveryZooKeeperFolderLostNodesSayWhatToDoAndOneCommandRebuilds() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 4)) {
       Api api = cluster.api(3);

@@ -208,6 +208,25 @@ public final class CatalogArchive {
     throw Catalog.contended(saved.run());
   }
 
+  /** Pins the run if the manifest has a later pin than the catalog. */
+  public void restorePin(RunManifest saved) throws Unavailable {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      catalog.catchUp();
+      RunEntry run = catalog.runs().read(saved.run());
+      if (!run.exists()
+          || !saved.hasPinThatIsLostIn(run.record())
+          || catalog.tombstones().contains(saved)) {
+        return;
+      }
+      int before = saved.record().annotations().pinChanges() - 1;
+      RunRecord pinned = run.record().with(run.record().annotations().withPinned(true, before));
+      if (catalog.change(run).put(pinned).withoutNotice().commit()) {
+        return;
+      }
+    }
+    throw Catalog.contended(saved.run());
+  }
+
   private static boolean isBehind(CheckEntry known, CheckRecord saved) {
     return known == null
         || saved.hasTurnedSince(known.record())

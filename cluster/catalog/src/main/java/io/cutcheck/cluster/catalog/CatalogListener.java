@@ -20,6 +20,12 @@ public interface CatalogListener {
    */
   void sharedChanged(SharedRecords change) throws Unavailable;
 
+  /**
+   * A version of a suite is about to be chosen. Puts back the texts that the catalog has lost, as
+   * far as a copy can be reached.
+   */
+  void recallSuites() throws Unavailable;
+
   /** A suite was added or a binding removed. It must not block. */
   void suitesChanged();
 }

@@ -85,6 +85,14 @@ public record RunManifest(
             || catalog != null && other.catalog != null && !catalog.equals(other.catalog));
   }
 
+  /** Whether it has pinned the same logs, and the record does not know of that. */
+  public boolean hasPinThatIsLostIn(RunRecord other) {
+    return record.trace().equals(other.trace())
+        && record.annotations().pinned()
+        && !other.annotations().pinned()
+        && record.annotations().pinChanges() >= other.annotations().pinChanges();
+  }
+
   /** Whether nothing is forgotten if the other takes its place. */
   public boolean isSupersededBy(RunManifest other) {
     return isCoveredBy(other) && !mayBeRenewedSince(other);

@@ -109,6 +109,11 @@ public record RunRecord(
         annotations);
   }
 
+  public RunRecord withNonce(long other) {
+    return new RunRecord(
+        trace, replicas, batches, processes, events, memoryBytes, sealed, uploaded, clock, other, annotations);
+  }
+
   RunRecord withClock(long time) {
     return new RunRecord(
         trace,

@@ -36,6 +36,16 @@ public final class SuiteTable {
     return outcome;
   }
 
+  /**
+   * Gets back the versions that a restore has lost. Otherwise the next edit would take the name of
+   * one, and a rebuild would put a later one above it.
+   */
+  public void recall() throws Unavailable {
+    for (CatalogListener listener : listeners) {
+      listener.recallSuites();
+    }
+  }
+
   Outcome create(String name, String text) throws Unavailable {
     if (znodes.commit(znodes.create(path(name), text))) {
       listeners.forEach(CatalogListener::suitesChanged);

@@ -97,6 +97,7 @@ public final class SuiteVersionTable {
 
   /** Stores the text unless the name stands for another. Empty if it does. */
   public Optional<Stored> put(String name, String text) throws Unavailable {
+    catalog.suites().recall();
     Optional<SuiteVersion> exact = SuiteVersion.parse(name);
     if (exact.isPresent()) {
       return mayStore(exact.get(), text) ? store(exact.get(), text) : Optional.empty();
@@ -130,6 +131,7 @@ public final class SuiteVersionTable {
 
   /** Makes the text the suite's newest version, unless it is that already. */
   public Stored add(String suite, String text) throws Unavailable {
+    catalog.suites().recall();
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       List<SuiteVersion> versions = edits(suite);
       if (!versions.isEmpty() && text(versions.getFirst()).orElse("").equals(text)) {
@@ -148,6 +150,7 @@ public final class SuiteVersionTable {
   }
 
   public void delete(String suite) throws Unavailable {
+    catalog.suites().recall();
     if (!edits(suite).isEmpty()) {
       add(suite, "");
     }

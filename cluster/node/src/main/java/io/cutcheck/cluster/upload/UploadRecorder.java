@@ -130,11 +130,11 @@ public record UploadRecorder(
         warnings = validator.validateRepeat(logs, run);
         sameLogs = run.record().trace();
       }
-      store.confirmTrace(run, tar);
+      RunRecord confirmed = store.confirmTrace(run, tar);
       if (upload.found() != null) {
         upload.found().requireNoDeletionSince(catalog, upload.run());
       }
-      if (renew(run, upload)) {
+      if (renew(run, confirmed, upload)) {
         ProtocolLog.acknowledged(upload.run(), run.record().trace());
         Kind kind = run.record().nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME;
         return new UploadReceipt(kind, null, warnings);
@@ -143,8 +143,8 @@ public record UploadRecorder(
     throw Catalog.contended(upload.run());
   }
 
-  private boolean renew(RunEntry run, UploadRequest upload) throws IOException {
-    RunRecord record = run.record().renewed(catalog.clock().now(), upload.batch());
+  private boolean renew(RunEntry run, RunRecord confirmed, UploadRequest upload) throws IOException {
+    RunRecord record = confirmed.renewed(catalog.clock().now(), upload.batch());
     record = record.with(record.annotations().withTags(upload.tags()));
     if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {
       throw new Unavailable(run.name() + " has " + MOST_TAGS_A_RUN + " tags already");

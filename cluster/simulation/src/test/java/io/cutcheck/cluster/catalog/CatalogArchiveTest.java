@@ -39,6 +39,7 @@ class CatalogArchiveTest {
         .usingRecursiveComparison()
         .ignoringFields("catalog")
         .isEqualTo(manifest());
+    assertThat(empty.archive().manifest("run").orElseThrow().catalog()).isEqualTo(empty.id());
     assertThat(empty.batches().runs("night")).containsExactly("run");
     assertThat(empty.queues().of("n9")).extracting(QueueTable.Queued::id).containsExactly(CHECK);
   }

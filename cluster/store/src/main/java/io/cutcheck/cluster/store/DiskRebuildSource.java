@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -62,8 +63,7 @@ record DiskRebuildSource(
     }
     files.sort(Comparator.comparingLong(Blob::bytes).reversed().thenComparing(Blob::hash));
     for (Blob file : files) {
-      disk.setAside().restore(run, file);
-      if (disk.replicas().sound(run, file).orElse(null) instanceof Path copy
+      if (soundCopy(run, file).orElse(null) instanceof Path copy
           && inspector.describe(run, file, copy).orElse(null) instanceof RunRecord record) {
         return Optional.of(RunManifest.of(run, record.renewed(catalog.clock().now(), null)));
       }
@@ -83,7 +83,7 @@ record DiskRebuildSource(
       replicator.hold(request);
     } catch (IOException e) {
       Blob trace = manifest.record().trace();
-      if (disk.replicas().sound(manifest.run(), trace).isPresent()) {
+      if (soundCopy(manifest.run(), trace).isPresent()) {
         throw e; // The run is here, so it must not pass for one that nobody has.
       }
       return Optional.empty();
@@ -91,6 +91,16 @@ record DiskRebuildSource(
     // The other replicas take the files back from where they have set them aside, or fetch them.
     repairs.lacking(manifest.run());
     return Optional.of(nodes.subList(0, Math.min(replicator.wanted(), nodes.size())));
+  }
+
+  /** Fails if a copy is here and can't be read, or taken back from where it was set aside. */
+  private Optional<Path> soundCopy(String run, Blob file) throws IOException {
+    disk.setAside().restore(run, file);
+    Optional<Path> copy = disk.replicas().sound(run, file);
+    if (copy.isEmpty() && disk.replicas().isInDoubt(run, file)) {
+      throw new Unavailable(peers.self().id() + " can't read its file " + file.hash());
+    }
+    return copy;
   }
 
   @Override

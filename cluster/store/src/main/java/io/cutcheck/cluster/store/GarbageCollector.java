@@ -83,6 +83,7 @@ final class GarbageCollector {
       Optional<RunManifest> current = rule.current(run, manifests.read(run).stream().toList());
       requireOwnCatalog();
       setAsideWhatTheCatalogLacks(run, current);
+      restorePinsThatNobodyAsksFor(current, manifests.read(run).stream().toList());
       if (current.isPresent() && !needed.isEmpty()) {
         manifests.write(current.get());
       } else {
@@ -169,6 +170,7 @@ final class GarbageCollector {
     List<RunManifest> aside = setAside.manifests(run);
     Optional<RunManifest> current = rule.current(run, aside);
     requireOwnCatalog();
+    restorePinsThatNobodyAsksFor(current, aside);
     boolean traceIsKnown =
         current.isPresent() && setAside.files(run).containsKey(current.get().record().trace());
     boolean isKnown =
@@ -197,6 +199,22 @@ final class GarbageCollector {
       setAside.restore(current.run(), file);
     }
     return manifests.replaceIfCovered(current);
+  }
+
+  /**
+   * Before an expiry only the record's replicas are asked, and a restored record may name others
+   * than those that took the pin. That only keeps a run for longer, so it need not wait for a
+   * rebuild.
+   */
+  private void restorePinsThatNobodyAsksFor(Optional<RunManifest> current, List<RunManifest> stored)
+      throws Unavailable {
+    if (current.isPresent() && !current.get().record().replicas().contains(self)) {
+      for (RunManifest manifest : stored) {
+        if (manifest.hasPinThatIsLostIn(current.get().record())) {
+          catalog.archive().restorePin(manifest);
+        }
+      }
+    }
   }
 
   private void setAsideWhatTheCatalogLacks(String run, Optional<RunManifest> current)

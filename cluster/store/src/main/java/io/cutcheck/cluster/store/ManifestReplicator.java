@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
@@ -28,6 +30,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   static final String PATH = "/peer/manifests";
   static final String KNOWLEDGE_PATH = "/peer/knowledge/";
   static final String SHARED_PATH = "/peer/shared-records";
+  static final String RECALL_PATH = "/peer/recall-suites";
 
   /** How a replica has answered. */
   private enum Outcome {
@@ -48,6 +51,9 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   private final SharedRecordsMerger merger;
   private final BackgroundTasks tasks;
   private final ReentrantLock sharedLock = new ReentrantLock();
+
+  /** For each node, this one's session in which it has last put its suites back. */
+  private final Map<String, Long> recalledInSession = new ConcurrentHashMap<>();
 
   ManifestReplicator(
       Catalog catalog,
@@ -137,7 +143,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     List<String> replicas = run.record().replicas();
     if (peers.live(replicas).size() < replicas.size()) {
       // One that is gone for good must not keep the run from expiring.
-      all = all.and(new StoredKnowledge(false, StoredKnowledge.unread(run).pinChanges()));
+      all = all.and(new StoredKnowledge(false, StoredKnowledge.unread(run).pinChanges(), false));
     }
     for (Member replica : peers.live(run.record().replicas())) {
       if (!peers.isSelf(replica.id())) {
@@ -248,6 +254,42 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   boolean refreshShared() throws IOException {
     catalog.catchUp();
     return store(catalog.archive().sharedRecords());
+  }
+
+  /** In a large cluster only the coordinators are asked. A silent node holds up no edit for long. */
+  @Override
+  public void recallSuites() throws IOException {
+    Long session = catalog.session();
+    var unasked = new ArrayList<>(peers.isLarge() ? peers.coordinators() : peers.all());
+    unasked.removeIf(node -> peers.isSelf(node.id()) || !peers.trusts(node.id()));
+    unasked.add(peers.self());
+    unasked.removeIf(node -> session.equals(recalledInSession.get(node.id())));
+    for (Member node : unasked) {
+      try {
+        if (peers.isSelf(node.id())) {
+          recallOwnSuites();
+        } else {
+          peers.post(node, RECALL_PATH, "", Boolean.class, Peers.POLL_TIMEOUT);
+        }
+      } catch (IOException e) {
+        if (!Transport.ErrorReply.isUnknownCall(e)) {
+          continue; // The next call asks it again.
+        }
+      }
+      catalog.catchUp();
+      recalledInSession.put(node.id(), session);
+    }
+  }
+
+  /** Adds the suites of this node's copy to the catalog, and says so, unless that is another's. */
+  boolean recallOwnSuites() throws IOException {
+    Optional<SharedRecords> copy = DurableFiles.read(disk.sharedRecords(), SharedRecords.class);
+    catalog.catchUp();
+    if (copy.isEmpty() || !disk.replicas().belongsTo(catalog)) {
+      return false;
+    }
+    catalog.archive().restoreSuites(copy.get().suites());
+    return true;
   }
 
   @Override

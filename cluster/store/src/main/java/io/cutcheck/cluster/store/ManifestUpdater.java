@@ -34,6 +34,9 @@ public final class ManifestUpdater implements CatalogListener {
     /** Returns once this change would survive the catalog and any one machine. */
     void replicate(SharedRecords change) throws IOException;
 
+    /** Adds the copies' suites to the catalog. Each copy is read once in a session. */
+    void recallSuites() throws IOException;
+
     /** Whether this node is to renew the shared records from time to time. */
     boolean keepsSharedRecords();
   }
@@ -110,6 +113,15 @@ public final class ManifestUpdater implements CatalogListener {
     }
     if (change.hasLastingRecords()) {
       copied.add(copy);
+    }
+  }
+
+  @Override
+  public void recallSuites() throws Unavailable {
+    try {
+      destination.recallSuites();
+    } catch (IOException e) {
+      throw new Unavailable("can't read the copy of the suites: " + e.getMessage(), e);
     }
   }
 

@@ -206,9 +206,10 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
-  public void confirmTrace(RunEntry run, HashedFile uploaded)
+  public RunRecord confirmTrace(RunEntry run, HashedFile uploaded)
       throws IOException, InterruptedException {
     Blob trace = run.record().trace();
+    StoredKnowledge known = StoredKnowledge.NONE;
     try {
       secure(run, trace, false);
     } catch (Unavailable e) {
@@ -216,9 +217,12 @@ public final class ReplicatedStore implements RunStore {
         throw e;
       }
       // The replicas may have lost it, and here it is again.
+      known = knowledgeOf(run);
       disk.keep(run.name(), uploaded);
       secure(run, trace, false);
     }
+    // Peers are asked only if the logs were gone, so that a silent one holds up no other upload.
+    return known.and(collector.knowledgeOf(run.name())).acknowledgeable(run.record(), tasks.random());
   }
 
   @Override

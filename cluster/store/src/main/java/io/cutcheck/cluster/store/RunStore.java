@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.peer.PeerEndpoint;
@@ -37,8 +38,9 @@ public interface RunStore extends StoredKnowledge.Source {
    * Makes sure that a recorded run's trace is durable and sound, as a repeated upload must.
    *
    * @param uploaded takes the place of lost copies, if it has the same bytes
+   * @return the record to acknowledge: see {@link StoredKnowledge#acknowledgeable}
    */
-  void confirmTrace(RunEntry run, HashedFile uploaded) throws IOException, InterruptedException;
+  RunRecord confirmTrace(RunEntry run, HashedFile uploaded) throws IOException, InterruptedException;
 
   /** Stores a small file of a recorded run durably. */
   Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException;

@@ -53,6 +53,41 @@ class IncompleteRebuildTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logsThatNoDiskCanReadJustNowDoNotPassForDeletedOnes(boolean setAside) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          long before = setAside ? history.backUp() : 0;
+          RunClient run = history.upload("run");
+          String hash = run.entry().record().trace().hash();
+          history.sleep(5);
+          history.restore(before);
+          history.sleep(100);
+          List<Path> copies =
+              history.cluster().nodes().stream()
+                  .map(history.stores()::folderOf)
+                  .map(store -> store.resolve(setAside ? "set-aside" : "runs"))
+                  .map(folder -> folder.resolve("run").resolve(hash))
+                  .toList();
+          for (Path copy : copies) {
+            Files.move(copy, copy.resolveSibling("away"));
+            Files.createDirectory(copy);
+          }
+
+          assertThat(history.stores().rebuild().failures()).isPositive();
+
+          for (Path copy : copies) {
+            Files.delete(copy);
+            Files.move(copy.resolveSibling("away"), copy);
+          }
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
   @Test
   void aNodeThatFailsItsStepsKeepsTheOthersClosed() {
     Histories.play(

@@ -2,9 +2,12 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -116,6 +119,64 @@ class RetentionAfterLossTest {
             run.pin(true);
             history.rebuild();
             assertThat(run.entry().record().annotations().pinned()).isTrue();
+          });
+    }
+  }
+
+  @Test
+  void aLostPinHoldsThoughOnlyNodesThatTheRestoredRecordDoesNotNameKnowOfIt() {
+    Histories.play(
+        Medium.DISKS,
+        RETENTION,
+        history -> {
+          RunClient run = checkedRun(history, "pinned");
+          for (String node : List.of("n3", "n4", "n5")) {
+            history.stores().start(node);
+          }
+          history.stores().awaitReady();
+          long before = history.backUp();
+          history.catalog().draining().update(_ -> Set.of("n0", "n1", "n2"));
+          history.sleep(100);
+          assertThat(run.entry().record().replicas()).containsOnly("n3", "n4", "n5");
+          run.pin(true);
+          history.restore(before);
+          history.sleep(1000);
+          history.rebuild();
+
+          run.assertReadable();
+          assertThat(run.entry().record().annotations().pinned()).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDeletionThatARestoreHasLostSparesTheRunOnceThatIsAcknowledgedAgain(Medium medium) {
+    for (int seconds : List.of(0, 100)) {
+      Histories.play(
+          medium,
+          Histories.FORTNIGHT,
+          history -> {
+            RunClient run = history.upload("run");
+            Blob logs = run.entry().record().trace();
+            long before = history.backUp();
+            var other = new RunClient(history.cluster(), history.stores(), "run");
+            do {
+              other.delete();
+              other.upload();
+            } while (other.entry().record().trace().equals(logs));
+            history.sleep(30);
+            history.restore(before);
+            history.sleep(seconds);
+            run.uploadAgain();
+
+            RebuildReport report = history.stores().rebuild();
+            history.sleep(30);
+
+            run.assertReadable();
+            assertThat(report.problems().toString()).contains("other logs under this name");
+            run.delete();
+            history.rebuild();
+            other.assertReadable();
           });
     }
   }

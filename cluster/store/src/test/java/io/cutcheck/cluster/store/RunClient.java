@@ -111,10 +111,10 @@ final class RunClient {
       RunEntry run = catalog.runs().read(name);
       try (HashedFile file = store.scratch().spool(new ByteArrayInputStream(tar), tar.length)) {
         if (run.exists()) {
-          store.confirmTrace(run, file);
+          RunRecord confirmed = store.confirmTrace(run, file);
           return catalog
               .change(run)
-              .put(run.record().renewed(catalog.clock().now(), "night"))
+              .put(confirmed.renewed(catalog.clock().now(), "night"))
               .commit();
         }
         var record =

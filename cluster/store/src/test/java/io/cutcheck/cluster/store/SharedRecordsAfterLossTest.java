@@ -143,6 +143,28 @@ class SharedRecordsAfterLossTest {
     return history.cluster().clock().nanoTime() - start;
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void anyNodeCanRecallTheVersionsThatARestoreHasLost(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          history.catalog().suites().recall();
+          long before = history.backUp();
+          history.catalog().suites().put("suite@v2", "edited");
+          history.sleep(5);
+          history.restore(before);
+          history.stores().awaitReady();
+
+          SimulatedNode node = history.stores().anyNode();
+          node.catalog().suites().recall();
+
+          assertThat(node.catalog().suites().read("suite@v2")).contains("edited");
+        });
+  }
+
   private static void fillBatch(Histories history) throws IOException, InterruptedException {
     Catalog catalog = history.catalog();
     catalog.bindings().bind("batch", "suite", "suite");

@@ -39,6 +39,13 @@ final class SimulatedBucket {
     this.cluster = cluster;
   }
 
+  /** Another service, to which all objects were copied. */
+  SimulatedBucket copy() {
+    var copy = new SimulatedBucket(cluster);
+    copy.objects.putAll(objects);
+    return copy;
+  }
+
   void setFaulty(boolean faulty) {
     this.faulty = faulty;
   }

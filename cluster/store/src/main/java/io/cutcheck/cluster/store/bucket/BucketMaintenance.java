@@ -60,6 +60,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final Duration sweepEvery;
   private final BlockingQueue<BackgroundTasks.Task> hints = new LinkedBlockingQueue<>(MOST_HINTS);
   private final Semaphore sweepsWanted = new Semaphore(1);
+  private volatile Long recalledInSession;
 
   BucketMaintenance(
       Catalog catalog,
@@ -196,6 +197,19 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
       write(catalog.archive().sharedRecords());
     }
     ownership.require(); // So a successor's rebuild finds it.
+  }
+
+  @Override
+  public void recallSuites() throws IOException {
+    long session = catalog.session();
+    if (!Objects.equals(recalledInSession, session)) {
+      Optional<SharedRecords> copy = earlierShared();
+      ownership.require();
+      if (copy.isPresent()) {
+        catalog.archive().restoreSuites(copy.get().suites());
+      }
+      recalledInSession = session;
+    }
   }
 
   @Override

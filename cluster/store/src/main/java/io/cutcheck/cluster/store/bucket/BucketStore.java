@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store.bucket;
 
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -99,7 +100,7 @@ public final class BucketStore implements RunStore {
   }
 
   @Override
-  public void confirmTrace(RunEntry run, HashedFile uploaded) throws IOException {
+  public RunRecord confirmTrace(RunEntry run, HashedFile uploaded) throws IOException {
     Blob trace = run.record().trace();
     if (trace.equals(uploaded.blob())) {
       // A copy that is there now may be one whose deletion, by a lost catalog, is still on its way.
@@ -107,6 +108,7 @@ public final class BucketStore implements RunStore {
     } else {
       reader.download(run.name(), trace).orElseThrow(() -> noSoundCopy(run)).close();
     }
+    return knowledgeOf(run).acknowledgeable(run.record(), layout.tasks().random());
   }
 
   @Override
