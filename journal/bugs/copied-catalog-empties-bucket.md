@@ -1,5 +1,7 @@
 # copied-catalog-empties-bucket
 
+Status: open
+
 ## How it showed
 
 A cluster that was started from a copy of the catalog expired a run that the owner had pinned since.
@@ -19,3 +21,7 @@ See [restore-forgets-renewed-retention](restore-forgets-renewed-retention.md). T
 ## Cost
 
 The same.
+
+## Review
+
+A `DELETE` in the copy still destroys the owner's pinned run: `OpenBugsTest.aDeletionInACopyOfTheCatalogSparesTheOwnersRun`, expected to fail. No fix of that was attempted.

@@ -20,3 +20,7 @@ It takes no tombstone, unpinning, clock, mute, version or binding of a known sui
 ## Cost
 
 What only a true backup has of those kinds must be redone by hand, and the command then exits with 4.
+
+## Review
+
+Each field of a backup was followed through `BackupFilter` and `restoreSome`, by reading only. None was found that removes a run, a pin or a verdict.

@@ -19,3 +19,7 @@ The report counts `failures`, as opposed to clashes. After one, no later step is
 ## Cost
 
 The cluster stays closed until a rebuild succeeds or is forced. New: `failures`, `--force` and `?force=true`. A node that is down during the rebuild is not missed, and one that holds no run still serves.
+
+## Review
+
+Tried in simulation: logs that no disk can read ([rebuild-skips-unreadable-logs](rebuild-skips-unreadable-logs.md), fixed), and a blank node and holders that are down ([absent-nodes-runs-are-not-missed](absent-nodes-runs-are-not-missed.md), open).

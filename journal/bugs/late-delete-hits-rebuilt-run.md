@@ -1,5 +1,7 @@
 # late-delete-hits-rebuilt-run
 
+Status: open
+
 ## How it showed
 
 A deletion that the store carried out late destroyed a run that had been rebuilt, acknowledged again and pinned.
@@ -20,3 +22,8 @@ and a pin alone does not save it.
 ## Cost
 
 A repeated upload costs a put in place of a download, and its copy stays for as long as the run. Not measured.
+
+## Review
+
+After a restore, a pin is acknowledged for logs whose deletion is on its way: `OpenBugsTest.aDeletionThatTakesEffectLateSparesARunThatWasPinnedAfterARestore`, expected to fail.
+No fix of that was attempted. The pin would have to copy the logs to a new key.

@@ -20,3 +20,7 @@ See [rebuild-expires-fresh-runs](rebuild-expires-fresh-runs.md). It needs no reb
 ## Cost
 
 Two calls to peers (`/peer/knowledge/RUN`), or a listing and a read, for each expiry; not measured. While a run has a replica of an older version, only that one expires it.
+
+## Review
+
+The relatives were tried in simulation, on disks and in a bucket: [restore-forgets-unordered-changes](restore-forgets-unordered-changes.md), open.

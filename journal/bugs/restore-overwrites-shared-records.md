@@ -20,4 +20,8 @@ for batches that exist. A node with no runs that joins another cluster which has
 ## Cost
 
 A znode for each deleted batch, `/deleted/…/batch,NAME`, and a read before each write of the bucket's copy; not measured. An older node leaves no such tombstone, so a rebuild may bring back the
-rejections of a batch that it deleted. Left: if a suite is edited between the restore and the rebuild, the version's name is given out again, and the newer text stays.
+rejections of a batch that it deleted.
+
+## Review
+
+An edit between the restore and the rebuild was tried on a real node, and the rebuild undid it: [rebuild-undoes-edit-after-restore](rebuild-undoes-edit-after-restore.md), fixed.

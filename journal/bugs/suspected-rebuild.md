@@ -5,6 +5,7 @@
 - **A spurious `NoSuchKey` lets a second cluster take a bucket.** Fixed: [late-name-displaces-running-cluster](late-name-displaces-running-cluster.md).
 - **An owner that is paused before its deletions, and displaced, deletes what its successor has adopted.** Open, and not reproduced. It is narrower now that manifests
   go first, but a pause just before that deletion still allows it, for a run that was deleted or had expired.
-- **A rebuild deletes a run that was acknowledged again after a restore, if the lost time had deleted it and reused its name.** Open, and not reproduced.
+- **A rebuild deletes a run that was acknowledged again after a restore, if the lost time had deleted it and reused its name.** True, and fixed:
+  [rebuild-deletes-run-acknowledged-again](rebuild-deletes-run-acknowledged-again.md).
 - **`sweepSetAside` ignores tombstones for files without a manifest.** True: [abandoned-upload-outlives-its-deletion](abandoned-upload-outlives-its-deletion.md).
 - **`SourceBuckets` checks no checksum, and `S3Bucket.get` has no deadline in all.** Not examined.

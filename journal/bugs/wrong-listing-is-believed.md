@@ -20,3 +20,7 @@ still leave keys out, so clean-up deletes no file unless two listings agree on t
 ## Cost
 
 One more listing in a rebuild for each run that stays absent; not measured.
+
+## Review
+
+By reading only: no single wrong listing was found that deletes a file or hides a run from a rebuild. Two well-formed ones in a row that leave out the same manifest still can.

@@ -1,0 +1,22 @@
+# rebuild-deletes-run-acknowledged-again
+
+## How it showed
+
+A run was deleted, and its name given to other logs. The catalog was restored to before that, and the first run was uploaded again and pinned. The rebuild deleted it.
+
+## Cause
+
+The later run's manifest names the deleted one by its nonce, and the repeated upload kept that nonce.
+
+## Fix
+
+A repeated upload looks whether a stored manifest says that the run was deleted. If so, it gets a new nonce, and the rebuild reports the clash.
+
+## Test
+
+`RetentionAfterLossTest.aDeletionThatARestoreHasLostSparesTheRunOnceThatIsAcknowledgedAgain`, on disks and in a bucket.
+
+## Cost
+
+A repeated upload reads the bucket's manifests, or the node's own, and asks the replicas if they had lost the logs; not measured. The answer to `/peer/knowledge/RUN` has `deleted`.
+Left, by reading: if the bucket takes over 2 s, or none of the nodes that are asked has the later run, the nonce stays.
