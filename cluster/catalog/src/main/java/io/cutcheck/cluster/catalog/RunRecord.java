@@ -111,7 +111,17 @@ public record RunRecord(
 
   public RunRecord withNonce(long other) {
     return new RunRecord(
-        trace, replicas, batches, processes, events, memoryBytes, sealed, uploaded, clock, other, annotations);
+        trace,
+        replicas,
+        batches,
+        processes,
+        events,
+        memoryBytes,
+        sealed,
+        uploaded,
+        clock,
+        other,
+        annotations);
   }
 
   RunRecord withClock(long time) {

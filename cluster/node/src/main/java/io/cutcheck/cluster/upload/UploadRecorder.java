@@ -143,7 +143,8 @@ public record UploadRecorder(
     throw Catalog.contended(upload.run());
   }
 
-  private boolean renew(RunEntry run, RunRecord confirmed, UploadRequest upload) throws IOException {
+  private boolean renew(RunEntry run, RunRecord confirmed, UploadRequest upload)
+      throws IOException {
     RunRecord record = confirmed.renewed(catalog.clock().now(), upload.batch());
     record = record.with(record.annotations().withTags(upload.tags()));
     if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {

@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
 import java.io.IOException;

@@ -87,7 +87,8 @@ public final class DisposalRule {
               knowledge.and(
                   new StoredKnowledge(
                       !manifest.isSupersededBy(current),
-                      manifest.record().annotations().pinChanges(), false));
+                      manifest.record().annotations().pinChanges(),
+                      false));
         }
         if (manifest.deletedBefore().contains(current.record().nonce())) {
           knowledge = knowledge.and(new StoredKnowledge(false, 0, true));

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.store;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
@@ -17,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -256,7 +256,9 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     return store(catalog.archive().sharedRecords());
   }
 
-  /** In a large cluster only the coordinators are asked. A silent node holds up no edit for long. */
+  /**
+   * In a large cluster only the coordinators are asked. A silent node holds up no edit for long.
+   */
   @Override
   public void recallSuites() throws IOException {
     Long session = catalog.session();

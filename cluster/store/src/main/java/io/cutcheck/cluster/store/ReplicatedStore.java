@@ -222,7 +222,9 @@ public final class ReplicatedStore implements RunStore {
       secure(run, trace, false);
     }
     // Peers are asked only if the logs were gone, so that a silent one holds up no other upload.
-    return known.and(collector.knowledgeOf(run.name())).acknowledgeable(run.record(), tasks.random());
+    return known
+        .and(collector.knowledgeOf(run.name()))
+        .acknowledgeable(run.record(), tasks.random());
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import java.io.IOException;
@@ -40,7 +40,8 @@ public interface RunStore extends StoredKnowledge.Source {
    * @param uploaded takes the place of lost copies, if it has the same bytes
    * @return the record to acknowledge: see {@link StoredKnowledge#acknowledgeable}
    */
-  RunRecord confirmTrace(RunEntry run, HashedFile uploaded) throws IOException, InterruptedException;
+  RunRecord confirmTrace(RunEntry run, HashedFile uploaded)
+      throws IOException, InterruptedException;
 
   /** Stores a small file of a recorded run durably. */
   Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException;

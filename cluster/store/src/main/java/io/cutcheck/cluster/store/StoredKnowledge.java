@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.store;
 
-import java.util.random.RandomGenerator;
-import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
 import java.io.IOException;
+import java.util.random.RandomGenerator;
 
 /**
  * What a run's stored manifests know, which outlives a restore of the catalog.
@@ -26,7 +26,8 @@ public record StoredKnowledge(boolean mayExceedCatalog, int pinChanges, boolean 
   /** What has to be assumed of manifests that can't be read just now. */
   public static StoredKnowledge unread(RunEntry run) {
     int counted = run.record().annotations().pinChanges();
-    return new StoredKnowledge(true, Math.min(counted, Integer.MAX_VALUE / 2) + UNSEEN_CHANGES, false);
+    return new StoredKnowledge(
+        true, Math.min(counted, Integer.MAX_VALUE / 2) + UNSEEN_CHANGES, false);
   }
 
   /**
@@ -39,6 +40,8 @@ public record StoredKnowledge(boolean mayExceedCatalog, int pinChanges, boolean 
 
   StoredKnowledge and(StoredKnowledge other) {
     return new StoredKnowledge(
-        mayExceedCatalog || other.mayExceedCatalog, Math.max(pinChanges, other.pinChanges), deleted || other.deleted);
+        mayExceedCatalog || other.mayExceedCatalog,
+        Math.max(pinChanges, other.pinChanges),
+        deleted || other.deleted);
   }
 }

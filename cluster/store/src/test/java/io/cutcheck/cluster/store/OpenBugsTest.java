@@ -3,7 +3,6 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.time.Duration;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -11,6 +10,7 @@ import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -202,7 +202,8 @@ class OpenBugsTest {
     expectedToFail(bug, medium, Histories.FORTNIGHT, promise);
   }
 
-  private static void expectedToFail(String bug, Medium medium, Duration retention, Promise promise) {
+  private static void expectedToFail(
+      String bug, Medium medium, Duration retention, Promise promise) {
     var kept = new AtomicBoolean();
     SimulatedCluster.play(
         0,

@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.store.bucket;
 
-import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
