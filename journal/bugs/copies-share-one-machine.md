@@ -17,7 +17,7 @@ Placement knew only zones, and an acknowledgement and repair counted nodes.
   A report alone may rest on one machine, if all the run's live replicas are there and no other takes the run.
 - Repair moves a copy whenever that widens the spread, and the run counts as under-replicated until then. A run that is on one of several machines is a last copy.
 
-The rule goes by the members. While every other machine is down and has lost its session, new runs are stored on the one that is left, and spread later.
+That rule goes by the members. For machines that are away, see [lone-machine-acknowledges](lone-machine-acknowledges.md).
 
 ## Test
 

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  */
 final class DataFolder {
   private static final int DEEPEST = 100;
+  private static final String CATALOG_MARK = "catalog-[0-9a-f-]{36}";
 
   private DataFolder() {}
 
@@ -31,7 +32,8 @@ final class DataFolder {
     boolean used =
         Files.isRegularFile(lock)
             && Files.size(lock) == 0
-            && Files.isDirectory(data.resolve("tmp"));
+            && Files.isDirectory(data.resolve("tmp"))
+            && Files.exists(data.resolve("probe"));
     if (!used && foreignFile(data).orElse(null) instanceof Path file) {
       throw new IOException(
           file
@@ -58,7 +60,7 @@ final class DataFolder {
       }
     }
     Path store = data.resolve("store");
-    if (!has(store, "catalog-[0-9a-f-]{36}")
+    if (!has(store, CATALOG_MARK)
         && anyFile(store.resolve("runs"), file -> Blob.isHash(file.getFileName().toString()))
             .isEmpty()) {
       for (String part :
@@ -66,7 +68,7 @@ final class DataFolder {
         anyFile(store.resolve(part), _ -> true).ifPresent(found::add);
       }
     }
-    if (!has(store, "catalog-.*") && !has(data.resolve("keeper"), "seal")) {
+    if (!has(store, CATALOG_MARK) && !has(data.resolve("keeper"), "seal")) {
       found.addAll(ScratchFolder.leftoversIn(data.resolve("tmp")));
     }
     return found.stream().findFirst();

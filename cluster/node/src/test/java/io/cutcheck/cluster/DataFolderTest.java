@@ -26,6 +26,7 @@ class DataFolderTest {
     List<Path> theirs =
         make("tmp/notes.txt", "tmp/thesis/spool-1", "tmp/spool-old", "work/notes.txt");
     DataFolder.claim(data).close();
+    Files.write(data.resolve("probe"), new byte[1]);
     make(
         "tmp/spool-1",
         "tmp/spool-2/a.jsonl",
@@ -58,6 +59,15 @@ class DataFolderTest {
       assertThatThrownBy(() -> DataFolder.claim(data))
           .hasMessageContaining(name + " was not made by a node");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lock", "store/catalog-spring"})
+  void anEmptyFileDoesNotMakeAFolderANodes(String name) throws IOException {
+    Files.write(make(name).getFirst(), new byte[0]);
+    make("tmp/spool-1");
+
+    assertThatThrownBy(() -> DataFolder.claim(data)).hasMessageContaining("not made by a node");
   }
 
   @Test

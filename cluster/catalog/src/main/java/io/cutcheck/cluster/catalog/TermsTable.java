@@ -16,15 +16,22 @@ public final class TermsTable {
    */
   public record Promise(long value, List<String> nodes, List<String> withdrawn) {}
 
-  /** All the values that still bind the cluster. */
-  public record Promises(List<Promise> copies, List<Promise> retentionMillis) {
-    public static final Promises NONE = new Promises(List.of(), List.of());
+  /** A machine of the cluster, and a node that was last seen on it. */
+  public record Machine(String host, String node) {}
+
+  /** All the values that still bind the cluster, and a few machines over which runs are spread. */
+  public record Promises(List<Promise> copies, List<Promise> retentionMillis, List<Machine> machines) {
+    public static final Promises NONE = new Promises(List.of(), List.of(), List.of());
   }
 
   private final Znodes znodes;
 
   TermsTable(Znodes znodes) {
     this.znodes = znodes;
+  }
+
+  public Promises read() throws Unavailable {
+    return parse(znodes.read(CatalogPaths.TERMS));
   }
 
   /** Also reports the next change; see {@link ZnodeTree#readAndWatch}. */

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.TermsTable.Machine;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.security.Role;
@@ -35,10 +36,11 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
       throw new HttpProblem(400, "the body must be like {\"nodes\": [\"n4:7700\"]}");
     }
 
+    List<String> awaited = awaited();
     update(
         call,
         before -> {
-          nodes.stream().filter(node -> !before.contains(node)).forEach(this::requireDrainable);
+          nodes.stream().filter(node -> !before.contains(node) && !awaited.contains(node)).forEach(this::requireDrainable);
           var after = new TreeSet<>(before);
           after.addAll(nodes);
           long staying =
@@ -51,6 +53,16 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
           return after;
         });
     call.reply(202, status(true));
+  }
+
+  /** The absent nodes whose machines uploads wait for, and which may never return. */
+  private List<String> awaited() throws IOException {
+    return peers.workers().stream().map(Member::machine).distinct().count() > 1
+        ? List.of()
+        : catalog.terms().read().machines().stream()
+            .map(Machine::node)
+            .filter(node -> peers.find(node).isEmpty())
+            .toList();
   }
 
   private void update(HttpCall call, UnaryOperator<Set<String>> change) throws IOException {

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.TermsTable.Machine;
 import io.cutcheck.cluster.catalog.TermsTable.Promise;
 import io.cutcheck.cluster.catalog.TermsTable.Promises;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -88,6 +89,10 @@ public final class ClusterTerms {
         : FOR_EVER;
   }
 
+  List<Machine> machines() {
+    return recorded.machines();
+  }
+
   /** This node's flag, which only says how often it looks for what has expired. */
   public Duration ownRetention() {
     return Duration.ofMillis(own.retentionMillis());
@@ -133,7 +138,8 @@ public final class ClusterTerms {
             all ->
                 new Promises(
                     revised(all.copies(), own.copies()),
-                    revised(all.retentionMillis(), own.retentionMillis())));
+                    revised(all.retentionMillis(), own.retentionMillis()),
+                    KnownMachines.revised(all.machines(), peers)));
   }
 
   private void keepCurrent() throws Unavailable, InterruptedException {

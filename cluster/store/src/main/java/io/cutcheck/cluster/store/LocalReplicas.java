@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,11 +84,16 @@ public final class LocalReplicas {
    * this one. Each is a file's name, which no torn write harms.
    */
   List<String> catalogIds() throws IOException {
-    return list(root).stream()
-        .map(file -> file.getFileName().toString())
-        .filter(name -> name.startsWith(CATALOG_MARK))
-        .map(name -> name.substring(CATALOG_MARK.length()))
-        .toList();
+    var ids = new ArrayList<String>();
+    for (Path file : list(root)) {
+      String name = file.getFileName().toString();
+      // Marks get deleted, and somebody's backup may have a name like theirs.
+      if (name.matches(CATALOG_MARK + "[0-9a-f-]{36}")
+          || name.startsWith(CATALOG_MARK) && Files.isRegularFile(file) && Files.size(file) == 0) {
+        ids.add(name.substring(CATALOG_MARK.length()));
+      }
+    }
+    return ids;
   }
 
   boolean belongsTo(Catalog catalog) throws IOException {

@@ -43,6 +43,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   private record Answer(Member replica, Outcome outcome) {}
 
   private static final Duration SILENCE = Duration.ofSeconds(10);
+  private static final int MOST_FAILURES = 6;
 
   private final Catalog catalog;
   private final Peers peers;
@@ -229,17 +230,23 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
         () -> copies.size() >= Math.min(2, able.size()) && Spread.survivesOneLoss(copies, able);
     // At first briefly, so that a paused node holds up no edit while another would do.
     for (Duration patience : List.of(Peers.POLL_TIMEOUT, SILENCE)) {
-      for (Member peer :
-          peers.trustedFirst(
-              ReplicaPlacement.candidates(List.of(peers.self()), peers.trustedFirst(able)))) {
+      var untried = new ArrayList<>(able);
+      untried.removeIf(node -> peers.isSelf(node.id()) || copies.contains(node));
+      // Older versions decline at once, so any number of them is passed over.
+      int failures = 0;
+      while (!enough.getAsBoolean() && !untried.isEmpty() && failures < MOST_FAILURES) {
+        Member peer = Spread.farthest(copies, peers.trustedFirst(untried));
+        untried.remove(peer);
         try {
-          if (!enough.getAsBoolean()
-              && !copies.contains(peer)
-              && peers.post(peer, SHARED_PATH + "?change=1", change, Boolean.class, patience)) {
+          if (peers.post(peer, SHARED_PATH + "?change=1", change, Boolean.class, patience)) {
             copies.add(peer);
           }
         } catch (IOException e) {
-          able.removeIf(node -> node.equals(peer) && Transport.ErrorReply.isUnknownCall(e));
+          if (Transport.ErrorReply.isUnknownCall(e)) {
+            able.remove(peer);
+          } else {
+            failures++;
+          }
           LoggerFactory.getLogger(ManifestReplicator.class)
               .debug("{} stored no copy", peer.id(), e);
         }

@@ -105,6 +105,9 @@ public final class Replicator {
     var request = new Hold(run, List.of(trace), first, true).ofFirstUpload();
     List<Member> staying =
         peers.workers().stream().filter(node -> !draining.contains(node.id())).toList();
+    if (majority() > 1) {
+      KnownMachines.requireTwo(terms.machines(), staying, draining);
+    }
     return gather(request, nodes, staying, true).stream()
         .sorted((a, b) -> Boolean.compare(peers.isSelf(b), peers.isSelf(a)))
         .toList();

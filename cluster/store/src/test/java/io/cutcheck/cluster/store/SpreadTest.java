@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -145,6 +147,75 @@ class SpreadTest {
             run.assertTidy();
           }
         });
+  }
+
+  @Test
+  void nothingIsAcknowledgedOnOneMachineWhileTheOthersAreAway() {
+    play(
+        Place.MACHINE,
+        (cluster, stores) -> {
+          for (String id : List.of("b0", "b1", "c0", "c1")) {
+            cluster.node(id).kill();
+          }
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          assertThat(isAcknowledged(cluster, stores, "first")).isFalse();
+
+          for (String id : List.of("a0", "a1", "a2")) {
+            start(stores, Place.MACHINE, id, FLAGS);
+          }
+          stores.awaitReady();
+          assertThat(isAcknowledged(cluster, stores, "second")).as("after a restart").isFalse();
+
+          start(stores, Place.MACHINE, "d0", FLAGS);
+          stores.awaitReady();
+          assertThat(isAcknowledged(cluster, stores, "third")).as("with a new machine").isTrue();
+        });
+  }
+
+  @Test
+  void aMachineIsNotWaitedForOnceItIsDrainedOrItsNodesHaveMoved() {
+    play(
+        Place.MACHINE,
+        (cluster, stores) -> {
+          cluster.node("c0").kill();
+          cluster.node("c1").kill();
+          for (String id : List.of("b0", "b1")) {
+            stores.start(id, "", "a", FLAGS);
+          }
+          cluster.clock().sleep(Duration.ofSeconds(20));
+          assertThat(isAcknowledged(cluster, stores, "first")).isFalse();
+
+          SimulatedNode node = cluster.node("a0");
+          node.call(
+              () -> {
+                node.catalog().draining().update(_ -> Set.of("c0", "c1"));
+                return null;
+              });
+          assertThat(isAcknowledged(cluster, stores, "second")).isTrue();
+        });
+  }
+
+  @Test
+  void theFirstUpgradedNodeOfManyStoresASuite() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 1, FLAGS.retention())) {
+            for (int i = 0; i < 20; i++) {
+              cluster.start("old" + i, "");
+            }
+            cluster.clock().sleep(Duration.ofSeconds(2));
+            SimulatedNode upgraded = cluster.node("n0");
+            upgraded.call(() -> upgraded.catalog().suites().put("suite", "text"));
+
+            assertThat(stores.diskOf(upgraded).sharedRecords()).exists();
+          }
+        });
+  }
+
+  private static boolean isAcknowledged(
+      SimulatedCluster cluster, SimulatedStores stores, String run) throws InterruptedException {
+    return new RunClient(cluster, stores, run).tryUpload(cluster.node("a0"));
   }
 
   private static void play(Place place, Scenario scenario) {
