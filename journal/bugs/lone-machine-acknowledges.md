@@ -19,7 +19,7 @@ A catalog that is rebuilt knows only the machines that it has seen since.
 
 ## Test
 
-`SpreadTest.nothingIsAcknowledgedOnOneMachineWhileTheOthersAreAway` and `aMachineIsNotWaitedForOnceItIsDrainedOrItsNodesHaveMoved`.
+`SpreadTest.nothingIsAcknowledgedOnOneMachineWhileTheOthersAreAway` and `aMachineIsNotWaitedForOnceItIsDrainedOrItsNodesHaveMoved`. With real nodes, `DrainCommandTest.aMachineThatIsLeftAloneTakesRunsOnceTheOtherIsDrained`.
 
 ## Cost
 

@@ -4,16 +4,46 @@ import static io.cutcheck.cli.Ran.cutcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.testkit.Eventually;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DrainCommandTest {
+  @Test
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "it needs a second loopback address")
+  void aMachineThatIsLeftAloneTakesRunsOnceTheOtherIsDrained(@TempDir Path folder)
+      throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 4);
+        var other = cluster.movedTo("127.0.0.2", 3)) {
+      cluster.node(3).stop();
+      other.start();
+      var there = new Api(URI.create("http://127.0.0.2:" + cluster.url(3).getPort()));
+      Eventually.holds("it to be ready", () -> there.get("/readyz").status() == 200);
+      other.stop();
+
+      Sample run = Sample.of(folder, "run", 1);
+      for (int node = 0; node < 3; node++) {
+        Api api = cluster.api(node);
+        Eventually.holds(
+            "a refusal", () -> api.put("/v1/runs/run", run.bytes()).is(503).text().contains("URL node-3"));
+      }
+
+      String server = "--server=" + cluster.url(0);
+      assertThat(cutcheck("cluster", "drain", server, "node-3").exit()).isZero();
+      assertThat(cutcheck("cluster", "drain", server, "--cancel").exit()).isZero();
+      run.upload(cluster.api(0));
+    }
+  }
+
   @Test
   void threeDrainedNodesAreDestroyedTogetherAndNothingIsLost(@TempDir Path folder)
       throws Exception {

@@ -10,6 +10,7 @@ import io.cutcheck.testkit.Machine;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -47,6 +48,14 @@ final class TestCluster implements AutoCloseable {
   /** The first 1, 3 or 5 run ZooKeeper servers. */
   Machine node(int index) {
     return machines.get(index);
+  }
+
+  /** The same node, not running, on another machine. The caller closes it. */
+  Machine movedTo(String host, int index) {
+    var node = cluster.nodes().get(index);
+    var command = new ArrayList<>(node.command());
+    command.set(command.indexOf("--host") + 1, host);
+    return new Machine(command, Path.of(node.data()), Path.of(node.log()));
   }
 
   URI url(int index) {

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -53,6 +54,16 @@ public final class TermsTable {
       }
     }
     throw Catalog.contended("the cluster's copies and retention");
+  }
+
+  /** Forgets the machines that are remembered by these nodes. */
+  public void forgetMachinesOf(Set<String> nodes) throws Unavailable {
+    update(
+        all ->
+            new Promises(
+                all.copies(),
+                all.retentionMillis(),
+                all.machines().stream().filter(known -> !nodes.contains(known.node())).toList()));
   }
 
   private static Promises parse(Optional<Znode> znode) {

@@ -69,6 +69,8 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
     call.change(
         CallIntent.drain(),
         () -> {
+          // Or a drained machine would be waited for again once its name is off the list.
+          catalog.terms().forgetMachinesOf(catalog.draining().nodes());
           catalog.draining().update(change);
           return null;
         });
