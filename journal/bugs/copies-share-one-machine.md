@@ -26,3 +26,8 @@ That rule goes by the members. For machines that are away, see [lone-machine-ack
 ## Cost
 
 With only two machines or zones, uploads get 503 while one of them is full, or silent and still a member. A machine with few nodes takes a copy of every run if there are only three. After an upgrade, runs that lie too close together are moved once. Speed was not measured.
+
+## Review
+
+A machine that was left alone acknowledged runs: [mended](lone-machine-acknowledges.md). The first upgraded node of a large cluster [stored no suite](first-upgraded-node-stores-no-suite.md): mended.
+`audit run --short --nodes 6 --zones 3` kept all 29 promises. One machine under two host names still counts as two, unless its nodes have one `--zone`.

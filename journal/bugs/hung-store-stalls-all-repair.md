@@ -19,3 +19,7 @@ Repair waited ten minutes for each call to that node, with one of six workers.
 ## Cost
 
 A replica whose disk stalls for 8 s may lose its place. A hung node of an older version is waited for as before.
+
+## Review
+
+By reading only. A replica that stalls loses its place only to a node that has confirmed the logs, so that costs a copy and no data.

@@ -19,3 +19,8 @@ It removes only the names that a node makes. `DataFolder` refuses a folder in wh
 ## Cost
 
 None, but that such a folder is refused.
+
+## Review
+
+Two holes, both mended. Any file `store/catalog-*`, such as a backup, passed for a catalog's mark, and marks of other catalogs get deleted. Now a mark has an id for its name, or is empty
+(`LocalReplicasTest.somebodysFileIsNotTakenForACatalogsMark`). And an empty `lock` beside a `tmp`, or any `store/catalog-*`, made a user's folder pass for a node's (`DataFolderTest.anEmptyFileDoesNotMakeAFolderANodes`).

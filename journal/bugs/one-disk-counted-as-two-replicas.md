@@ -24,3 +24,8 @@ A node that starts is not ready while another member has its address. It does no
 ## Cost
 
 Two headers on each call between nodes. A node that is renamed after a kill is ready only when its former session has ended.
+
+## Review
+
+Read for two nodes with one `--id`, a copied folder and two nodes in one folder; none lets a disk count twice. `scripts/test-upgrade` passed from 1.0 and from 54240ace, once each.
+At the first and second upgraded node among three and two older ones, suites, uploads, checks, pins and deletions all worked.

@@ -23,3 +23,8 @@ Refusing a node that differs was the other way. It would have needed a new flag 
 ## Cost
 
 A new znode and a new call between nodes. One more read of the catalog for each upload and each expiry, and three for each node every 15 s; not measured. One node can raise both values for all. A node of an older version still goes by its own flags, and only a node with fewer than three copies asks it for its `--copies`.
+
+## Review
+
+By reading only. No flag of one node reaches an expiry or a majority but through `ClusterTerms`, and a short tick can't speed up the cluster's clock.
+What stays: an older version goes by its own flags, and its retention binds upgraded nodes only until a minute after it has left. A stray node with too many `--copies` stops uploads until its `--id` is started with fewer.

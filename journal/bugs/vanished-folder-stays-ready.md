@@ -19,3 +19,7 @@ It also makes, syncs and removes a file in each folder that the store writes to.
 ## Cost
 
 Four syncs of a byte every 2 s, and not one; not measured. Peers can't fetch from a node whose disk is read-only, since it is no member.
+
+## Review
+
+By reading only. A last copy on a read-only disk can't be had until the disk is mended, but nothing removes it or takes its run off the catalog.
