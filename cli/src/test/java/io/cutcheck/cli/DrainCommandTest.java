@@ -34,7 +34,8 @@ class DrainCommandTest {
       for (int node = 0; node < 3; node++) {
         Api api = cluster.api(node);
         Eventually.holds(
-            "a refusal", () -> api.put("/v1/runs/run", run.bytes()).is(503).text().contains("URL node-3"));
+            "a refusal",
+            () -> api.put("/v1/runs/run", run.bytes()).is(503).text().contains("URL node-3"));
       }
 
       String server = "--server=" + cluster.url(0);

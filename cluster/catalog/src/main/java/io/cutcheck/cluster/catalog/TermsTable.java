@@ -21,7 +21,8 @@ public final class TermsTable {
   public record Machine(String host, String node) {}
 
   /** All the values that still bind the cluster, and a few machines over which runs are spread. */
-  public record Promises(List<Promise> copies, List<Promise> retentionMillis, List<Machine> machines) {
+  public record Promises(
+      List<Promise> copies, List<Promise> retentionMillis, List<Machine> machines) {
     public static final Promises NONE = new Promises(List.of(), List.of(), List.of());
   }
 

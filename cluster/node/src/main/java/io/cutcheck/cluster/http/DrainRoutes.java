@@ -40,7 +40,9 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
     update(
         call,
         before -> {
-          nodes.stream().filter(node -> !before.contains(node) && !awaited.contains(node)).forEach(this::requireDrainable);
+          nodes.stream()
+              .filter(node -> !before.contains(node) && !awaited.contains(node))
+              .forEach(this::requireDrainable);
           var after = new TreeSet<>(before);
           after.addAll(nodes);
           long staying =
