@@ -37,3 +37,18 @@ During an upgrade, older nodes leave no marks and heed none. A call on a new nod
 - Availability: of two calls under way of which one could undo the other, one gets 503. So may one that follows such a call at another node, within a second of a pause. Uploads to a batch get 503 while it is being deleted.
 - Speed (not measured): a few more reads for each transaction; for calls other than uploads one more transaction, and for some one more barrier. Each node reads two znodes twice a second.
 - Formats: `/marks` in the catalog, with one znode for each upload for some hours; a passed-on upload has `found.arrival`. Older nodes ignore both. Backups have no marks.
+
+## Review
+
+Three things broke, and are mended. Each has a test that was seen to fail.
+
+- A request that is held back with its close: [held-back-call-undoes-later-ones](held-back-call-undoes-later-ones.md).
+- The table lacked a pair: a late `DELETE` of a run destroyed it though it had been pinned since. It now yields to the pin (`LateCallsTest`).
+- A node that paused again before it had caught up dated calls back ever further, and so refused each repetition of a sound call. What it sees meanwhile now counts after 20 turns (`ArrivalClockTest`).
+
+A sound call without `Cutcheck-Sent-At` can still get 503 just after a pause. A client that waits can't be told from one that is cut off, so that stays. It is rare: with six busy loops on four cores, no node
+paused for 250 ms during the 399 writes of `HttpApiTest`, `NightlyHabitsTest`, `IssuesTest` and `DocumentsTest`. With every call dated back on purpose, `DocumentsTest`, `StoppingWorkTest` and `SecuredClusterTest`
+passed, and `HttpApiTest` failed at one step, which deletes a run that another node has just stored.
+
+By reading only: marks and `/doomed` are swept by the coordinator, one of 256 shards at each tick, and the read token can leave at most 16 marks for each run that exists.
+Not tried: older nodes that meet a half-cleared deletion.

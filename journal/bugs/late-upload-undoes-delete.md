@@ -21,3 +21,8 @@ One that resumes a check also yields to a cancellation, and one that changes a t
 ## Cost
 
 See [late-calls-undo-later-ones](late-calls-undo-later-ones.md). An upload that an older node takes, or is passed, is held only to what that version checks.
+
+## Review
+
+The mark of a deletion was lost with the catalog, and a rebuild then adopted the upload's files: [abandoned-upload-outlives-its-deletion](abandoned-upload-outlives-its-deletion.md).
+The rest is in [late-calls-undo-later-ones](late-calls-undo-later-ones.md#review).
