@@ -89,4 +89,26 @@ class SearchCheckpointsTest {
       assertThat(store.load(run, "e4")).isEmpty();
     }
   }
+
+  @Test
+  void thoseOfDeletedRunsTakeNoRoom(@TempDir Path folder) throws Exception {
+    try (var node = LoneStore.start(folder)) {
+      Catalog catalog = node.catalog();
+      node.store().bind();
+      var store = new CheckpointStore(catalog, node.store(), () -> 1500);
+      var open = CheckRecord.pending("q", new JobClaim(node.self(), JobOrigin.AD_HOC, 0, null));
+      int logs = 0;
+      for (String name : new String[] {"one", "other", "other", "one"}) {
+        node.record(catalog.runs().read(name), node.keep(name, "logs " + logs++));
+        RunEntry run = catalog.runs().read(name);
+        CheckId job = CheckId.adHoc(name, "endless");
+        catalog.change(run).add(job, open).commit();
+
+        assertThat(store.load(run, "key")).isEmpty();
+        store.save(job, run.record().trace(), "key", new byte[1000]);
+        assertThat(catalog.checkpoints().oldestFirst()).hasSize(1);
+        assertThat(catalog.runs().delete(catalog.runs().read(name))).isTrue();
+      }
+    }
+  }
 }
