@@ -26,3 +26,8 @@ their searches save again. Nothing is dropped until another checkpoint needs the
 
 A new znode, `/checkpoints`, which older nodes ignore. Each save lists its up to 2,048 children; not measured. A larger budget, or a cancelled query that is asked again,
 starts afresh if its checkpoint has made way. More than eight open searches with frontiers of 32 MiB don't all have checkpoints on three nodes.
+
+## Review
+
+Runs were deleted with their jobs open, and their names used again: their entries make way (`SearchCheckpointsTest.thoseOfDeletedRunsTakeNoRoom`).
+The checkpoints of older versions are still not counted, but their number does not grow once all nodes are upgraded.

@@ -21,3 +21,7 @@ the job if its owner says twice in a row that it is in line. That covers a job t
 ## Cost
 
 A job that is given to such a node waits about half a second more. An idle node makes a few more reads and one call every 4 s.
+
+## Review
+
+The code was read, and `StrandedJobsTest` played on 25 other seeds. Nothing broke.

@@ -14,7 +14,7 @@ the job that had waited longest at every arrival, and a large job never found th
 
 **The invariant: a stretch of work that takes W without a checkpoint loses less than 15 s and 1.5 W to preemption and theft.**
 `ServiceHistory` counts the core time that was lost. From 15 s on, `Protection` keeps every kind of preemption and theft away until the attempt
-has had twice that. An attempt that has saved a verdict or a checkpoint, and has run as long again, may be stopped and counts as no loss.
+has had a minute, and twice that. An attempt that has saved a verdict or a checkpoint, and has run as long again, may be stopped and counts as no loss.
 Jobs and `OnDemandWork` both pass through there. Protected work has half of its class's core time.
 
 Waiting is bounded too. Work that has waited for 30 s and eight times its loss goes first, and holds back what takes its room. At most seven
@@ -26,11 +26,18 @@ Crashes and restarts are not counted.
 ## Test
 
 `EveryJobEndsTest.aLongCheckEndsThoughEveryUploadWantsItsMemory`, `soDoesAProof` and `aLongJobEndsThoughNewerOnesKeepComingAndGoing`, with whole simulated nodes.
-`SchedulerTest.workWithoutCheckpointsEndsAndLosesLittleWhateverKeepsArriving` holds the invariant against random arrivals. Of 1,430 consecutive histories,
-the last had not ended within the 20 minutes that the test waits: it was running, protected, on the tenth of a core that an overloaded node leaves to long work.
+`SchedulerTest.workWithoutCheckpointsEndsAndLosesLittleWhateverKeepsArriving` holds the invariant against random arrivals.
 
 ## Cost
 
 An upload that does not fit beside protected work is passed to a peer. If none takes it, it waits: for twice the time to the work's first checkpoint (10 s and its
 loading), or without checkpoints for up to twice what the work has lost, and after 90 s it gets 503. So on a lone node with memory for one check, a long query
-without checkpoints can hold uploads off for minutes. Protected work may keep more than the third of the memory that long work has. Speed was not measured.
+without checkpoints can hold uploads off for [three minutes](protected-query-holds-off-uploads.md), and a suite's question for as long as its budget allows. Protected work may keep more than the third of the memory that long work has. Speed was not measured.
+
+## Review
+
+Two bugs were found and mended: [protected-query-holds-off-uploads](protected-query-holds-off-uploads.md) and [growing-line-finishes-nothing](growing-line-finishes-nothing.md).
+Seed 1429 of `SchedulerTest.workWithout…` failed: it was stopped at 30 of its 32 s. It passes with the second fix, and the build plays it.
+Of the seeds up to 3,999, three still take longer than the test's 20 minutes, the first being 1647. They end after 20, 23 and 73 minutes, within the bound on loss. Each is a first check on one core,
+which validating alone is offered 95 to 109% of. That goes first, since an acknowledgement waits for no check, so the test asks there for what is not promised. It was left as it is.
+`EveryJobEndsTest` passed on 25 other seeds.

@@ -22,3 +22,7 @@ Protected work is not offered to thieves. The bound is in [long-job-restarts-for
 
 The claim has a new field, `lost`, which is left out while it is 0. An older node ignores it, and drops it when it rewrites the claim, so the bound holds only
 once all nodes are upgraded. A theft of a running job costs one more transaction. A long job may wait beside an idle core on a node that has no memory for it.
+
+## Review
+
+The code was read, the reproduction run again, and its tests played on 25 other seeds. No circle was found. A thief leaves a wide question's own memory out of its estimate, so such a job may have to wait there too.

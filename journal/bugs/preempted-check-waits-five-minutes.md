@@ -19,3 +19,7 @@ It lets them pass for 30 s. Whether this was also the cause of the 298 s in docs
 ## Cost
 
 On a node whose line is longer than 30 s, more runs are parsed twice, which at worst is about a third more work for each; not measured.
+
+## Review
+
+The code and its tests were read, and nothing was found. No new case was run.

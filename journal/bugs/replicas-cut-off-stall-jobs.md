@@ -19,3 +19,7 @@ A replica passes it to a worker that is none, chosen at random, and that one pas
 ## Cost
 
 The first attempt still tries for 30 s. The outsider has to fetch the run, also where another replica would have done.
+
+## Review
+
+The code was read, and `StrandedJobsTest` played on 25 other seeds. Nothing broke.

@@ -19,3 +19,7 @@ It is excused now, also one that was only just beginning, and the handover waits
 ## Cost
 
 One more transaction for each job that is under way when a node stops. An attempt that does not stop within 3 s still counts.
+
+## Review
+
+The code was read, and `StrandedJobsTest` played on 25 other seeds. Nothing broke.

@@ -19,3 +19,7 @@ It reads the claim every 3 s, and lets go of the job as soon as that has changed
 ## Cost
 
 One read every 3 s for each job that is set aside. The new job may wait 3 s.
+
+## Review
+
+The code was read, and `StrandedJobsTest` played on 25 other seeds. Nothing broke.

@@ -21,3 +21,7 @@ That test, with its limits as they were, now plays 40 histories and played 5. `a
 ## Cost
 
 A lone node no longer works off its line of first checks as it stops; they wait for its return. A client has to send an upload again that was waiting at the signal.
+
+## Review
+
+The code and its tests were read, and nothing was found. No new case was run.

@@ -20,3 +20,8 @@ and 512 in all, and they are counted and put in line in one step. Only waiting u
 ## Cost
 
 On more than two cores, reads get 503 sooner: from 512 waiting.
+
+## Review
+
+The first fix let only 64 reads a core wait, which failed the audit's `unwanted_work_ends`. The limit is 256 a core again, and waiting reads no longer count against uploads.
+The audit is unchanged, and passes. So does the reproduction.

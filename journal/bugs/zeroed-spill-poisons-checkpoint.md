@@ -22,3 +22,7 @@ A checkpoint that an older node built from a sound block at the wrong place can'
 ## Cost
 
 One more pass over at most 32 MiB when a search resumes; not measured. No stored format changes.
+
+## Review
+
+The code and its tests were read, and nothing was found. No new case was run.
