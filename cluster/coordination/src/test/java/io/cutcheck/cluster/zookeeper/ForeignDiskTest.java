@@ -1,8 +1,10 @@
 package io.cutcheck.cluster.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
+import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,6 +148,42 @@ class ForeignDiskTest {
       servers.assertNothingLost(0, 1, 2);
       assertThat(servers.namesAt(0)).doesNotContainAnyElementsOf(abandoned);
     }
+  }
+
+  /**
+   * A leader dies as it marks. The next one, which lacks the mark, dies as soon as one server has
+   * entered its epoch. A third commits the mark after all, behind that server's position.
+   */
+  @Test
+  void aMarkThatALaterLeaderCommitsProvesNothingAgainstASoundDisk() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0, 1, 2);
+      int leader = servers.leader();
+      int[] others = {leader, (leader + 1) % 3};
+      int sound = (leader + 2) % 3;
+      Eventually.holds(
+ "the leader's mark", () -> servers.status(sound).orElseThrow().history().marks().getLast().zxid() >> 32 == servers.status(leader).orElseThrow().acceptedEpoch());
+      servers.killProcesses(sound);
+      servers.leaveUnconfirmedMark(others);
+      servers.killProcesses(others);
+      long epoch = 1 + EpochFile.read(seal(servers, sound)).currentEpoch();
+      for (int k = 0; k < 3; k++) {
+        EpochFile file = EpochFile.read(seal(servers, k));
+        assumeThat(file.acceptedEpoch()).as("no election in between").isLessThan(epoch);
+        file = k == sound ? file.inEpoch(epoch, file.epochZxid()) : file.accepting(epoch);
+        file.write(seal(servers, k));
+      }
+      servers.start(others);
+      servers.write(5, others);
+      servers.start(sound);
+      servers.assertNothingLost(0, 1, 2);
+      assertThat(servers.get(sound).data().resolve("keeper.foreign")).doesNotExist();
+    }
+  }
+
+  private static Path seal(TestEnsemble servers, int index) {
+    return servers.get(index).data().resolve("keeper/seal");
   }
 
   /** Its last zxid is one that the leader knows, and no mark says that it means something else. */

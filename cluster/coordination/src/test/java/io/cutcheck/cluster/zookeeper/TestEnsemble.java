@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
 /** Servers as real processes, and a record of every write that they have acknowledged. */
@@ -177,6 +178,24 @@ final class TestEnsemble implements AutoCloseable {
               return true;
             })
         .isPresent();
+  }
+
+  /** The first of a leader's two writes to the {@link History}, once the present one's are made. */
+  void leaveUnconfirmedMark(int... through) {
+    Work<Stat> mark =
+        session -> {
+          Stat read = new Stat();
+          var marks = new ArrayList<>(History.decode(session.getData(History.PATH, false, read)));
+          if (marks.getLast().id() == 1) {
+            return read;
+          }
+          if (marks.getLast().zxid() == 0) {
+            throw new IOException("the leader is still marking");
+          }
+          marks.add(new History.Mark(1, 0));
+          return session.setData(History.PATH, History.encode(marks), read.getVersion());
+        };
+    Eventually.holds("a mark", () -> inSession(through, mark).isPresent());
   }
 
   /** The operator gives up the writes so far. Returns them. */

@@ -52,6 +52,28 @@ class OwnNameTest {
     }
   }
 
+  /** As after a restart without --keepers, while the session of its last life goes on. */
+  @Test
+  void aMemberThatIsNowOfAnotherClusterTakesNoCopy() throws Exception {
+    try (var other = LoneStore.start(folder.resolve("other"));
+        var stray = new Neighbour(other, folder.resolve("other"), "stray", 0);
+        var _ = join("stray", stray.peers().self().url().getPort());
+        HashedFile logs = node.store().scratch().spool(new ByteArrayInputStream(new byte[1]), 1)) {
+      assertThatThrownBy(() -> node.store().storeTrace("run", logs, Optional.empty()))
+          .hasMessageContaining("fewer than 2 nodes");
+      assertThatThrownBy(() -> knock("stray")).hasMessageContaining("not in the caller's cluster");
+    }
+  }
+
+  @Test
+  void aMemberIsAnsweredThoughItNamesAnEarlierSession() throws Exception {
+    try (var caller = new Neighbour(founder, folder, "caller", 0)) {
+      Eventually.holds("the caller", () -> node.peers().find("caller").isPresent());
+      var earlier = node.peers().self().inSession(1);
+      caller.peers().call(earlier, "/peer/knock", new byte[0], Duration.ofMinutes(1), _ -> null);
+    }
+  }
+
   @Test
   void anOlderVersionIsAnsweredOnlyIfItCanMeanNobodyElse() throws Exception {
     URI url = node.peers().self().url();

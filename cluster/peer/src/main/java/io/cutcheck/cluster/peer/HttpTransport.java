@@ -28,6 +28,12 @@ public final class HttpTransport implements Transport {
   public static final String TO = "Cutcheck-To";
   public static final String FROM = "Cutcheck-From-Node";
 
+  /** The session in which the caller knows the callee, and its own. */
+  public static final String TO_SESSION = "Cutcheck-To-Session";
+
+  public static final String FROM_SESSION = "Cutcheck-From-Session";
+  public static final int MISDIRECTED = 421;
+
   private static final int CONNECT_MILLIS = 2000;
 
   private final Membership membership;
@@ -51,6 +57,8 @@ public final class HttpTransport implements Transport {
       secure.setRequestProperty("Authorization", authorization);
     }
     connection.setRequestProperty(TO, nameOf(peer));
+    connection.setRequestProperty(TO_SESSION, sessionOf(peer));
+    connection.setRequestProperty(FROM_SESSION, sessionOf(membership.self()));
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout((int) Math.min(CONNECT_MILLIS, silence.toMillis()));
     connection.setReadTimeout((int) silence.toMillis());
@@ -68,6 +76,10 @@ public final class HttpTransport implements Transport {
               + peer.url()
               + "; each needs an address of its own (--host, --port)");
     }
+    if (status == MISDIRECTED) {
+      connection.disconnect();
+      throw new ConnectException("the node at " + peer.url() + " is not in the caller's cluster now");
+    }
     if (status >= 300) {
       try (InputStream in = connection.getErrorStream()) {
         throw new ErrorReply(
@@ -83,6 +95,10 @@ public final class HttpTransport implements Transport {
   /** A node's id as a header's value. */
   public static String nameOf(Member node) {
     return URLEncoder.encode(node.id(), UTF_8);
+  }
+
+  public static String sessionOf(Member node) {
+    return Long.toHexString(node.incarnation());
   }
 
   /** Older versions give no name, and are believed only at an address that no other member has. */

@@ -12,7 +12,7 @@ import java.util.List;
  * to a znode ({@link HistoryWriter}). It is a write like any other, so ZooKeeper decides it,
  * servers of earlier versions copy it, and no crash can part it from the data.
  *
- * <p>By Zab's invariant, whoever is at or past a committed write holds that write. So a disk that
+ * <p>By Zab's invariant, whoever is at or past a write that was committed in its own epoch holds that write. So a disk that
  * is past another's mark, and lacks it, is of another history.
  *
  * @param marks the latest ones, oldest first
@@ -30,7 +30,7 @@ record History(List<Mark> marks, long reach) {
   /**
    * One leader's mark.
    *
-   * @param zxid where it was committed, or 0 while that is not known. A mark that may be part of an
+   * @param zxid where its own leader committed it, or 0 if that is not known. A mark that may be part of an
    *     uncommitted tail proves nothing against a disk that lacks it.
    */
   record Mark(long id, long zxid) {}

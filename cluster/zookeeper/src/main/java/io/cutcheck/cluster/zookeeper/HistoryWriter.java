@@ -41,17 +41,23 @@ final class HistoryWriter {
   /** For a leader that has just got its quorum, and so has committed all that it holds. */
   static void mark(ZooKeeperServer leader) {
     HistoryWriter writer = new HistoryWriter(leader);
-    List<Mark> marks = writer.committed();
+    List<Mark> marks = writer.committed(new Stat());
     marks.add(new Mark(writer.id, 0));
     writer.write(marks.subList(Math.max(0, marks.size() - MARKS_KEPT), marks.size()));
     Thread.ofPlatform().name("zookeeper-history").daemon().start(writer::confirm);
   }
 
+  /**
+   * Only its own mark. One that an earlier leader left without a zxid may have been committed only
+   * now, when a sound disk that lacks it had already entered an epoch in between.
+   */
   private void confirm() {
     try {
       while (leader.isRunning()) {
-        List<Mark> marks = committed();
+        Stat stat = new Stat();
+        List<Mark> marks = committed(stat);
         if (!marks.isEmpty() && marks.getLast().id() == id) {
+          marks.set(marks.size() - 1, new Mark(id, stat.getMzxid()));
           write(marks);
           return;
         }
@@ -62,14 +68,10 @@ final class HistoryWriter {
     }
   }
 
-  /** The marks, each with its zxid. */
-  private List<Mark> committed() {
+  private List<Mark> committed(Stat stat) {
     try {
-      Stat stat = new Stat();
       byte[] data = leader.getZKDatabase().getData(History.PATH, stat, null);
-      List<Mark> marks = new ArrayList<>(History.decode(data));
-      marks.replaceAll(mark -> mark.zxid() == 0 ? new Mark(mark.id(), stat.getMzxid()) : mark);
-      return marks;
+      return new ArrayList<>(History.decode(data));
     } catch (NoNodeException e) {
       return new ArrayList<>();
     }
