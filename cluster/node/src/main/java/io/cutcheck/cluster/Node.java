@@ -320,9 +320,7 @@ public final class Node implements AutoCloseable {
     }
     return coordination.ready()
         ? readiness.obstacle()
-        : Optional.of(
-            "this node can't reach a majority of the ZooKeeper servers, or its own has not caught"
-                + " up");
+        : Optional.of(coordination.whyNotReady());
   }
 
   public Routes routes() {

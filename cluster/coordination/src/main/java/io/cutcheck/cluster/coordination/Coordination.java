@@ -47,11 +47,13 @@ public final class Coordination implements Membership, AutoCloseable {
   private final MemberList members = new MemberList();
   private final MembershipWatcher watcher;
   private final Optional<Thread> reconfiguring;
+  private final String ensemble;
   private final boolean external;
   private final boolean expectsSeveralServers;
 
   private Coordination(CoordinationOptions options, Optional<EmbeddedServer> server) {
     this.server = server;
+    ensemble = options.ensemble();
     external = options.externalEnsemble();
     expectsSeveralServers = !external && options.ensemble().contains(",");
     curator =
@@ -124,6 +126,14 @@ public final class Coordination implements Membership, AutoCloseable {
    */
   public boolean ready() {
     return watcher.isPresent() && server.map(EmbeddedServer::isSettled).orElse(true);
+  }
+
+  /** What to tell a caller while it is not {@link #ready}. */
+  public String whyNotReady() {
+    return watcher.isRootless()
+        ? "the chroot of --zookeeper %s does not exist. Create that znode, or correct the flag"
+            .formatted(ensemble)
+        : "this node can't reach a majority of the ZooKeeper servers, or its own has not caught up";
   }
 
   /** Whether the node is connected and a member, whatever its own ZooKeeper server does. */

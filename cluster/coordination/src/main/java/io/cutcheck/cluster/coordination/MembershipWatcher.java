@@ -55,6 +55,7 @@ final class MembershipWatcher implements AutoCloseable {
   private volatile boolean listed;
   private volatile boolean storm;
   private volatile boolean closed;
+  private volatile boolean rootless;
   private boolean watching;
   private long secondBeganNanos = System.nanoTime();
   private int noticesThisSecond;
@@ -97,6 +98,11 @@ final class MembershipWatcher implements AutoCloseable {
   /** Whether the others may still count this node as a member. */
   boolean isListed() {
     return listed;
+  }
+
+  /** Whether the last attempt to join found no znode above those that it would make. */
+  boolean isRootless() {
+    return rootless;
   }
 
   Member self() {
@@ -196,7 +202,14 @@ final class MembershipWatcher implements AutoCloseable {
           .forPath(path(joining));
     } catch (KeeperException.NodeExistsException e) {
       LOG.debug("an earlier attempt to join had succeeded");
+    } catch (KeeperException.NoNodeException e) {
+      if (!rootless) {
+        LOG.warn("can't join: the chroot in --zookeeper does not exist");
+      }
+      rootless = true;
+      return false;
     }
+    rootless = false;
     if (!relist() || session() != joining.incarnation()) {
       return false;
     }

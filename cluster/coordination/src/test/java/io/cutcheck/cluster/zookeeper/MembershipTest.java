@@ -98,6 +98,15 @@ class MembershipTest {
     }
   }
 
+  @Test
+  void aChrootThatDoesNotExistIsNamed() throws Exception {
+    try (TestEnsemble ensemble = TestEnsemble.stock(folder, 2);
+        Coordination node = start("--zookeeper", ensemble.connectString(0, 1) + "/ci/prod")) {
+      ensemble.start(0, 1);
+      Eventually.holds("the reason", () -> node.whyNotReady().contains("/ci/prod"));
+    }
+  }
+
   private Coordination start(String... flags) throws Exception {
     return Coordination.start(CoordinationFlags.parse(flags).resolve(folder, 2));
   }

@@ -101,6 +101,17 @@ class GarbageCollectorTest {
         .hasMessageContaining("another catalog");
   }
 
+  /** A node is a member, and so is given copies, a moment before it has read the catalog. */
+  @Test
+  void aStoreThatStartedEmptyIsNotForeignForItsFirstCopy(@TempDir Path data) throws IOException {
+    Files.createFile(Files.createDirectory(data.resolve("store")).resolve("catalog-another"));
+    try (LoneStore newcomer = LoneStore.start(data)) {
+      newcomer.keep("early", "logs");
+      newcomer.store().bind();
+      assertThat(newcomer.store().disk().belongsTo(newcomer.catalog())).isTrue();
+    }
+  }
+
   private static Void clean(String run) throws IOException {
     cleaner.collect(run, false);
     return null;

@@ -126,7 +126,7 @@ public final class LocalReplicas {
     mark(id);
   }
 
-  private synchronized void mark(String id) throws IOException {
+  synchronized void mark(String id) throws IOException {
     List<String> bound = catalogIds();
     if (!bound.contains(id)) {
       Files.createFile(root.resolve(CATALOG_MARK + id));

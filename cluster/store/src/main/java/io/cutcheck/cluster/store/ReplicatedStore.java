@@ -56,6 +56,12 @@ public final class ReplicatedStore implements RunStore {
   private final ReplicaRepair repair;
   private final RetentionPolicy retention;
 
+  /**
+   * From a start without runs until the first {@link #bind}. Peers may bring copies meanwhile, and
+   * those are of the present catalog, whichever one the folder last had.
+   */
+  private volatile boolean vacant;
+
   public ReplicatedStore(
       Path data, StoreSettings settings, Catalog catalog, Peers peers, BackgroundTasks tasks)
       throws IOException {
@@ -71,6 +77,7 @@ public final class ReplicatedStore implements RunStore {
     scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes(), clock);
     folders = NodeDisk.open(data.resolve("store"), scratch, clock);
     disk = folders.replicas();
+    vacant = disk.runCount() == 0;
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     retention = new RetentionPolicy(catalog, terms);
     manifests = new ManifestReplicator(catalog, peers, folders, collector, retention, tasks);
@@ -86,7 +93,7 @@ public final class ReplicatedStore implements RunStore {
   public void bind() throws IOException {
     catalog.requireStore(Catalog.DISKS);
     terms.follow();
-    if (disk.runCount() == 0
+    if ((vacant || disk.runCount() == 0)
         && disk.isForeignTo(catalog)
         && catalog.runs().count() > 0
         && Files.exists(folders.sharedRecords())) {
@@ -96,6 +103,10 @@ public final class ReplicatedStore implements RunStore {
           file,
           file.resolveSibling(file.getFileName() + ".foreign"),
           StandardCopyOption.REPLACE_EXISTING);
+    }
+    if (vacant) {
+      disk.mark(catalog.id());
+      vacant = false;
     }
     disk.bindTo(catalog);
     terms.promise();
