@@ -22,3 +22,9 @@ Survivors that are down or cut off for those 2 s are not heard, and blank machin
 ## Cost
 
 The first start of a cluster takes up to 2 s longer. A caller of the status port may now write its address; earlier versions neither read nor write one.
+
+## Review
+
+The two added servers were paused while the blank founders started, and resumed, once during an election. They stopped themselves as foreign, the founders kept their
+list of servers, and nodes with runs asked for a rebuild. **Found and mended:** the two stayed unready until a restart, because `--add-keeper` on the command line kept a server
+from retiring. It now counts only until the server has run (`MembershipTest.anAddedServerThatLosesItsPlaceGoesOnAsAnOrdinaryNode`, which failed before).

@@ -40,3 +40,15 @@ What is left:
 Two writes of up to 25 KB, and one call to the winner from each server, for each election (not measured). A winner whose status port doesn't answer is refused.
 With two histories and no majority the cluster is down until the operator chooses. A disk that has missed 500 elections is set aside.
 Formats: one znode, and two more keys in a server's status, which 1.0 and 54240ace ignore. `seal` and the restart marker are unchanged.
+
+## Review
+
+- **Found and mended: a sound disk could be called foreign.** A leader gave a zxid to the mark that a dead leader had left. But that mark may be committed
+  only now, after a sound disk that lacks it has entered an epoch in between. That disk was set aside, or the cluster waited. Now a leader confirms only its own mark.
+  Found by reading. `ForeignDiskTest.aMarkThatALaterLeaderCommitsProvesNothingAgainstASoundDisk` edits the epochs to get there, and failed before.
+- Real nodes under uploads went through about 80 epochs with three servers, and about 75 with five of which some ran 54240ace: leaders killed, also within 100 ms of
+  their election, all killed, leaders paused, restart markers lost. No disk was set aside, nothing waited for the operator, and no acknowledged run was missing.
+- These recipes of docs/operations.md were carried out under uploads, and each acknowledged run had its verdict afterwards: an empty machine under a lost one's name,
+  most servers gone, every `keeper` folder lost, two old disks against a live one, one, two and three damaged disks, a folder unreadable for five minutes,
+  `--replace-keeper` and the old machine's return, from three servers to five, a reboot of all three and of all five, and two more nodes for a cluster of one.
+- Not tried: a full disk, TLS, servers of 1.0, and two old disks against a live one that has rebooted.

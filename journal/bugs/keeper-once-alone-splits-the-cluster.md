@@ -20,3 +20,13 @@ While the node still runs alone, a node that reaches its server answers 503 and 
 ## Cost
 
 A cluster of one whose `--keepers` names more used to run, with one server. It now waits, and says what to do. One more read for each new session.
+
+## Review
+
+Under load, the node's *store* could stay foreign for good, in two ways. No data was lost. Both are mended, each with a test that failed before.
+
+- While it ran alone, its last session kept it a member of the real cluster, which stored copies on it. Calls between nodes now name both sessions, and get 421
+  unless one node knows the other's (`PeerGuard`; `OwnNameTest.aMemberThatIsNowOfAnotherClusterTakesNoCopy`). So a restarted node answers no peer until it has joined.
+  Callers of earlier versions name no session, and are answered as before.
+- Back in the cluster with an empty store, it was given a copy before it had bound that store. A store that started empty now takes the present catalog
+  (`GarbageCollectorTest.aStoreThatStartedEmptyIsNotForeignForItsFirstCopy`). A crash between that copy and the binding still leaves it asking for a rebuild.

@@ -22,3 +22,8 @@ work without it, and is kept in `keeper.unreadable`; no test waits for that.
 ## Cost
 
 A bad sector keeps its server out for five minutes, where it used to be replaced at once. Meanwhile another that reboots waits for it. Two damaged disks of three now need the operator.
+
+## Review
+
+With real nodes under uploads, one server's newest log failed every read. After five minutes its folder went to `keeper.unreadable`, and it caught up.
+Two and three damaged disks waited for the operator, and the recipes brought back every run. Nothing was found.

@@ -56,6 +56,7 @@ public final class EmbeddedServer implements AutoCloseable {
   private volatile boolean everRetired;
   private volatile Runnable onRoleChange = () -> {};
   private volatile boolean closed;
+  private boolean hasServed;
   private String lastSaid = "";
 
   private EmbeddedServer(EmbeddedServerOptions options) throws IOException {
@@ -209,10 +210,10 @@ public final class EmbeddedServer implements AutoCloseable {
     boolean wasRetired = retired;
     // Not on this disk's word alone, which may be another cluster's.
     boolean confirmed = retired || check.others().values().stream().anyMatch(s -> !s.blank());
-    retired =
-        outsider
-            && confirmed
-            && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isEmpty();
+    // --add-keeper and --replace-keeper act once in a process.
+    boolean joining =
+        !hasServed && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isPresent();
+    retired = outsider && confirmed && !joining;
     everRetired |= retired;
     if (retired != wasRetired) {
       onRoleChange.run();
@@ -256,6 +257,7 @@ public final class EmbeddedServer implements AutoCloseable {
   private void serve(DataDirectory disk, RecoveryCheck check)
       throws IOException, InterruptedException {
     everRetired = false;
+    hasServed = true;
     RestartMarker marker = disk.marker(options.self());
     long position = check.own().position();
     if (check.provenCurrent()) {
