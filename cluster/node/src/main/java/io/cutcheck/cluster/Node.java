@@ -318,9 +318,7 @@ public final class Node implements AutoCloseable {
     if (disk.fault().orElse(null) instanceof String fault) {
       return Optional.of(fault);
     }
-    return coordination.ready()
-        ? readiness.obstacle()
-        : Optional.of(coordination.whyNotReady());
+    return coordination.ready() ? readiness.obstacle() : Optional.of(coordination.whyNotReady());
   }
 
   public Routes routes() {

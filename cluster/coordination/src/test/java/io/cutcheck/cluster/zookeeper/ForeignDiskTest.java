@@ -163,7 +163,10 @@ class ForeignDiskTest {
       int[] others = {leader, (leader + 1) % 3};
       int sound = (leader + 2) % 3;
       Eventually.holds(
- "the leader's mark", () -> servers.status(sound).orElseThrow().history().marks().getLast().zxid() >> 32 == servers.status(leader).orElseThrow().acceptedEpoch());
+          "the leader's mark",
+          () ->
+              servers.status(sound).orElseThrow().history().marks().getLast().zxid() >> 32
+                  == servers.status(leader).orElseThrow().acceptedEpoch());
       servers.killProcesses(sound);
       servers.leaveUnconfirmedMark(others);
       servers.killProcesses(others);

@@ -110,14 +110,17 @@ class MembershipTest {
   @Test
   void anAddedServerThatLosesItsPlaceGoesOnAsAnOrdinaryNode() throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3);
-        Coordination observer = start("--id=o", "--no-keeper", "--keepers", servers.connectString(0, 1, 2))) {
+        Coordination observer =
+            start("--id=o", "--no-keeper", "--keepers", servers.connectString(0, 1, 2))) {
       int added = servers.add("--add-keeper");
       servers.start(0, 1, 2, added);
       servers.assertNothingLost(added);
       servers.start(servers.add("--replace-keeper", servers.address(added).toString()));
       Eventually.holds(
           "it to be an ordinary member",
-          () -> observer.members().list().stream().anyMatch(m -> m.id().equals("k" + added) && !m.runsZooKeeper()));
+          () ->
+              observer.members().list().stream()
+                  .anyMatch(m -> m.id().equals("k" + added) && !m.runsZooKeeper()));
     }
   }
 

@@ -5,7 +5,10 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.net.URI;
 
-/** Lets a node answer only its own cluster, and only under its own name, so that no disk is counted twice or for another catalog. */
+/**
+ * Lets a node answer only its own cluster, and only under its own name, so that no disk is counted
+ * twice or for another catalog.
+ */
 public record PeerGuard(Peers peers) implements Routes.Handler {
   @Override
   public void handle(HttpCall call) {

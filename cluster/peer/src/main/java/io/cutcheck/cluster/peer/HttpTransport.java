@@ -78,7 +78,8 @@ public final class HttpTransport implements Transport {
     }
     if (status == MISDIRECTED) {
       connection.disconnect();
-      throw new ConnectException("the node at " + peer.url() + " is not in the caller's cluster now");
+      throw new ConnectException(
+          "the node at " + peer.url() + " is not in the caller's cluster now");
     }
     if (status >= 300) {
       try (InputStream in = connection.getErrorStream()) {

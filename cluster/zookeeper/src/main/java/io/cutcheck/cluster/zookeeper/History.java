@@ -12,8 +12,8 @@ import java.util.List;
  * to a znode ({@link HistoryWriter}). It is a write like any other, so ZooKeeper decides it,
  * servers of earlier versions copy it, and no crash can part it from the data.
  *
- * <p>By Zab's invariant, whoever is at or past a write that was committed in its own epoch holds that write. So a disk that
- * is past another's mark, and lacks it, is of another history.
+ * <p>By Zab's invariant, whoever is at or past a write that was committed in its own epoch holds
+ * that write. So a disk that is past another's mark, and lacks it, is of another history.
  *
  * @param marks the latest ones, oldest first
  * @param reach the zxid up to which the disk has every mark of its history
@@ -30,8 +30,8 @@ record History(List<Mark> marks, long reach) {
   /**
    * One leader's mark.
    *
-   * @param zxid where its own leader committed it, or 0 if that is not known. A mark that may be part of an
-   *     uncommitted tail proves nothing against a disk that lacks it.
+   * @param zxid where its own leader committed it, or 0 if that is not known. A mark that may be
+   *     part of an uncommitted tail proves nothing against a disk that lacks it.
    */
   record Mark(long id, long zxid) {}
 
