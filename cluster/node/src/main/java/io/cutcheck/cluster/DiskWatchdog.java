@@ -46,13 +46,13 @@ final class DiskWatchdog implements AutoCloseable {
           .name("disk probe")
           .daemon()
           .uncaughtExceptionHandler(Vitals::lost)
-          .unstarted(this::probe);
+          .unstarted(Vitals.outlastingFullHeap(this::probe));
   private final Thread counter =
       Thread.ofPlatform()
           .name("disk watchdog")
           .daemon()
           .uncaughtExceptionHandler(Vitals::lost)
-          .unstarted(this::count);
+          .unstarted(Vitals.outlastingFullHeap(this::count));
   private volatile String lastFailure;
   private volatile String fault;
 

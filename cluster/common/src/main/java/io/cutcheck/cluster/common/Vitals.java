@@ -6,6 +6,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class Vitals {
   private static final Logger LOG = LoggerFactory.getLogger(Vitals.class);
   private static final int INTERNAL_ERROR = 4;
+  private static final long PAUSE_NANOS = 200_000_000;
 
   // These are made in advance, since there may be no heap left when they are needed.
   private static final Runtime RUNTIME = Runtime.getRuntime();
@@ -33,6 +35,7 @@ public final class Vitals {
     armed = true;
     // Halting takes classes that can't be loaded without heap. This loads them.
     RUNTIME.removeShutdownHook(new Thread());
+    LockSupport.parkNanos(0);
     Thread.setDefaultUncaughtExceptionHandler(Vitals::uncaught);
   }
 
@@ -43,6 +46,24 @@ public final class Vitals {
     } finally {
       haltIfArmed();
     }
+  }
+
+  /**
+   * The same loop, begun again if it finds the heap full. A thread that wakes all the time is
+   * struck by most shortages, which are another's and soon pass. If one does not, or has done harm,
+   * the node's watchdog of the heap ends the process.
+   */
+  public static Runnable outlastingFullHeap(Runnable loop) {
+    return () -> {
+      while (true) {
+        try {
+          loop.run();
+          return;
+        } catch (OutOfMemoryError e) {
+          LockSupport.parkNanos(PAUSE_NANOS);
+        }
+      }
+    };
   }
 
   /** For a failure that was caught. A class that has failed to initialise never works again. */

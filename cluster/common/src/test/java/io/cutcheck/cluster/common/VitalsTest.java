@@ -14,7 +14,7 @@ class VitalsTest {
   private static final List<long[]> HOARD = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"full heap, 4", "vital thread, 4", "task, 4", "other thread, 0"})
+  @CsvSource({"full heap, 4", "vital thread, 4", "task, 4", "other thread, 0", "passing shortage, 0"})
   void aProcessThatCannotGoOnExits(String loss, int exit) throws Exception {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
@@ -38,11 +38,20 @@ class VitalsTest {
       case "full heap" -> Thread.ofPlatform().start(VitalsTest::fillHeap).join();
       case "vital thread" ->
           Thread.ofPlatform().uncaughtExceptionHandler(Vitals::lost).start(bug).join();
+      case "passing shortage" ->
+          Thread.ofPlatform().start(Vitals.outlastingFullHeap(VitalsTest::failOnce)).join();
       case "task" -> {
         new BackgroundTasks().once("a task", VitalsTest::fillHeap);
         Thread.sleep(Duration.ofSeconds(60));
       }
       default -> Thread.ofPlatform().start(bug).join();
+    }
+  }
+
+  private static void failOnce() {
+    if (HOARD.isEmpty()) {
+      HOARD.add(new long[0]);
+      throw new OutOfMemoryError();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -53,7 +54,7 @@ public final class ArrivalClock implements AutoCloseable {
   private final Deque<Sighting> sightings = new ArrayDeque<>();
   private final Deque<EarlySighting> early = new ArrayDeque<>();
   private final Deque<Answer> answers = new ArrayDeque<>();
-  private final Thread ticker = Thread.ofPlatform().daemon().name("pauses").unstarted(this::watch);
+  private final Thread ticker = Thread.ofPlatform().daemon().name("pauses").unstarted(Vitals.outlastingFullHeap(this::watch));
   private long tickedAtNanos;
   private Instant tickedAt;
   private long turns;

@@ -2,6 +2,8 @@ package io.cutcheck.cluster.zookeeper;
 
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -71,10 +73,24 @@ public final class EmbeddedServer implements AutoCloseable {
   /** Returns at once. The server joins the others in the background. */
   public static EmbeddedServer start(EmbeddedServerOptions options) throws IOException {
     ServerTuning.applyToProcess(options);
+    keepHandlerOfErrors();
     EmbeddedServer server = new EmbeddedServer(options);
     server.thread.start();
     server.announcer.start();
     return server;
+  }
+
+  /** When this class of ZooKeeper's is first used, it has every thread's death merely logged. */
+  private static synchronized void keepHandlerOfErrors() {
+    Thread.UncaughtExceptionHandler own = Thread.getDefaultUncaughtExceptionHandler();
+    try {
+      MethodHandles.lookup().ensureInitialized(NIOServerCnxnFactory.class);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+    if (own != null) {
+      Thread.setDefaultUncaughtExceptionHandler(own);
+    }
   }
 
   /** Whether it has caught up with a quorum, or has learnt that it is no server any more. */
@@ -243,10 +259,14 @@ public final class EmbeddedServer implements AutoCloseable {
     try {
       while (!closed) {
         Thread.sleep(ANNOUNCING);
-        status()
-            .filter(own -> !own.serving() && !own.blank() && !everRetired)
-            .filter(own -> own.committed().has(options.self()))
-            .ifPresent(own -> statuses.announce(options.self(), own.committed()));
+        try {
+          status()
+              .filter(own -> !own.serving() && !own.blank() && !everRetired)
+              .filter(own -> own.committed().has(options.self()))
+              .ifPresent(own -> statuses.announce(options.self(), own.committed()));
+        } catch (OutOfMemoryError passing) {
+          Thread.sleep(ANNOUNCING);
+        }
       }
     } catch (InterruptedException e) {
       LOG.debug("the ZooKeeper server was closed");
@@ -279,12 +299,25 @@ public final class EmbeddedServer implements AutoCloseable {
     try {
       peer.start();
       status = peer::status;
-      watch(peer, disk);
+      watchDespiteFullHeap(peer, disk);
     } finally {
       ServerStatus last = disk.status(Phase.WAITING);
       status = () -> last;
       peer.shutdown();
       peer.join(); // However long a hung disk takes: two servers must never share the folder.
+    }
+  }
+
+  /** Most shortages are another thread's, and have not touched the server. */
+  private void watchDespiteFullHeap(GuardedQuorumPeer peer, DataDirectory disk)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        watch(peer, disk);
+        return;
+      } catch (OutOfMemoryError passing) {
+        Thread.sleep(PAUSE_AFTER_FAILURE);
+      }
     }
   }
 
