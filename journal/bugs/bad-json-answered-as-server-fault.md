@@ -19,3 +19,7 @@ Both work on bytes in memory, so every failure there is the client's: 400 for de
 ## Cost
 
 None.
+
+## Review
+
+Twelve more odd bodies, with surrogates in keys, huge exponents, deep nesting and UTF-16, got no 5xx from `/queries` or `/plans`.

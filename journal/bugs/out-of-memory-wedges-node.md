@@ -23,3 +23,12 @@ Admission counted the run and not the question. Nothing noticed a dead thread, a
 ## Cost
 
 A node needs a supervisor, which `cluster up` is not. One that loses its majority just after an exhaustion exits though it might have recovered. Wide ad-hoc queries run fewer at a time.
+
+## Review
+
+96 wide queries of six kinds exhausted no heap of 1 GiB. Two nodes with 2.4 GiB took and checked six runs of 4 million events, and stayed up.
+`HeapWatchdogTest` and `QuestionMemoryTest` fail when their fixes are disabled.
+
+Broken: ZooKeeper replaced the JVM's handler of uncaught errors, so the thread `zookeeper-server` and others died and the node stayed up. `EmbeddedServer` now puts the handler back (`VitalsWithZooKeeperTest`).
+When three uploads each exhausted the heaps of nine nodes, six of them lost a thread that merely ticks, and a seventh exited. Those threads now go on after a shortage, and `HeapWatchdog` judges the rest.
+Such an upload can still strike another thread, and so end a node with a small heap.

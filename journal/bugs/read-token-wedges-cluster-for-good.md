@@ -30,3 +30,8 @@ All were ready within 36 s, and the run was described, backed up and deleted wit
 Reading many records takes a request for each, not one for 200; not measured. Two records are no longer read at one instant. Long queries are added one at a time in the whole cluster.
 A run takes 32 queries of 64 KiB, whatever their characters. Earlier versions read the records as before, but don't take turns, so the quota is exact only once all nodes are upgraded.
 A query whose escapes outgrow its size class has a second entry under `/asked`, which an earlier version leaves behind if it deletes the run. An entry that was left behind no longer blocks its query.
+
+## Review
+
+Every caller of `readAll` and `commitTogether` was read. Fences still come before records, and each mark and record that is read is a condition of the transaction that follows.
+A batch's counts still come in one request. Each caller reads again after a partial failure. 500 queries of 62 KB on 20 runs left three nodes ready.

@@ -11,7 +11,7 @@ A node lowers the limit on memory to its own, and `UploadRouter` returned a peer
 ## Fix
 
 A worker validates for itself whatever a peer has rejected, which also covers peers with other options or of an earlier version. If a run lacks only memory, the node asks up to 64 peers
-for theirs, and passes it to the one with most. If that one is busy the answer is 503. A peer that is down, or of an earlier version, is not counted.
+for theirs, and passes it to the one with most. If that one is busy the answer is 503. Up to four peers of an earlier version are tried too, and a member that does not say causes 503.
 
 ## Test
 
@@ -20,3 +20,8 @@ for theirs, and passes it to the one with most. If that one is busy the answer i
 ## Cost
 
 A bad upload that was passed on is validated twice, or three times. There is a new call between nodes, `GET /peer/memory`.
+
+## Review
+
+Old and silent peers were left out, and a draining node still relayed an old peer's rejection. Those are mended (`UnequalPeersTest`). Still open: [absent-large-node-rejects-run](absent-large-node-rejects-run.md).
+A node with 130 MB was given a query on a run that did not fit it, and ran out of heap. The query was answered all the same.

@@ -13,7 +13,7 @@ Only the expanded characters were limited, but each use of a definition is kept,
 `SuiteReader` counts tokens, uses and copied names, and `Expander` stops a query at 262,144 uses. A node takes a new suite with up to 500,000, parses one at a time, and weighs its cache by that count.
 The cache holds softly, and shares ad-hoc queries too. Questions share their file's `unset`.
 
-Suites' texts still have no quota, and stay in the catalog. That takes the write token, and as many bytes sent as stored.
+Suites' texts stay in the catalog, and `SuiteQuota` bounds them at 256 MiB, or `--query-space` if that is more.
 
 ## Test
 
@@ -21,4 +21,10 @@ Suites' texts still have no quota, and stay in the catalog. That takes the write
 
 ## Cost
 
-A cluster refuses a new suite that expands to over 500,000 parts. A stored one may have 4,194,304, as may a local one. Beyond that, or beyond the limit on a query, it no longer parses, and its checks must be deleted with their runs.
+A cluster refuses a new suite that expands to over 500,000 parts. A local one may have 4,194,304. Beyond that, a stored one's messages point to the use of a definition, and not into it.
+Once the texts fill their space, a new one gets 503 until `--query-space` is raised.
+
+## Review
+
+A suite that an earlier version had stored beyond the new limits no longer parsed. It is now read without the way back into its definitions
+(`SuiteCacheTest.aSuiteThatWasStoredBeforeTheseLimitsIsStillReadAndOnlyOnce`). `SuiteQuota` was added (`SuiteVersionTableTest`); a node that has over 270 texts reads each once to count it.

@@ -20,3 +20,7 @@ The limit on bytes applied to the upload and to the final text, and not to the l
 ## Cost
 
 Such runs are `too_large`, also for `check`; `--max-log-bytes` raises the bounds. Stored runs stay readable. By the rate of the reproduction, a hostile upload can still take 8 s, or a second for each megabyte that it has.
+
+## Review
+
+By reading: a node reads stored runs with `TraceLoader.ADMITTED`, under which the new bounds can't be reached. Still open: [validation-outlasts-its-client](validation-outlasts-its-client.md).

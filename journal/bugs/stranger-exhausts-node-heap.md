@@ -25,3 +25,8 @@ For the threads, see [out-of-memory-wedges-node](out-of-memory-wedges-node.md).
 Under a flood of connections a newcomer waits in the system's queue. With a heap of 1 GiB and 15,000 hostile connections in 30 s, `/healthz` took under 2 s six times and 6.5 s once,
 and every upload was acknowledged. A client whose handshake then takes over a second may be closed, and must try again.
 Readers that hoard large answers cause 503 for other readers of answers over 16 KiB. Speed was not measured.
+
+## Review
+
+On three nodes with 1 GiB, 3,500 readers at once of 500 long queries did no harm. Requests for their proofs did: [waiting-proofs-fill-heap](waiting-proofs-fill-heap.md).
+The new limit on describing runs let eight slow readers stop it for all: [slow-readers-shut-out-others](slow-readers-shut-out-others.md). Both are mended. The flood of strangers was not repeated.
