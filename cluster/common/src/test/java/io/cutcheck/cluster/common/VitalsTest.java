@@ -14,7 +14,13 @@ class VitalsTest {
   private static final List<long[]> HOARD = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"full heap, 4", "vital thread, 4", "task, 4", "other thread, 0", "passing shortage, 0"})
+  @CsvSource({
+    "full heap, 4",
+    "vital thread, 4",
+    "task, 4",
+    "other thread, 0",
+    "passing shortage, 0"
+  })
   void aProcessThatCannotGoOnExits(String loss, int exit) throws Exception {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");

@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.common.Vitals;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,7 +54,8 @@ public final class ArrivalClock implements AutoCloseable {
   private final Deque<Sighting> sightings = new ArrayDeque<>();
   private final Deque<EarlySighting> early = new ArrayDeque<>();
   private final Deque<Answer> answers = new ArrayDeque<>();
-  private final Thread ticker = Thread.ofPlatform().daemon().name("pauses").unstarted(Vitals.outlastingFullHeap(this::watch));
+  private final Thread ticker =
+      Thread.ofPlatform().daemon().name("pauses").unstarted(Vitals.outlastingFullHeap(this::watch));
   private long tickedAtNanos;
   private Instant tickedAt;
   private long turns;
