@@ -8,6 +8,8 @@ import com.github.luben.zstd.ZstdOutputStream;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.concurrent.Callable;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -35,9 +37,32 @@ class SmallHeapTest {
       // Values that need all their bits take twice what they are counted as.
       String[] swings = {object(0, 1), object(0, 1L << 60)};
       byte[] values = runOf(14_000, line -> swings[line % 2]);
-      assertThat(api.put("/v1/runs/values", values).is(422).text()).contains("too_large");
+      supervised(
+          cluster,
+          () -> assertThat(api.put("/v1/runs/values", values).is(422).text()).contains("too_large"));
 
-      Sample.of(folder, "run", 1).upload(api).assertIntact(api);
+      Sample sample = Sample.of(folder, "run", 1);
+      supervised(cluster, () -> { sample.upload(api).assertIntact(api); return null; });
+    }
+  }
+
+  /**
+   * The exhaustion may strike a thread that the node needs. It must then exit, and say so, and it
+   * is started again as a supervisor would. Any other failure stands.
+   */
+  private static void supervised(TestCluster cluster, Callable<?> step) throws Exception {
+    for (int restarts = 0; ; restarts++) {
+      try {
+        step.call();
+        return;
+      } catch (IOException | AssertionError e) {
+        if (restarts == 3 || !cluster.node(0).log().contains("can't go on, and exits")) {
+          throw e;
+        }
+        cluster.node(0).kill();
+        cluster.node(0).start(Map.of("_JAVA_OPTIONS", "-Xms256m -Xmx256m"));
+        cluster.awaitReady(0);
+      }
     }
   }
 
