@@ -9,9 +9,9 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -39,10 +39,16 @@ class SmallHeapTest {
       byte[] values = runOf(14_000, line -> swings[line % 2]);
       supervised(
           cluster,
-          () -> assertThat(api.put("/v1/runs/values", values).is(422).text()).contains("too_large"));
+          () ->
+              assertThat(api.put("/v1/runs/values", values).is(422).text()).contains("too_large"));
 
       Sample sample = Sample.of(folder, "run", 1);
-      supervised(cluster, () -> { sample.upload(api).assertIntact(api); return null; });
+      supervised(
+          cluster,
+          () -> {
+            sample.upload(api).assertIntact(api);
+            return null;
+          });
     }
   }
 
