@@ -1,5 +1,8 @@
 package io.cutcheck.cluster.upload;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CancellationException;
+import java.util.Set;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.TraceLoader;
@@ -39,6 +42,7 @@ public final class UploadValidator {
   private final Limits limits;
   private final StageTimes stages;
   private final MachineSpeed speed = new MachineSpeed();
+  private final Set<Permit> validating = ConcurrentHashMap.newKeySet();
   private volatile boolean stopping;
 
   public UploadValidator(
@@ -100,7 +104,9 @@ public final class UploadValidator {
       long requestedAt = stages.now();
       awaitAdmission(permit);
       long admittedAt = stages.end(Stage.WAITING_TO_VALIDATE, requestedAt);
-      trace = read(permit, logs, source -> parse(source, allowed));
+      Trace read = readUnlessStopped(permit, logs, allowed);
+      requireRunning(); // Its permit may have been cancelled just as it ended.
+      trace = read;
       stages.end(Stage.VALIDATING, admittedAt);
       speed.recordValidation(scheduler.cost(trace.memoryBytes()), permit.questionTime());
       permit.resize(SLACK_BYTES + trace.memoryBytes());
@@ -112,16 +118,35 @@ public final class UploadValidator {
     }
   }
 
-  /** Begins no more validating, which would hold up the checks that the node means to finish. */
+  /** Ends all validating, which would hold up the checks that the node means to finish. */
   void stop() {
     stopping = true;
+    validating.forEach(Permit::cancel);
+  }
+
+  private Trace readUnlessStopped(Permit permit, RunSource logs, long allowed)
+      throws RejectedRun, IOException, InterruptedException {
+    validating.add(permit);
+    try {
+      requireRunning();
+      return read(permit, logs, source -> parse(source, allowed));
+    } catch (CancellationException e) {
+      requireRunning();
+      throw e;
+    } finally {
+      validating.remove(permit);
+    }
+  }
+
+  private void requireRunning() throws Unavailable {
+    if (stopping) {
+      throw new Unavailable("this node is stopping; send the upload again");
+    }
   }
 
   private void awaitAdmission(Permit permit) throws Unavailable, InterruptedException {
     for (long polls = LONGEST_WAIT.dividedBy(POLL); !permit.awaitAdmission(POLL); polls--) {
-      if (stopping) {
-        throw new Unavailable("this node is stopping; send the upload again");
-      }
+      requireRunning();
       if (polls <= 1) {
         throw new Unavailable("this node has been too busy for " + LONGEST_WAIT.toSeconds() + " s");
       }
