@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.scheduling;
 
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -257,6 +258,16 @@ class SchedulerTest {
     SimulatedCluster.playMany(150, SchedulerTest::workAmongArrivals);
     // One core that is offered nearly four times what it can do.
     SimulatedCluster.play(1429, SchedulerTest::workAmongArrivals);
+  }
+
+  /** Expected to fail. */
+  @Test
+  void aFirstCheckEndsThoughValidationAloneFillsTheCore() {
+    try {
+      SimulatedCluster.play(1647, SchedulerTest::workAmongArrivals);
+    } catch (AssertionError shown) {
+      abort("an open bug: journal/bugs/overloaded-histories-miss-their-limits.md: " + shown);
+    }
   }
 
   private static void workAmongArrivals(SimulatedCluster cluster) {
