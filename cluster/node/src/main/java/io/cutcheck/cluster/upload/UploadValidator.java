@@ -1,8 +1,5 @@
 package io.cutcheck.cluster.upload;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CancellationException;
-import java.util.Set;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.TraceLoader;
@@ -20,6 +17,9 @@ import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Parses uploaded logs, which may be hostile, within the memory that the scheduler has granted. */
 public final class UploadValidator {

@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.scheduling;
 
-import static org.junit.jupiter.api.Assumptions.abort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.time.Duration;
