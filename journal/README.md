@@ -12,6 +12,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [build-time](build-time.md) | what `mvn verify` waits for, and a flaky simulation |
 | | [regression-tests](regression-tests.md) | each defect of `0a21eca`, its test, and how that test fails there |
 | | [baseline](baseline.md) | the first version that did the whole job, against which later ones are timed |
+| | [bugs](bugs) | one file for each bug that was found at `54240ace` or since: its cause, fix, test and cost |
 | reading | [reading-logs](reading-logs.md) | learn the shapes of a run's lines, and read them without looking at keys |
 | | [hostile-input](hostile-input.md) | input that is small on the wire and large on the heap |
 | | [reading-payments](reading-payments.md) | keep only changes, in few bytes; parse groups of logs in parallel, and merge them in order |

@@ -1,5 +1,7 @@
 # A call that was held back on its way undid later ones
 
+Status: open for clients that do not send the header
+
 ## How it showed
 
 A request that a proxy or a partition had held back, with its close, reached a node that had never stood still. It was taken for new, and undid what its client had done since.
@@ -18,6 +20,7 @@ A request without the header, as from `curl` or the page, is judged as before. [
 ## Test
 
 `LateCallsTest.aCallThatIsHeldBackOnItsWayUndoesNothingIfItSaysWhenItWasSent`, for every writing route; `RetryingSenderTest` and `test_client.py` for the clients.
+`open-bugs/held-back-call-undoes-later-ones/reproduce` shows what is left.
 
 ## Cost
 

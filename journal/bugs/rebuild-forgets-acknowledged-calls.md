@@ -1,5 +1,7 @@
 # rebuild-forgets-acknowledged-calls
 
+Status: open
+
 ## How it showed
 
 A rebuild dropped checks that had got 202, undid cancellations and resumptions, and brought deleted runs back.
