@@ -19,3 +19,8 @@ Since `23d3de4f` it projected the ticks away, which can take an edge for each ev
 ## Cost
 
 55 lines.
+
+## Review
+
+`cuts --skew` was held against a separate brute force on 333 random runs of 2 to 5 processes and 8 to 34 events, with messages, and with equal, missing, fractional and
+backward timestamps. The counts were the same in 288, and both found the skew impossible in the other 45. Large runs and the limit on edges were not tried.

@@ -22,3 +22,10 @@ with the earlier copy asks the catalog only about batches in which the two diffe
 ## Cost
 
 A peer of 2.0 still reads all records. So does a batch's first binding on a bucket, once. A node still rewrites its whole file for each change.
+
+## Review
+
+Three real nodes took suites, edits, drafts, bindings, mutes and unmutes, each through a random node. Their state was read, and all were killed. Every keeper's folder and one
+whole disk were wiped, and the catalog was rebuilt. With each node as that one, the suites, versions, batches' summaries and issues were as before.
+In two more such rebuilds, nine batches that had been deleted and begun again after an edit kept their new binding, and two nights kept their order though the later had the oldest run.
+Nothing broke. A bucket, older peers and a kill during a call were not tried.
