@@ -17,6 +17,7 @@ import expiry
 import figures
 import lab
 import protocol
+import races
 import record
 import unwanted_work
 from api import Api, Transport
@@ -139,6 +140,16 @@ def check(options):
     return figures.report([_history(folder) for folder in options.dirs], timed=True)
 
 
+def race(options):
+    """Races clients on a few names while nodes fail, and holds the record against the list of promises. Needs root."""
+    return races.run(options)
+
+
+def judge(options):
+    """Holds the record of an earlier race against the list of promises again."""
+    return races.judge(options.dir)
+
+
 OPTIONS = {
     "dirs": dict(type=Path, nargs="+", metavar="DIR"),
     "listings": dict(type=Path, nargs="+", metavar="LISTING", help="a line with the Unix time, then what sha256sum prints"),
@@ -149,6 +160,9 @@ OPTIONS = {
     "--short": dict(action="store_true", help="three nodes and five faults; times are reported but not judged"),
     "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
     "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
+    "--only": dict(nargs="+", choices=races.KINDS, metavar="KIND", help="only these faults: " + " ".join(races.KINDS)),
+    "--skip": dict(nargs="+", choices=races.KINDS, metavar="KIND", default=[]),
+    "--rounds": dict(type=int, default=1, help="times through the faults"),
     "--deck": dict(choices=decks.DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
     "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: first, third or all"),
     "--recovery": dict(action="store_true", help="afterwards, the recovery deck; with --short, some of it instead of the five faults"),
@@ -172,6 +186,8 @@ COMMANDS = {
     close: "--dir --server --credentials --patience",
     census: "--dir --copies listings",
     check: "dirs",
+    race: "--seed --only --skip --rounds --pace --patience --dir --cutcheck",
+    judge: "--dir",
 }
 
 parser = argparse.ArgumentParser(prog="python3 audit", description=__doc__)
@@ -180,6 +196,6 @@ for command, names in COMMANDS.items():
     subparser = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
     subparser.set_defaults(command=command)
     for name in names.split():
-        subparser.add_argument(name, **OPTIONS[name], **({"required": command is not run} if name == "--dir" else {}))
+        subparser.add_argument(name, **OPTIONS[name], **({"required": command not in (run, race)} if name == "--dir" else {}))
 chosen = parser.parse_args()
 sys.exit(0 if chosen.command(chosen) else 1)

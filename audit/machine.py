@@ -68,11 +68,13 @@ class Machine:
     def start(self):
         with self._lock, open(self.log, "ab") as log:
             self._wanted = True
-            command = [*self._inside.split(), *self.lab.command(self), *self.flags]
-            shimmed = {"LD_PRELOAD": str(self.lab.shim), "AUDIT_KNOBS": str(self.home / "knobs")}
-            environment = {**os.environ, **shimmed, **self.lab.environment, **self.environment}
-            self.process = subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self.process = self.spawn([*self.lab.command(self), *self.flags], log)
             self.environment = {}
+
+    def spawn(self, command, log):
+        shimmed = {"LD_PRELOAD": str(self.lab.shim), "AUDIT_KNOBS": str(self.home / "knobs")}
+        environment = {**os.environ, **shimmed, **self.lab.environment, **self.environment}
+        return subprocess.Popen([*self._inside.split(), *command], env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def revive(self):
         """What a service manager does. Returns the exit code, if the node had exited."""
