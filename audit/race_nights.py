@@ -43,11 +43,12 @@ class Team:
 
     def __init__(self, client, suite, symptoms=SYMPTOMS):
         self.client, self.world, self.suite = client, client.world, suite
+        self._filler = client.rng.randrange(76, 81)  # The same in all its runs: a label is a part of a failure's fingerprint.
         client.call("night_suite", "PUT", f"/v1/suites/{suite}", suite_text(symptoms).encode(), suite=suite)
 
     def upload(self, batch, symptom):
         run, facts = self.world.fresh("night"), dict(suite=self.suite, batch=batch, symptom=symptom)
-        tar = _tar(symptom, self.client.rng.randrange(76, 81))
+        tar = _tar(symptom, self._filler)
         if self.client.call("night_upload", "PUT", f"/v1/runs/{run}?suite={self.suite}&batch={batch}", tar, run=run, **facts)["status"] in (200, 201):
             self._await_report(run)
         return run
