@@ -64,7 +64,7 @@ def _race(options, folder):
     record, kinds = Record(folder / "record.jsonl"), [kind for kind in options.only or KINDS if kind not in options.skip]
     deck = [kind for kind in kinds if kind not in LAST]
     with ThreadPoolExecutor(1) as beside, race_operator.Lab(cutcheck, folder, record, 5, 3, 0, []) as hosts:
-        local = beside.submit(samples.check_locally)
+        local = beside.submit(lambda: (folder / "samples.json").write_text(json.dumps(samples.check_locally())))
         hosts.await_ready()
         world = World(hosts.urls, hosts.credentials, samples, record, options.seed)
         faults = race_operator.OperatorFaults(hosts, world)
@@ -91,7 +91,7 @@ def _race(options, folder):
         finally:
             world.stopping.set()
             world.aborted.set()
-        (folder / "samples.json").write_text(json.dumps(local.result()))
+        local.result()
     for machine in hosts.machines:
         machine.scrap()
 
