@@ -49,6 +49,7 @@ RULES = {
     "one failure stops nothing": [75, 81],
     "a graceful stop takes 30 s at most": [87],
     "nodes come back": [80],
+    "a call that is repeated is answered in time": [55, 75],
     "no node exits by itself": [74],
     "a flood stops nothing": [74],
     "a long check ends among small ones": [6, 72],
@@ -72,7 +73,7 @@ ANSWERS = {
 }
 OK, GONE, NEVER = (200, 201, 202, 204), frozenset([None]), math.inf
 OPEN, CANCELLED, FINAL = "running", "cancelled", "final"
-LOOK_BACK, SHORT_SECONDS, LATE_SECONDS = 40, 5, 60
+LOOK_BACK, SHORT_SECONDS, LATE_SECONDS, ANSWER_SECONDS = 40, 5, 60, 120
 
 Finding = collections.namedtuple("Finding", "rule sentence entries")
 Sight = collections.namedtuple("Sight", "end start states entry")
@@ -96,6 +97,7 @@ class Judge:
         for key in sorted(self.sights, key=lambda key: key[0] != "logs"):
             self._register(key)
         self._facts()
+        self._waits()
 
     def test(self, rule, holds, sentence, *entries):
         self.tried[rule] += 1
@@ -646,6 +648,15 @@ class Judge:
         if self._blamed.isdisjoint(marks := {(key[1], entry["n"]) for entry in entries}):
             self.findings.append(Finding(rule, sentence, entries))
         self._blamed |= marks
+
+    def _waits(self):
+        """No fault lasts so long."""
+        attempts = collections.defaultdict(list)
+        for call in self.calls:
+            attempts[call["call"]].append(call)
+        for first, *_, last in filter(lambda it: len(it) > 1, attempts.values()):
+            seconds = last["end"] - first["start"]
+            self.test("a call that is repeated is answered in time", seconds <= ANSWER_SECONDS, f"{first['op']} was tried for {seconds:.0f} s", first, last)
 
     def _facts(self):
         for entry in self.entries:

@@ -184,6 +184,7 @@ def operator_cases():
         census("drained nodes may be destroyed"),
         census("a run outlives any one machine"),
         census("one node's flags lower nothing"),
+        ("a call that is repeated is answered in time", [step("describe", 503)], step("describe", 404, call=0), step("describe", 404, call=0, end=121)),
         ("no node exits by itself", [], step("fault"), step("exit", machine="m", code=4)),
     ]
 
