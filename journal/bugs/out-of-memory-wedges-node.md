@@ -32,4 +32,4 @@ A node needs a supervisor, which `cluster up` is not. One that loses its majorit
 Broken: ZooKeeper replaced the JVM's handler of uncaught errors, so the thread `zookeeper-server` and others died and the node stayed up. `EmbeddedServer` now puts the handler back (`VitalsWithZooKeeperTest`).
 When three uploads each exhausted the heaps of nine nodes, six of them lost a thread that merely ticks, and a seventh exited. Those threads now go on after a shortage, and `HeapWatchdog` judges the rest.
 Such an upload can still strike another thread, and so end a node with a small heap: that happened once in about 20 tries with 256 MB.
-So `SmallHeapTest` starts the node again, and repeats its step, if the node has said that it exits.
+That is [upload-ends-node-with-full-heap](upload-ends-node-with-full-heap.md).

@@ -8,10 +8,8 @@ import com.github.luben.zstd.ZstdOutputStream;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -37,38 +35,23 @@ class SmallHeapTest {
       // Values that need all their bits take twice what they are counted as.
       String[] swings = {object(0, 1), object(0, 1L << 60)};
       byte[] values = runOf(14_000, line -> swings[line % 2]);
-      supervised(
-          cluster,
-          () ->
-              assertThat(api.put("/v1/runs/values", values).is(422).text()).contains("too_large"));
+      assertThat(api.put("/v1/runs/values", values).is(422).text()).contains("too_large");
 
-      Sample sample = Sample.of(folder, "run", 1);
-      supervised(
-          cluster,
-          () -> {
-            sample.upload(api).assertIntact(api);
-            return null;
-          });
+      Sample.of(folder, "run", 1).upload(api).assertIntact(api);
     }
   }
 
-  /**
-   * The exhaustion may strike a thread that the node needs. It must then exit, and say so, and it
-   * is started again as a supervisor would. Any other failure stands.
-   */
-  private static void supervised(TestCluster cluster, Callable<?> step) throws Exception {
-    for (int restarts = 0; ; restarts++) {
-      try {
-        step.call();
-        return;
-      } catch (IOException | AssertionError e) {
-        if (restarts == 3 || !cluster.node(0).log().contains("can't go on, and exits")) {
-          throw e;
-        }
-        cluster.node(0).kill();
-        cluster.node(0).start(Map.of("_JAVA_OPTIONS", "-Xms256m -Xmx256m"));
-        cluster.awaitReady(0);
-      }
+  /** The JVM's own error may strike any thread. Here it would end the node, whichever it struck. */
+  @Test
+  void aReaderGivesUpBeforeTheHeapIsFull() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      cluster.node(0).kill();
+      cluster.node(0).start(Map.of("_JAVA_OPTIONS", "-Xms256m -Xmx256m -XX:+ExitOnOutOfMemoryError"));
+      cluster.awaitReady(0);
+
+      String[] swings = {object(0, 1), object(0, 1L << 60)};
+      byte[] values = runOf(14_000, line -> swings[line % 2]);
+      assertThat(cluster.api(0).put("/v1/runs/values", values).is(422).text()).contains("too_large");
     }
   }
 

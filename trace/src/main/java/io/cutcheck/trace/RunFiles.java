@@ -18,20 +18,22 @@ final class RunFiles implements Closeable {
 
   private final Archive archive;
   private final Runnable progressHook;
+  final Runnable heapCheck;
   private final Limits limits;
   private final List<Problem> problems = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
   private final TreeMap<String, Log> logs = new TreeMap<>();
   private Archive.Entry manifest;
 
-  private RunFiles(Archive archive, Runnable progressHook, Limits limits) {
+  private RunFiles(Archive archive, RunSource source, Limits limits) {
     this.limits = limits;
-    this.progressHook = progressHook;
+    this.heapCheck = source.heapCheck;
+    this.progressHook = () -> { source.progressHook.run(); heapCheck.run(); };
     this.archive = archive;
   }
 
   static RunFiles open(RunSource source, Limits limits) throws IOException, RejectedRun {
-    var files = new RunFiles(source.open(limits), source.progressHook, limits);
+    var files = new RunFiles(source.open(limits), source, limits);
     try {
       files.sort();
       return files;

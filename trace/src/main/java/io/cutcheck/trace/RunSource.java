@@ -15,14 +15,16 @@ public final class RunSource {
   }
 
   final Runnable progressHook;
+  final Runnable heapCheck;
   private final String name;
   private final Opener opener;
 
   private RunSource(String name, Opener opener) {
-    this(name, opener, () -> {});
+    this(name, opener, () -> {}, () -> {});
   }
 
-  private RunSource(String name, Opener opener, Runnable progressHook) {
+  private RunSource(String name, Opener opener, Runnable progressHook, Runnable heapCheck) {
+    this.heapCheck = heapCheck;
     this.progressHook = progressHook;
     this.name = name;
     this.opener = opener;
@@ -71,7 +73,12 @@ public final class RunSource {
    * Calls the hook before each buffer of a log is read. It may block, or throw to stop the reading.
    */
   public RunSource withProgressHook(Runnable hook) {
-    return new RunSource(name, opener, hook);
+    return new RunSource(name, opener, hook, heapCheck);
+  }
+
+  /** Calls the check before each buffer is read, and before each column is merged. It may throw. */
+  public RunSource withHeapCheck(Runnable check) {
+    return new RunSource(name, opener, progressHook, check);
   }
 
   public String name() {

@@ -18,11 +18,13 @@ final class TraceAssembler {
   private final Events events;
   private final Strings strings;
   private final int valueCount;
+  private final Runnable heapCheck;
   private final List<Runnable> work = new ArrayList<>();
   private Labels labels;
   private Timestamps timestamps;
 
-  TraceAssembler(List<PartialTrace> parts, List<RunFiles.Log> logs) {
+  TraceAssembler(List<PartialTrace> parts, List<RunFiles.Log> logs, Runnable heapCheck) {
+    this.heapCheck = heapCheck;
     this.parts = parts;
     this.logs = logs;
     strings = new Strings(parts.getFirst().strings);
@@ -103,7 +105,7 @@ final class TraceAssembler {
   /** Adds a task for each name. The result fills as they run. */
   private <P, T> SortedMap<String, T> later(Map<String, P> pieces, Function<P, T> merge) {
     SortedMap<String, T> merged = Collections.synchronizedSortedMap(new TreeMap<>());
-    pieces.forEach((name, ofName) -> work.add(() -> merged.put(name, merge.apply(ofName))));
+    pieces.forEach((name, ofName) -> work.add(() -> { heapCheck.run(); merged.put(name, merge.apply(ofName)); }));
     return merged;
   }
 

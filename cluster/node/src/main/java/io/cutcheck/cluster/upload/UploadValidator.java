@@ -159,12 +159,13 @@ public final class UploadValidator {
    * A run that is within that was not to blame.
    */
   private Trace parse(RunSource logs, long memory) throws RejectedRun, IOException {
-    try {
+    if (memory <= scheduler.memoryBytes() / 2) {
       return Traces.read(logs, limits.withMemoryBytes(memory));
+    }
+    try {
+      RunSource guarded = logs.withHeapCheck(new HeapReserve()::requireRoom);
+      return Traces.read(guarded, limits.withMemoryBytes(memory));
     } catch (OutOfMemoryError e) {
-      if (memory <= scheduler.memoryBytes() / 2) {
-        throw e;
-      }
       return Traces.read(logs, limits.withMemoryBytes(memory / 2));
     }
   }
