@@ -46,12 +46,15 @@ class SmallHeapTest {
   void aReaderGivesUpBeforeTheHeapIsFull() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
       cluster.node(0).kill();
-      cluster.node(0).start(Map.of("_JAVA_OPTIONS", "-Xms256m -Xmx256m -XX:+ExitOnOutOfMemoryError"));
+      cluster
+          .node(0)
+          .start(Map.of("_JAVA_OPTIONS", "-Xms256m -Xmx256m -XX:+ExitOnOutOfMemoryError"));
       cluster.awaitReady(0);
 
       String[] swings = {object(0, 1), object(0, 1L << 60)};
       byte[] values = runOf(14_000, line -> swings[line % 2]);
-      assertThat(cluster.api(0).put("/v1/runs/values", values).is(422).text()).contains("too_large");
+      assertThat(cluster.api(0).put("/v1/runs/values", values).is(422).text())
+          .contains("too_large");
     }
   }
 

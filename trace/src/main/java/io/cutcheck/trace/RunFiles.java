@@ -28,7 +28,11 @@ final class RunFiles implements Closeable {
   private RunFiles(Archive archive, RunSource source, Limits limits) {
     this.limits = limits;
     this.heapCheck = source.heapCheck;
-    this.progressHook = () -> { source.progressHook.run(); heapCheck.run(); };
+    this.progressHook =
+        () -> {
+          source.progressHook.run();
+          heapCheck.run();
+        };
     this.archive = archive;
   }
 

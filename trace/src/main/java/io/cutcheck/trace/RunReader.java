@@ -63,7 +63,8 @@ final class RunReader {
       warnings.add(UNSEALED);
     }
     try {
-      return new TraceAssembler(partsOf(groups), logs, files.heapCheck).assemble(tasks, sealed, warnings);
+      return new TraceAssembler(partsOf(groups), logs, files.heapCheck)
+          .assemble(tasks, sealed, warnings);
     } catch (BadLogException tooMuchText) {
       throw new RejectedRun(List.of(tooMuchText.at(null, 0)));
     }

@@ -105,7 +105,13 @@ final class TraceAssembler {
   /** Adds a task for each name. The result fills as they run. */
   private <P, T> SortedMap<String, T> later(Map<String, P> pieces, Function<P, T> merge) {
     SortedMap<String, T> merged = Collections.synchronizedSortedMap(new TreeMap<>());
-    pieces.forEach((name, ofName) -> work.add(() -> { heapCheck.run(); merged.put(name, merge.apply(ofName)); }));
+    pieces.forEach(
+        (name, ofName) ->
+            work.add(
+                () -> {
+                  heapCheck.run();
+                  merged.put(name, merge.apply(ofName));
+                }));
     return merged;
   }
 
