@@ -21,6 +21,7 @@ Every command also had `--dir`, and named the commit's launcher.
 | 6 | `e25f265d` | `race --seed 38006 --skip keeper_once_alone` | 66, 75 | 21,005, 15 | none broken so far. Stopped by hand for lack of time, so nothing was read back: **no pass** |
 | 7 | `9e26ea7c` | `check --seed 38007` | 66, 54 | 14,189, 16 | **P84 broken** |
 | 8 | `9e26ea7c` | `race --seed 38008 --only keeper_once_alone other_flags other_id_at_an_address` | 54, 42 | 3,841, 3 | none broken |
+| 9 | `f5e33eaa` | `check --seed 38009` | 10, 35 | 13,719, 16 | none broken |
 
 ## What they found
 
@@ -36,6 +37,7 @@ Every command also had `--dir`, and named the commit's launcher.
   not been tried on `54240ace`, so only doctored records show that their rules can fail.
 - **Run 7, P84.** A run with 2,100 queries was deleted 18 s before the catalog was lost. One node still had its logs, and the rebuild made a run of them alone. Deletions are only in the
   catalog: [rebuild-forgets-acknowledged-calls](bugs/rebuild-forgets-acknowledged-calls.md), which was open at that commit.
+- **Run 9** was started by one of the authors, on the last commit that changed code. It did not meet the cause of run 7, which is still there.
 
 Run 6 was also slow in ways that break no rule, and whose cause was not looked for. A rebuild of the healthy cluster took 100 s, and a second had not ended after two minutes. The issues of a suite with one run took up to 7 s.
 

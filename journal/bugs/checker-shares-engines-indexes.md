@@ -22,6 +22,7 @@ where its answer changes. A disagreement fails the question. `verify`'s own audi
 
 Two full-size payments runs, one healthy and one with every bug, took 24.0 s of one core for 22.2 s (medians of three, alternately; 23.3 to 24.2
 against 21.1 to 23.1). That includes the exact warnings and the launcher's trial start. Statuses, witnesses and certificates were the same.
+After the review had added more audits, two other runs took 23.4 to 34.8 s for 20.2 to 30.6 s, which is too noisy for a ratio; the quickest differ by 16%.
 
 ## Review
 
