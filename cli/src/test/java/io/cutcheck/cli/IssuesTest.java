@@ -59,9 +59,17 @@ class IssuesTest {
           "advice", () -> cluster.api(0).get("/readyz").text().contains("cluster rebuild"));
       Eventually.holds(
           "the issues as they were",
-          () ->
-              cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit() == 0
-                  && cluster.api(0).persist(ISSUES).json().equals(Api.JSON.readTree(before)));
+          () -> {
+            Ran rebuild = cutcheck("cluster", "rebuild", "--server", cluster.servers());
+            if (rebuild.exit() != 0) {
+              throw new IOException(rebuild.err());
+            }
+            JsonNode now = cluster.api(0).persist(ISSUES).json();
+            if (!now.equals(Api.JSON.readTree(before))) {
+              throw new IOException("they were " + before + " and are " + now);
+            }
+            return true;
+          });
 
       assertThat(cluster.api(0).get(ISSUES + "/" + y).is(200).json().path("id").asText())
           .isEqualTo(x);

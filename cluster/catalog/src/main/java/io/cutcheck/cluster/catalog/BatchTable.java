@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import java.util.SortedMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Instant;
@@ -51,12 +52,25 @@ public final class BatchTable {
       return Optional.empty();
     }
     int runs = found.stream().skip(2).mapToInt(shard -> shard.children()).sum();
-    Znode batch = found.getFirst();
-    String created =
-        batch.data().length > 0
-            ? batch.as(String.class)
-            : Instant.ofEpochMilli(batch.createdMillis()).toString();
-    return Optional.of(new Batch(name, created, runs, found.get(1).children()));
+    return Optional.of(new Batch(name, startOf(found.getFirst()), runs, found.get(1).children()));
+  }
+
+  /** When each of these began, if it exists. */
+  SortedMap<String, String> starts(List<String> batches) throws Unavailable {
+    var starts = new TreeMap<String, String>();
+    List<Optional<Znode>> found = znodes.readAll(batches.stream().map(CatalogPaths::batch).toList());
+    for (int i = 0; i < batches.size(); i++) {
+      if (found.get(i).isPresent()) {
+        starts.put(batches.get(i), startOf(found.get(i).get()));
+      }
+    }
+    return starts;
+  }
+
+  private static String startOf(Znode batch) {
+    return batch.data().length > 0
+        ? batch.as(String.class)
+        : Instant.ofEpochMilli(batch.createdMillis()).toString();
   }
 
   /**
@@ -108,7 +122,7 @@ public final class BatchTable {
         && znodes.countChildren(CatalogPaths.rejected(batch)) > before) {
       try {
         for (CatalogListener listener : listeners) {
-          listener.sharedChanged(SharedRecords.ofRejection(batch, rejected));
+          listener.sharedChanged(SharedRecords.ofRejection(batch, rejected, starts(List.of(batch))));
         }
       } catch (Unavailable _) {
         // The client must still hear why its logs were refused. A copy follows in the background.

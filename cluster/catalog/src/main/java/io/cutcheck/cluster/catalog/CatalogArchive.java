@@ -51,7 +51,7 @@ public final class CatalogArchive {
     return again.exists()
         ? Optional.of(
             new RunManifest(
-                name, again.record(), checks, suites, deleted, entries.size(), catalog.id()))
+                name, again.record(), checks, suites, deleted, entries.size(), catalog.id(), catalog.batches().starts(again.record().batches())))
         : Optional.empty();
   }
 
@@ -119,6 +119,22 @@ public final class CatalogArchive {
     }
     catalog.bindings().restore(shared.bindings());
     for (var batch : shared.started().entrySet()) {
+      catalog.batches().restoreStart(batch.getKey(), batch.getValue());
+    }
+  }
+
+  /**
+   * Gives the run's batches the times at which they began. That comes before the run is added, so
+   * that no manifest is ever written with the time of the rebuild.
+   */
+  public void restoreStarts(RunManifest manifest) throws Unavailable {
+    RunEntry run = catalog.runs().read(manifest.run());
+    for (var batch : manifest.batchStarts().entrySet()) {
+      if (!run.exists() || !run.record().hasJoined(batch.getKey())) {
+        catalog.batches().createIfAbsent(batch.getKey());
+      } else if (!run.record().batches().contains(batch.getKey())) {
+        continue; // It was deleted, and a batch of its name is a later one.
+      }
       catalog.batches().restoreStart(batch.getKey(), batch.getValue());
     }
   }

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  *     those can't take this one's place in a rebuild
  * @param entries how many checks and checkpoints the catalog had for the run
  * @param catalog the id of the catalog whose clock the record has read; null in older manifests
+ * @param batchStarts when each of the run's batches began, which is the order of the nights; older
+ *     manifests have none
  */
 public record RunManifest(
     String run,
@@ -27,19 +29,21 @@ public record RunManifest(
     SortedMap<String, String> suites,
     List<Long> deletedBefore,
     int entries,
-    String catalog) {
+    String catalog,
+    SortedMap<String, String> batchStarts) {
   public RunManifest {
     NameRule.require(run);
+    batchStarts = batchStarts == null ? new TreeMap<>() : batchStarts;
   }
 
   /** The manifest of a run that has no checks. */
   public static RunManifest of(String run, RunRecord record) {
-    return new RunManifest(run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null);
+    return new RunManifest(run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null);
   }
 
   public RunManifest withReplicas(List<String> nodes) {
     return new RunManifest(
-        run, record.withReplicas(nodes), checks, suites, deletedBefore, entries, catalog);
+        run, record.withReplicas(nodes), checks, suites, deletedBefore, entries, catalog, batchStarts);
   }
 
   /**
@@ -53,7 +57,7 @@ public record RunManifest(
     open.keySet().retainAll(believedSuites);
     texts.keySet().retainAll(open.keySet());
     open.replaceAll((_, check) -> check.withoutVerdicts());
-    return new RunManifest(run, believed, open, texts, List.of(), entries, null);
+    return new RunManifest(run, believed, open, texts, List.of(), entries, null, null);
   }
 
   /** The trace, and then the reports. */

@@ -35,9 +35,9 @@ public record SharedRecords(
         new TreeMap<>(), new TreeMap<>(), new TreeMap<>(Map.of(key, version)), null, null);
   }
 
-  static SharedRecords ofRejection(String batch, BatchTable.Rejected upload) {
+  static SharedRecords ofRejection(String batch, BatchTable.Rejected upload, SortedMap<String, String> started) {
     return new SharedRecords(
-        new TreeMap<>(), new TreeMap<>(Map.of(batch, List.of(upload))), null, null, null);
+        new TreeMap<>(), new TreeMap<>(Map.of(batch, List.of(upload))), null, null, started);
   }
 
   static SharedRecords ofSuite(String name, String text) {

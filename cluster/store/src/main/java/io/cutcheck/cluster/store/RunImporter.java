@@ -56,6 +56,7 @@ public final class RunImporter {
       }
       Set<String> clashes = catalog.archive().restoreSuites(manifest.suites());
       if (catalog.archive().restoreSome(run, manifest, clashes, self).isEmpty()) {
+        catalog.archive().restoreStarts(manifest);
         return clashes.stream()
             .map(
                 suite ->
@@ -71,6 +72,7 @@ public final class RunImporter {
         return done; // Another node may have the trace. If none has, the run was deleted or is
         // lost.
       }
+      catalog.archive().restoreStarts(manifest);
       RunManifest placed = manifest.withReplicas(replicas.get());
       Optional<RunTransaction> change = catalog.archive().restoreSome(run, placed, clashes, self);
       if (change.isEmpty() || !change.get().commit()) {

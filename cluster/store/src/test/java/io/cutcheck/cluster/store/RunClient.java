@@ -36,6 +36,7 @@ final class RunClient {
   private final SimulatedStores stores;
   private final String name;
   private final CheckId check;
+  private String batch = "night";
   private byte[] logs;
   private byte[] report;
 
@@ -48,6 +49,11 @@ final class RunClient {
 
   String name() {
     return name;
+  }
+
+  void uploadInto(String other) throws InterruptedException {
+    batch = other;
+    upload();
   }
 
   boolean isStored() {
@@ -114,14 +120,14 @@ final class RunClient {
           RunRecord confirmed = store.confirmTrace(run, file);
           return catalog
               .change(run)
-              .put(confirmed.renewed(catalog.clock().now(), "night"))
+              .put(confirmed.renewed(catalog.clock().now(), batch))
               .commit();
         }
         var record =
             new RunRecord(
                 file.blob(),
                 store.storeTrace(name, file, Optional.empty()),
-                List.of("night"),
+                List.of(batch),
                 1,
                 1,
                 1,

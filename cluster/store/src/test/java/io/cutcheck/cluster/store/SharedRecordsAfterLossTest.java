@@ -77,6 +77,32 @@ class SharedRecordsAfterLossTest {
         });
   }
 
+  /** In another order, tonight's new failure would pass for one that an earlier night had. */
+  @ParameterizedTest
+  @EnumSource
+  void andTheOrderOfTheNights(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), 0);
+          history.upload("first");
+          history.catalog().batches().rejectAndCopy("tue", rejected);
+          for (String night : List.of("wed", "thu", "fri")) {
+            new RunClient(history.cluster(), history.stores(), night).uploadInto(night);
+          }
+          List<BatchTable.Batch> acknowledged = history.catalog().batches().list();
+          history.cluster().node("n2").kill();
+          history.stores().wipe("n2");
+          history.cluster().zooKeeper().restore(0);
+          history.stores().start("n2");
+          history.sleep(3);
+          history.rebuild();
+
+          assertThat(history.catalog().batches().list()).hasSize(5).isEqualTo(acknowledged);
+        });
+  }
+
   @ParameterizedTest
   @EnumSource
   void whatARestoreHasLostWaitsForALateRebuild(Medium medium) {

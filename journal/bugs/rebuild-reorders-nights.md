@@ -1,0 +1,20 @@
+# A rebuild put the nights in another order
+
+WRONG. Found by CI.
+
+## How it showed
+`IssuesTest.aMuteAndAMergeSurviveTheCatalogAndTheNodeThatTookThem` failed once: after a rebuild the issues were never again as before.
+In another order, tonight's new failure passes for one that an earlier night had, so `--fail-on-new` can exit 0.
+
+## Cause
+The time at which a batch began left the catalog only with the whole of the shared records, which one node copies in the background. A batch that no surviving copy knew
+got the time at which the rebuild happened to reach it. Mutes and suite edits used to copy all records, and hid this until they came to copy only their own change.
+
+## Fix
+A run's manifest has `batchStarts`, and is stored before the upload is acknowledged. A rebuild sets a batch's start before it adds the run. The copy of a rejection has its batch's start too.
+
+## Test
+`SharedRecordsAfterLossTest.andTheOrderOfTheNights`, which fails in its first history without the fix, on disks and in a bucket.
+
+## Cost
+One more read of the catalog for each manifest (not measured), and one more field in it, which earlier versions ignore and drop.
