@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.catalog;
 
-import java.util.SortedMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Instant;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -58,7 +58,8 @@ public final class BatchTable {
   /** When each of these began, if it exists. */
   SortedMap<String, String> starts(List<String> batches) throws Unavailable {
     var starts = new TreeMap<String, String>();
-    List<Optional<Znode>> found = znodes.readAll(batches.stream().map(CatalogPaths::batch).toList());
+    List<Optional<Znode>> found =
+        znodes.readAll(batches.stream().map(CatalogPaths::batch).toList());
     for (int i = 0; i < batches.size(); i++) {
       if (found.get(i).isPresent()) {
         starts.put(batches.get(i), startOf(found.get(i).get()));
@@ -122,7 +123,8 @@ public final class BatchTable {
         && znodes.countChildren(CatalogPaths.rejected(batch)) > before) {
       try {
         for (CatalogListener listener : listeners) {
-          listener.sharedChanged(SharedRecords.ofRejection(batch, rejected, starts(List.of(batch))));
+          listener.sharedChanged(
+              SharedRecords.ofRejection(batch, rejected, starts(List.of(batch))));
         }
       } catch (Unavailable _) {
         // The client must still hear why its logs were refused. A copy follows in the background.

@@ -51,7 +51,14 @@ public final class CatalogArchive {
     return again.exists()
         ? Optional.of(
             new RunManifest(
-                name, again.record(), checks, suites, deleted, entries.size(), catalog.id(), catalog.batches().starts(again.record().batches())))
+                name,
+                again.record(),
+                checks,
+                suites,
+                deleted,
+                entries.size(),
+                catalog.id(),
+                catalog.batches().starts(again.record().batches())))
         : Optional.empty();
   }
 

@@ -43,7 +43,14 @@ public record RunManifest(
 
   public RunManifest withReplicas(List<String> nodes) {
     return new RunManifest(
-        run, record.withReplicas(nodes), checks, suites, deletedBefore, entries, catalog, batchStarts);
+        run,
+        record.withReplicas(nodes),
+        checks,
+        suites,
+        deletedBefore,
+        entries,
+        catalog,
+        batchStarts);
   }
 
   /**

@@ -35,7 +35,8 @@ public record SharedRecords(
         new TreeMap<>(), new TreeMap<>(), new TreeMap<>(Map.of(key, version)), null, null);
   }
 
-  static SharedRecords ofRejection(String batch, BatchTable.Rejected upload, SortedMap<String, String> started) {
+  static SharedRecords ofRejection(
+      String batch, BatchTable.Rejected upload, SortedMap<String, String> started) {
     return new SharedRecords(
         new TreeMap<>(), new TreeMap<>(Map.of(batch, List.of(upload))), null, null, started);
   }

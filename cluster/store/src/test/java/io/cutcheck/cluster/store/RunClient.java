@@ -118,10 +118,7 @@ final class RunClient {
       try (HashedFile file = store.scratch().spool(new ByteArrayInputStream(tar), tar.length)) {
         if (run.exists()) {
           RunRecord confirmed = store.confirmTrace(run, file);
-          return catalog
-              .change(run)
-              .put(confirmed.renewed(catalog.clock().now(), batch))
-              .commit();
+          return catalog.change(run).put(confirmed.renewed(catalog.clock().now(), batch)).commit();
         }
         var record =
             new RunRecord(
