@@ -174,7 +174,7 @@ OPTIONS = {
     "--patience": dict(type=float, default=180, help="seconds for all jobs to finish after the last fault"),
     "--server": dict(type=lambda urls: urls.split(","), required=True, metavar="URL,URL"),
     "--credentials": dict(type=Path, help="a folder with ca.pem and write.token"),
-    "--port": dict(type=int, default=14_500, help="the first of the local cluster's ports"),
+    "--port": dict(type=int, default=7600, help="the first of the local cluster's ports"),
     "--seconds": dict(type=float, default=300),
 }
 

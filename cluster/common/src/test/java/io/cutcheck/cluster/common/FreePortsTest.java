@@ -1,5 +1,8 @@
 package io.cutcheck.cluster.common;
 
+import java.net.URLClassLoader;
+import java.net.URL;
+import java.lang.reflect.Method;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,4 +21,20 @@ class FreePortsTest {
     }
     assertThat(ports).doesNotHaveDuplicates();
   }
+  /** A second copy of the class knows as little of the first as another process does. */
+  @Test
+  void norDoThoseOfTwoProcesses() throws Exception {
+    URL[] classes = {FreePorts.class.getProtectionDomain().getCodeSource().getLocation()};
+    try (var loader = new URLClassLoader(classes, ClassLoader.getPlatformClassLoader())) {
+      Method other = loader.loadClass(FreePorts.class.getName()).getMethod("freeBlock", int.class);
+      List<Integer> ports = new ArrayList<>();
+      for (int cluster = 0; cluster < 100; cluster++) {
+        for (int first : List.of(FreePorts.freeBlock(8), (int) other.invoke(null, 8))) {
+          IntStream.range(first, first + 8).forEach(ports::add);
+        }
+      }
+      assertThat(ports).doesNotHaveDuplicates();
+    }
+  }
+
 }
