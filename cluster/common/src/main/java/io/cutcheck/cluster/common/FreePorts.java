@@ -1,13 +1,13 @@
 package io.cutcheck.cluster.common;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.net.SocketException;
-import java.net.DatagramSocket;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 

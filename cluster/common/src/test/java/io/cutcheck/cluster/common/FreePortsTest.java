@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.common;
 
-import java.net.URLClassLoader;
-import java.net.URL;
-import java.lang.reflect.Method;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +21,7 @@ class FreePortsTest {
     }
     assertThat(ports).doesNotHaveDuplicates();
   }
+
   /** A second copy of the class knows as little of the first as another process does. */
   @Test
   void norDoThoseOfTwoProcesses() throws Exception {
@@ -36,5 +37,4 @@ class FreePortsTest {
       assertThat(ports).doesNotHaveDuplicates();
     }
   }
-
 }
