@@ -1,6 +1,4 @@
-# An earlier engine's lost report never comes back if a status would change
-
-Status: open
+# An earlier engine's lost report never came back if a status would change
 
 ## How it showed
 
@@ -8,14 +6,25 @@ Status: open
 
 ## Cause
 
-`VerdictPublisher.upholds` compares with the catalog's letters whatever engine wrote them. Related: `merge` labels a report that two engines worked on
-with the first one's name.
+`VerdictPublisher` compared the new report with the catalog's letters whatever engine wrote them. A report that two engines worked on kept the
+first one's name, and an unfinished one was shown under the reader's, so a later comparison could be a false alarm.
 
 ## Fix
 
-Not attempted yet. The record must name its engine. A recorded `incomplete`, `never_held` or `avoidable` can then be published with a note. A recorded
-`held` that this engine can't decide has no witness to show, and needs another answer.
+A check's record names the `engine` that gave all its final verdicts. Older nodes drop that field, and then it is taken for another's.
+Of another engine's letters, only a contradiction between two decided verdicts is an alarm (`RecordedVerdicts`). Otherwise the recorded status is published,
+with a note under `restored`; a decided one is "not confirmed". A warning that is no longer given leaves one in its place, so `--strict` still fails.
+
+A `held` or a peak that this engine can't decide has no witness, and none is made up. That one verdict is shown as `failed`, with an error that says
+what it was. Summaries keep its status, and the other verdicts come back.
+
+A report that two engines worked on names both, as in `1.0+2.1`. A peak that comes back with another value is an alarm, which it was not.
 
 ## Test
 
-`open-bugs/upgrade-lost-report-never-returns/reproduce`, which is expected to fail.
+`VerdictPublisherTest`, from `anEarlierEnginesLostReportComesBackWithItsStatuses` to `aReportThatTwoEnginesWorkedOnNamesBoth`.
+
+## Cost
+
+15 bytes in a check's record, and the key `restored`. An earlier engine's witness is replaced by this one's. Until the last node is upgraded,
+an old one that gets such a job still raises the alarm.

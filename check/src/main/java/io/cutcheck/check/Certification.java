@@ -18,6 +18,11 @@ public final class Certification {
     return verdict.withDetail(DETAIL, json -> json.writeString(words));
   }
 
+  /** For a verdict whose evidence is gone. */
+  public static Verdict onTrust(Verdict verdict, String why) {
+    return add(verdict, new Finding(Finding.Level.UNCONFIRMED, "taken on trust: " + why));
+  }
+
   /** The words, if the verdict was certified. */
   public static Optional<String> in(Verdict verdict) {
     return verdict.text(DETAIL);

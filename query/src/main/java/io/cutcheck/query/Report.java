@@ -74,6 +74,12 @@ public record Report(
     return new Report(name, engine, processes, events, sealed, proofs, warnings, verdicts, stats);
   }
 
+  /** For one that an upgrade found half done. It names its engines in turn, as in "1.0+2.1". */
+  public Report alsoBy(String other) {
+    String all = List.of(engine.split("\\+")).contains(other) ? engine : engine + "+" + other;
+    return new Report(run, all, processes, events, sealed, proofs, warnings, verdicts, stats);
+  }
+
   public Report withVerdicts(List<Verdict> newVerdicts) {
     return new Report(run, engine, processes, events, sealed, proofs, warnings, newVerdicts, stats);
   }

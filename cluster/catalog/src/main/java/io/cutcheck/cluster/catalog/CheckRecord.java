@@ -22,6 +22,8 @@ import java.util.TreeMap;
  * @param peaks by their places, the values of the verdicts that are measured
  * @param turns how often it was cancelled or resumed, which tells the later of two copies; null
  *     once an older version, which does not count, has written the record
+ * @param engine the one that gave all its final verdicts; null if there were several, or once an
+ *     older version has written the record
  */
 public record CheckRecord(
     String question,
@@ -31,7 +33,8 @@ public record CheckRecord(
     boolean warned,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> partlyConfirmed,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> peaks,
-    Integer turns) {
+    Integer turns,
+    String engine) {
   /** The letter of a cancelled verdict, which the file shows as running. */
   public static final char CANCELLED = 'c';
 
@@ -51,7 +54,7 @@ public record CheckRecord(
       boolean warned,
       List<Integer> partlyConfirmed,
       Map<Integer, Long> peaks) {
-    this(question, claim, file, statuses, warned, partlyConfirmed, peaks, 0);
+    this(question, claim, file, statuses, warned, partlyConfirmed, peaks, 0, null);
   }
 
   public CheckRecord(String question, JobClaim claim, Blob file, String statuses, boolean warned) {
@@ -100,12 +103,16 @@ public record CheckRecord(
   }
 
   public CheckRecord withStatuses(String letters) {
-    return new CheckRecord(question, claim, file, letters, warned, partlyConfirmed, peaks, turns);
+    return new CheckRecord(question, claim, file, letters, warned, partlyConfirmed, peaks, turns, engine);
   }
 
   public CheckRecord with(JobClaim changed) {
     return new CheckRecord(
-        question, changed, file, statuses, warned, partlyConfirmed, peaks, turns);
+        question, changed, file, statuses, warned, partlyConfirmed, peaks, turns, engine);
+  }
+
+  public CheckRecord decidedBy(String name) {
+    return new CheckRecord(question, claim, file, statuses, warned, partlyConfirmed, peaks, turns, name);
   }
 
   /** As it is to be stored in place of the old record. */
@@ -116,7 +123,7 @@ public record CheckRecord(
       counted = Math.max(turns, old.turns + turned);
     }
     return new CheckRecord(
-        question, claim, file, statuses, warned, partlyConfirmed, peaks, counted);
+        question, claim, file, statuses, warned, partlyConfirmed, peaks, counted, engine);
   }
 
   /** Whether it has a cancellation or resumption that the other lacks, and no fewer verdicts. */

@@ -119,7 +119,7 @@ public final class RunTransaction {
             old.statuses(),
             old.warned(),
             old.partlyConfirmed(),
-            old.peaks());
+            old.peaks()).decidedBy(old.engine());
     operations.add(
         znodes.set(CatalogPaths.check(check.id()), record.following(old), check.version()));
     if (old.finished()) {

@@ -12,13 +12,13 @@ public final class StatusLetters {
 
   private StatusLetters() {}
 
-  /** The report's letters. A verdict that it leaves open stays cancelled if it was before. */
+  /** The report's letters. A verdict that it leaves open stays cancelled, or final, if it was. */
   static String of(Report report, String before) {
     var letters = new StringBuilder();
     for (Verdict verdict : report.verdicts()) {
-      boolean cancelled =
-          !verdict.status().isFinal() && status(before, letters.length()) == Status.CANCELLED;
-      char letter = cancelled ? CheckRecord.CANCELLED : letter(verdict.status());
+      Status was = status(before, letters.length());
+      boolean stays = !verdict.status().isFinal() && (was == Status.CANCELLED || was.isFinal());
+      char letter = letter(stays ? was : verdict.status());
       letters.append(verdict.warnings().isEmpty() ? letter : Character.toUpperCase(letter));
     }
     return letters.toString();

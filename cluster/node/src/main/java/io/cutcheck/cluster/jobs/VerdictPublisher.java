@@ -55,7 +55,9 @@ public final class VerdictPublisher {
     return Optional.of(
         keepingFailures(
             Report.parse(store.bytes(run, file)),
-            at -> StatusLetters.status(letters, at) == Status.FAILED));
+            at ->
+                StatusLetters.status(letters, at) == Status.FAILED
+                    || StatusLetters.status(letters, at).isFinal()));
   }
 
   /** The failed verdicts at any other places become running ones. */
@@ -81,14 +83,21 @@ public final class VerdictPublisher {
       // this result comes late, from an attempt before that.
       JobClaim job = check.record().claim();
       Report news = keepingFailures(result, _ -> job != null && job.failure() != null);
-      Report report = stored.isEmpty() ? news : merge(id, stored.get(), news);
+      var recorded = new RecordedVerdicts(check.record());
+      Report report =
+          stored.isEmpty()
+              ? restored(id, recorded, news).orElse(null)
+              : merge(id, recorded, stored.get(), news);
+      if (report == null) {
+        return;
+      }
       String before = check.record().statuses();
       String statuses = StatusLetters.of(report, before);
       boolean nothingNew =
           stored.isPresent()
               ? statuses.equals(before)
               : !StatusLetters.anyFinal(statuses) && !StatusLetters.anyFailed(statuses);
-      if (nothingNew || !upholds(id, before, report) || check.record().finished()) {
+      if (nothingNew || check.record().finished()) {
         return;
       }
       Blob file = store.save(run, report.toBytes());
@@ -105,7 +114,8 @@ public final class VerdictPublisher {
               .toList();
       var record =
           new CheckRecord(
-              check.record().question(), claim, file, statuses, warned, partial, report.peaks());
+              check.record().question(), claim, file, statuses, warned, partial, recorded.peaksWith(report))
+.decidedBy(recorded.areOwn() ? Report.ENGINE : null);
       if (catalog.change(run).update(check, record).commit()) {
         CrashPoint.VERDICT_RECORDED.reach();
         logFinal(id, trace, report, file);
@@ -117,37 +127,37 @@ public final class VerdictPublisher {
   }
 
   /** A report that was lost is replaced only by one that has all its statuses. */
-  private boolean upholds(CheckId id, String before, Report report) throws IOException {
-    for (int i = 0; i < report.verdicts().size(); i++) {
-      Status first = StatusLetters.status(before, i);
-      Verdict second = report.verdicts().get(i);
-      if (first.isFinal() && first != second.status()) {
-        if (second.status().isFinal()) {
-          alarm(id, first, second);
-        }
-        return false;
+  private Optional<Report> restored(CheckId id, RecordedVerdicts recorded, Report result)
+      throws IOException {
+    for (int i = 0; i < result.verdicts().size(); i++) {
+      if (recorded.areContradictedBy(i, result.verdicts().get(i))) {
+        alarm(id, recorded.status(i), result.verdicts().get(i));
+        return Optional.empty();
       }
     }
-    return true;
+    return recorded.restoredFrom(result);
   }
 
-  private Report merge(CheckId id, Report stored, Report result) throws IOException {
+  private Report merge(CheckId id, RecordedVerdicts recorded, Report stored, Report result)
+      throws IOException {
     var verdicts = new ArrayList<Verdict>();
     for (int i = 0; i < stored.verdicts().size(); i++) {
       Verdict first = stored.verdicts().get(i);
       Verdict second = result.verdicts().get(i);
+      boolean isOpen = !first.status().isFinal() && !recorded.status(i).isFinal();
       verdicts.add(
-          first.status() == Status.RUNNING || !first.status().isFinal() && second.status().isFinal()
+          isOpen && (first.status() == Status.RUNNING || second.status().isFinal())
               ? second
               : first);
-      if (first.status().isFinal()
-          && second.status().isFinal()
-          && stored.engine().equals(result.engine())
-          && !first.outcome().equals(second.outcome())) {
-        alarm(id, first.status(), second);
+      if (recorded.areContradictedBy(i, second)
+          || recorded.areOwn()
+              && first.status().isFinal()
+              && second.status().isFinal()
+              && !first.outcome().equals(second.outcome())) {
+        alarm(id, recorded.status(i), second);
       }
     }
-    return stored.withVerdicts(verdicts).withStats(result.stats());
+    return stored.withVerdicts(verdicts).withStats(result.stats()).alsoBy(result.engine());
   }
 
   public void alarm(CheckId id, Status first, Verdict second) throws IOException {

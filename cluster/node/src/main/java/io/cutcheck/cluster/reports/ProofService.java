@@ -50,7 +50,7 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
           for (; !unproved.isEmpty(); unproved.remove()) {
             int at = unproved.element();
             Verdict proved = checker.check(asked.get(at), work.options().withProofs(true));
-            verdicts.set(at, withEvidence(check.id(), report.engine(), verdicts.get(at), proved));
+            verdicts.set(at, withEvidence(check.id(), check.record().engine(), verdicts.get(at), proved));
           }
           return report
               .withVerdicts(verdicts)
@@ -58,18 +58,22 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
         });
   }
 
-  /** Evidence states facts about the run, so this engine's serves for another's verdict too. */
+  /**
+   * Evidence states facts about the run, so this engine's serves for another's verdict too.
+   *
+   * @param engine as the record has it, since an older node adds to a report under its first name
+   */
   Verdict withEvidence(CheckId id, String engine, Verdict stored, Verdict proved)
       throws IOException {
-    boolean isOwn = engine.equals(Report.ENGINE);
+    boolean isOwn = Report.ENGINE.equals(engine);
     if (isOwn ? !isSame(stored, proved) : !claimsTheSame(stored, proved)) {
       // Another engine may have decided what this one leaves open, but never the other way.
       if (isOwn || proved.status().isDecided()) {
         publisher.alarm(id, stored.status(), proved);
       }
-      String why = "engine %s decided it, and asked again, engine %s says %s";
+      String why = "asked again, engine %s says %s";
       return stored.withDetail(
-          NO_PROOF, Json.string(why.formatted(engine, Report.ENGINE, proved.status().word())));
+          NO_PROOF, Json.string(why.formatted(Report.ENGINE, proved.status().word())));
     }
     Verdict verdict =
         proved.outcome() instanceof Outcome.Avoidable it

@@ -182,7 +182,7 @@ public final class ReportReader {
     List<String> warnings = stored.map(Report::warnings).orElse(List.of());
     return new Report(
         run.name(),
-        Report.ENGINE,
+        stored.map(Report::engine).orElse(Report.ENGINE),
         r.processes(),
         r.events(),
         r.sealed(),

@@ -30,6 +30,7 @@ class VerdictPublisherTest {
   private static final CheckId ID = new CheckId("run", "suite");
   private static final Outcome RUNNING = new Outcome.Running("queued");
   private static final Outcome NEVER = new Outcome.NeverHeld("linear", "all");
+  private static final Outcome OPEN = new Outcome.Incomplete("search", "some", 0);
 
   private LoneStore node;
   private Catalog catalog;
@@ -100,6 +101,74 @@ class VerdictPublisherTest {
     assertThat(catalog.checks().alarms()).hasSize(1);
     publisher.publish(ID, trace, report(held(1), NEVER));
     assertThat(stored()).isEqualTo(report(held(1), NEVER));
+  }
+
+  @Test
+  void anEarlierEnginesLostReportComesBackWithItsStatuses() throws Exception {
+    update(check().record().withStatuses("inaxNr"));
+    publisher.publish(ID, trace, report(held(1), OPEN, OPEN, NEVER, RUNNING, RUNNING));
+    assertThat(check().record().file()).isNull();
+    publisher.publish(ID, trace, report(held(1), OPEN, OPEN, NEVER, NEVER, RUNNING));
+    publisher.publish(ID, trace, report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
+    assertThat(StatusLetters.of(stored(), "")).isEqualTo("inaxNh");
+    assertThat(check().record().partlyConfirmed()).containsExactly(1, 2);
+    assertThat(check().record().isFinal()).isTrue();
+
+    Report first = stored();
+    catalog.change(catalog.runs().read("run")).forgetFile(check(), node.self()).commit();
+    publisher.publish(ID, trace, report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
+    assertThat(stored()).isEqualTo(first);
+    assertThat(catalog.checks().alarms()).isEmpty();
+  }
+
+  @Test
+  void aLostWitnessThatThisEngineCannotFindIsAFailureAndHoldsUpNothing() throws Exception {
+    update(check().record().withStatuses("hr"));
+    publisher.publish(ID, trace, report(OPEN, RUNNING));
+    publisher.publish(ID, trace, report(OPEN, NEVER));
+    assertThat(StatusLetters.of(stored(), "")).isEqualTo("fn");
+    assertThat(check().record().statuses()).isEqualTo("hn");
+    assertThat(check().record().isFinal()).isTrue();
+    assertThat(catalog.checks().alarms()).isEmpty();
+  }
+
+  @Test
+  void aContradictionOfAnEarlierEngineIsStillAnAlarm() throws Exception {
+    update(check().record().withStatuses("n"));
+    publisher.publish(ID, trace, report(held(1)));
+    assertThat(check().record().file()).isNull();
+    assertThat(catalog.checks().alarms()).hasSize(1);
+  }
+
+  @Test
+  void thisEngineMustDecideAgainWhatItDecided() throws Exception {
+    publisher.publish(ID, trace, report(NEVER));
+    catalog.change(catalog.runs().read("run")).forgetFile(check(), node.self()).commit();
+    publisher.publish(ID, trace, report(OPEN));
+    assertThat(check().record().file()).isNull();
+    assertThat(catalog.checks().alarms()).hasSize(1);
+  }
+
+  @Test
+  void aLostPeakDoesNotComeBackWithAnotherValue() throws Exception {
+    var cut = Outcome.Witness.of(List.of("n1"), new int[1]);
+    publisher.publish(ID, trace, report(new Outcome.Measured("linear", 1, cut)));
+    catalog.change(catalog.runs().read("run")).forgetFile(check(), node.self()).commit();
+    publisher.publish(ID, trace, report(new Outcome.Measured("linear", 2, cut)));
+    assertThat(check().record().file()).isNull();
+    assertThat(catalog.checks().alarms()).hasSize(1);
+  }
+
+  @Test
+  void aReportThatTwoEnginesWorkedOnNamesBoth() throws Exception {
+    List<Verdict> half = report(held(1), RUNNING).verdicts();
+    var old = new Report("run", "1.0", 1, 2, true, false, List.of(), half, Map.of());
+    Blob file = node.store().save(catalog.runs().read("run"), old.toBytes());
+    update(new CheckRecord(null, check().record().claim(), file, "hr", false));
+    publisher.publish(ID, trace, report(held(2), NEVER));
+    assertThat(stored().engine()).isEqualTo("1.0+" + Report.ENGINE);
+    assertThat(stored().verdicts()).isEqualTo(report(held(1), NEVER).verdicts());
+    assertThat(catalog.checks().alarms()).isEmpty();
   }
 
   @Test
