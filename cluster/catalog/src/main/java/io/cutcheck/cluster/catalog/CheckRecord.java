@@ -103,7 +103,8 @@ public record CheckRecord(
   }
 
   public CheckRecord withStatuses(String letters) {
-    return new CheckRecord(question, claim, file, letters, warned, partlyConfirmed, peaks, turns, engine);
+    return new CheckRecord(
+        question, claim, file, letters, warned, partlyConfirmed, peaks, turns, engine);
   }
 
   public CheckRecord with(JobClaim changed) {
@@ -112,7 +113,8 @@ public record CheckRecord(
   }
 
   public CheckRecord decidedBy(String name) {
-    return new CheckRecord(question, claim, file, statuses, warned, partlyConfirmed, peaks, turns, name);
+    return new CheckRecord(
+        question, claim, file, statuses, warned, partlyConfirmed, peaks, turns, name);
   }
 
   /** As it is to be stored in place of the old record. */

@@ -113,13 +113,14 @@ public final class RunTransaction {
     JobClaim claim = old.finished() ? new JobClaim(owner, JobOrigin.UPLOAD, 0, null) : old.claim();
     var record =
         new CheckRecord(
-            old.question(),
-            claim,
-            null,
-            old.statuses(),
-            old.warned(),
-            old.partlyConfirmed(),
-            old.peaks()).decidedBy(old.engine());
+                old.question(),
+                claim,
+                null,
+                old.statuses(),
+                old.warned(),
+                old.partlyConfirmed(),
+                old.peaks())
+            .decidedBy(old.engine());
     operations.add(
         znodes.set(CatalogPaths.check(check.id()), record.following(old), check.version()));
     if (old.finished()) {

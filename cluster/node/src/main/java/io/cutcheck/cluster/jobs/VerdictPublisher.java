@@ -114,8 +114,14 @@ public final class VerdictPublisher {
               .toList();
       var record =
           new CheckRecord(
-              check.record().question(), claim, file, statuses, warned, partial, recorded.peaksWith(report))
-.decidedBy(recorded.areOwn() ? Report.ENGINE : null);
+                  check.record().question(),
+                  claim,
+                  file,
+                  statuses,
+                  warned,
+                  partial,
+                  recorded.peaksWith(report))
+              .decidedBy(recorded.areOwn() ? Report.ENGINE : null);
       if (catalog.change(run).update(check, record).commit()) {
         CrashPoint.VERDICT_RECORDED.reach();
         logFinal(id, trace, report, file);

@@ -50,7 +50,8 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
           for (; !unproved.isEmpty(); unproved.remove()) {
             int at = unproved.element();
             Verdict proved = checker.check(asked.get(at), work.options().withProofs(true));
-            verdicts.set(at, withEvidence(check.id(), check.record().engine(), verdicts.get(at), proved));
+            verdicts.set(
+                at, withEvidence(check.id(), check.record().engine(), verdicts.get(at), proved));
           }
           return report
               .withVerdicts(verdicts)
