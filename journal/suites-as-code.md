@@ -17,7 +17,7 @@ I chose tokens. The parser already allowed spare parentheses around states, glob
   no parameter or definition is left exactly as written, so the suites of 1.0 never meet any of this.
 - **An unused definition can't be parsed**, since only a use says what its arguments are. Trying every kind for every argument is exponential,
   and guessing could refuse a legal suite. So it gets the checks that are sure: brackets, operands and operators in turn, known names, the
-  number of arguments, and no cycle. `a < b < c` in a definition shows only once it is used.
+  number of arguments, and no cycle. `a < b < c` in a definition showed only once it was used, until [the parser learnt of unknown names](bugs/unused-definition-syntax-error.md).
 - **The source map** gives each token a chain of frames, like a compiler's notes on macros. The same map serves errors (each definition on the
   way), reasons (`credits is 140`), and the warning about `x != x`, which must go by what is written: `low < high` is no slip when both are 5.
 - **A stored suite keeps its definitions.** `submit` merges the files, but does not send expanded queries, or the cluster's verdicts would not

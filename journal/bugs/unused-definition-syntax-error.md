@@ -1,19 +1,22 @@
 # A syntax error in an unused definition does not refuse the suite
 
-Status: open
-
 ## How it showed
 
-`broken = '1 < 2 < 3'` passes until a question uses it. No verdict is wrong.
+`broken = '1 < 2 < 3'` passed until a question used it. No verdict was wrong.
 
 ## Cause
 
-Definitions are expanded on tokens, and an unused one is checked only for brackets, names, and the turns of operands and operators.
+Definitions are expanded on tokens, and an unused one was checked only for brackets, names, and the turns of operands and operators.
 
 ## Fix
 
-Not attempted yet. A stricter check must not apply to suites that a cluster has already stored, whose jobs would then fail.
+`UnusedDefinitions` writes each such body out and gives it to the ordinary parser, for which its arguments may be anything wherever they stand. It must be a value, a state, a message, a list or a domain.
+So a body that no use could parse is refused, unless its only fault is to take one argument for two kinds of thing, as `p.x + p` does. A node reads a suite that is stored already without this check.
 
 ## Test
 
-`open-bugs/unused-definition-syntax-error/reproduce`, which is expected to fail.
+Fifteen cases of `DefinitionsTest.isRefusedEvenIfUnused`. `aDefinitionThatCanBeUsedNeedNotBe` has 29 odd but legal ones, and `SuiteCacheTest.anErrorInAnUnusedDefinitionRefusesANewSuiteAndNoStoredOne` a stored suite.
+
+## Cost
+
+A file with such an error is now refused, also by `verify --suite`, and when it is stored again. So is one whose unused definitions expand beyond the limits of a query or a suite. Parsing them was not timed.

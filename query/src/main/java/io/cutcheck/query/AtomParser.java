@@ -140,6 +140,10 @@ final class AtomParser {
   }
 
   private Expr fold(Fold fold, Token function, int start) {
+    if (tokens.acceptUnknown()) {
+      // It may be a list with a "for" in it.
+      return new Expr.IntegerLiteral(1, tokens.since(start));
+    }
     int bracket = tokens.position();
     while (tokens.forInside(bracket) == TokenCursor.NONE && tokens.wrapsBracket(bracket)) {
       bracket++;

@@ -34,6 +34,14 @@ final class DomainParser {
       parentheses++;
     }
     boolean map = references.atMember();
+    if (!map && tokens.acceptUnknown()) {
+      tokens.close(parentheses);
+      tokens.takeForUnknown(first.text());
+      if (second != null) {
+        tokens.takeForUnknown(second.text());
+      }
+      return new Domain.Processes(first.text(), Glob.ALL, first.span());
+    }
     if (map && second != null) {
       throw second.error("a map gives only its keys; look each up, as in p.txn[k] for k in p.txn");
     }
@@ -58,7 +66,7 @@ final class DomainParser {
     tokens.expect("pairs");
     tokens.expect("(");
     int parentheses = tokens.open();
-    if (!tokens.accept("procs")) {
+    if (!tokens.acceptUnknown() && !tokens.accept("procs")) {
       throw tokens.unexpected("procs or procs(\"glob\")");
     }
     Glob glob = glob();

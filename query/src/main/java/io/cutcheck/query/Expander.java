@@ -89,6 +89,9 @@ final class Expander {
   /** The text of a query once it is expanded, and the way back. */
   record Expansion(String text, SourceMap source) {}
 
+  /** The same for a definition. */
+  record Body(String text, SourceMap source, Set<String> arguments) {}
+
   static Expansion expand(String query, Definitions definitions) {
     Expander expander = new Expander(definitions, true);
     Frame frame = new Frame(query, new Span(0, query.length()), null, null, null);
@@ -98,10 +101,10 @@ final class Expander {
       expander.write(new Stretch(tokens, 0, tokens.end(), frame, null));
     }
     return expander.used.isEmpty()
-        ? new Expansion(query, new SourceMap(frame, definitions, List.of(), 0))
+        ? new Expansion(query, new SourceMap(frame, definitions, List.of(), 0, Set.of()))
         : new Expansion(
             expander.text.toString(),
-            new SourceMap(frame, definitions, expander.origins, expander.uses));
+            new SourceMap(frame, definitions, expander.origins, expander.uses, expander.used));
   }
 
   /**
@@ -138,6 +141,23 @@ final class Expander {
     expander.write(new Stretch(definition.body(), 0, definition.body().end(), frame, scope));
     expander.used.retainAll(definitions.definitions().keySet());
     return expander.used;
+  }
+
+  /**
+   * A definition's body with all that it uses written out. Its arguments keep their names, or get
+   * others if those are built in.
+   */
+  static Body expand(Definition definition, Definitions definitions) {
+    Expander expander = new Expander(definitions, true);
+    Scope scope = null;
+    for (String argument : definition.arguments()) {
+      scope = new Scope(argument, expander.spell(argument), null, scope);
+    }
+    Set<String> arguments = Set.copyOf(expander.spellings);
+    Frame frame = new Frame(definition.text(), null, null, null, null);
+    expander.write(new Stretch(definition.body(), 0, definition.body().end(), frame, scope));
+    var source = new SourceMap(frame, definitions, expander.origins, expander.uses, expander.used);
+    return new Body(expander.text.toString(), source, arguments);
   }
 
   private void write(Stretch stretch) {

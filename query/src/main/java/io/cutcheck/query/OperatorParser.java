@@ -37,6 +37,10 @@ final class OperatorParser {
     this.atoms = new AtomParser(tokens, this, references);
   }
 
+  ReferenceParser references() {
+    return references;
+  }
+
   Expr expression() {
     int start = tokens.position();
     Expr then = disjunction();
@@ -118,17 +122,19 @@ final class OperatorParser {
         : token.is("in") || (token.is("not") && tokens.peek(1).is("in"));
   }
 
-  private List<Expr> literals() {
+  List<Expr> literals() {
     int parentheses = tokens.open();
     if (!tokens.accept("[")) {
       throw tokens.unexpected(CONTAINER);
     }
     List<Expr> literals = new ArrayList<>();
     while (!tokens.accept("]")) {
+      int start = tokens.position();
       Expr literal = expression();
       if (!(literal instanceof Expr.IntegerLiteral
           || literal instanceof Expr.StringLiteral
-          || literal instanceof Expr.BooleanLiteral)) {
+          || literal instanceof Expr.BooleanLiteral
+          || tokens.hasUnknownSince(start))) {
         throw new QueryError("a list holds only literals; use == and \"or\"", literal.span());
       }
       literals.add(literal);
@@ -175,9 +181,10 @@ final class OperatorParser {
     while (tokens.peek().kind() == Kind.SYMBOL && FACTORS.containsKey(tokens.peek().text())) {
       String symbol = tokens.next().text();
       Operator operator = FACTORS.get(symbol);
+      int rightStart = tokens.position();
       Expr right = unary();
       boolean positive = right instanceof Expr.IntegerLiteral literal && literal.value() > 0;
-      if (operator != Operator.MULTIPLY && !positive) {
+      if (operator != Operator.MULTIPLY && !positive && !tokens.hasUnknownSince(rightStart)) {
         throw new QueryError(
             "the right side of " + symbol + " must be a positive literal", right.span());
       }

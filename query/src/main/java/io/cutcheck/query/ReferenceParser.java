@@ -21,6 +21,9 @@ final class ReferenceParser {
       Set.of(
           "all any count sum min max abs name src dst lost proc procs pairs inflight".split(" "));
 
+  /** What an {@linkplain TokenCursor#takeForUnknown unknown} name is read as. */
+  private static final StateRef ANY_STATE = new StateRef.Bound("_");
+
   private final TokenCursor tokens;
   private final List<Domain> scope = new ArrayList<>();
 
@@ -77,7 +80,17 @@ final class ReferenceParser {
   boolean atIdentity() {
     int length = length(0);
     return length != TokenCursor.NONE
-        && (tokens.peek(length).is("==") || tokens.peek(length).is("!="));
+        && (tokens.peek(length).is("==") || tokens.peek(length).is("!="))
+        && (tokens.unknownLength(0) == TokenCursor.NONE || isWholeReference(length + 1));
+  }
+
+  /** Whether what starts so many tokens ahead can only be a state or a message. */
+  private boolean isWholeReference(int ahead) {
+    int length = length(ahead);
+    return length != TokenCursor.NONE
+        && tokens.unknownLength(ahead) == TokenCursor.NONE
+        && !tokens.peek(length).is(".")
+        && !tokens.peek(length).is("[");
   }
 
   /** Whether the reference that comes next is to a message. */
@@ -92,6 +105,9 @@ final class ReferenceParser {
 
   /** How many tokens ahead the reference that starts so many ahead ends, or NONE if none starts. */
   private int length(int ahead) {
+    if (tokens.unknownLength(ahead) != TokenCursor.NONE) {
+      return tokens.unknownLength(ahead);
+    }
     Token first = tokens.peek(ahead);
     if (first.is("(")) {
       int inner = length(ahead + 1);
@@ -111,6 +127,9 @@ final class ReferenceParser {
 
   /** A state. {@code user} says what needs it, for the error: "name() takes". */
   StateRef state(String user) {
+    if (tokens.acceptUnknown()) {
+      return ANY_STATE;
+    }
     int start = tokens.position();
     int parentheses = tokens.open();
     Token word = tokens.expect(Kind.NAME, "a process or another state");
@@ -142,6 +161,9 @@ final class ReferenceParser {
 
   /** The name of a message. */
   String message(String user) {
+    if (tokens.acceptUnknown()) {
+      return "_";
+    }
     int start = tokens.position();
     int parentheses = tokens.open();
     Token word = tokens.expect(Kind.NAME, "a message");
@@ -168,6 +190,12 @@ final class ReferenceParser {
   /** A variable of a state, or a field of a message. */
   Expr member() {
     int start = tokens.position();
+    if (tokens.acceptUnknown()) {
+      // A variable may be a value or a map, so it does for all that has no member of its own.
+      var read = new Expr.VariableOf(ANY_STATE, atMemberName() ? memberName(start, "") : "_", tokens.since(start));
+      refuseMethodCall(read);
+      return read;
+    }
     if (atMessage()) {
       String message = message("this needs");
       String advice =
@@ -179,6 +207,17 @@ final class ReferenceParser {
     var read = new Expr.VariableOf(state, memberName(start, advice), tokens.since(start));
     refuseMethodCall(read);
     return read;
+  }
+
+  private boolean atMemberName() {
+    int parentheses = 0;
+    while (tokens.peek(1 + parentheses).is("(")) {
+      parentheses++;
+    }
+    boolean isString =
+        tokens.peek(1 + parentheses).kind() == Kind.STRING && tokens.peek(2 + 2 * parentheses).is("]");
+    return tokens.peek().is(".")
+        || tokens.peek().is("[") && (isString || tokens.unknownLength(1) == tokens.closer(0));
   }
 
   /** Python's habits with dictionaries, each with the spelling that a query has for it. */
@@ -218,6 +257,13 @@ final class ReferenceParser {
   /** {@code a == b} or {@code a != b}, for two states or two messages. */
   Expr identity() {
     int start = tokens.position();
+    int right = length(0) + 1;
+    if (tokens.unknownLength(0) != TokenCursor.NONE || tokens.unknownLength(right) != TokenCursor.NONE) {
+      anyReference();
+      tokens.next();
+      anyReference();
+      return new Expr.SameState(ANY_STATE, ANY_STATE, false, tokens.since(start));
+    }
     String message = atMessage() ? message("this needs") : null;
     StateRef state = message == null ? state("this needs") : null;
     Span left = tokens.since(start);
@@ -233,6 +279,14 @@ final class ReferenceParser {
     return message != null
         ? new Expr.SameMessage(message, message("this needs"), negated, tokens.since(start))
         : new Expr.SameState(state, state("this needs"), negated, tokens.since(start));
+  }
+
+  void anyReference() {
+    if (atMessage()) {
+      message("this needs");
+    } else {
+      state("this needs");
+    }
   }
 
   /** Takes what was parsed as a variable for the map of that name. */

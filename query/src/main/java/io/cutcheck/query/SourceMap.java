@@ -1,5 +1,6 @@
 package io.cutcheck.query;
 
+import java.util.Set;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -58,7 +59,10 @@ public final class SourceMap {
 
   private final int uses;
 
-  SourceMap(Frame query, Definitions definitions, List<Origin> origins, int uses) {
+  private final Set<String> used;
+
+  SourceMap(Frame query, Definitions definitions, List<Origin> origins, int uses, Set<String> used) {
+    this.used = Set.copyOf(used);
     this.uses = uses;
     this.query = query;
     this.definitions = definitions;
@@ -68,6 +72,11 @@ public final class SourceMap {
   /** How many tokens and uses of definitions and arguments it keeps. */
   int parts() {
     return origins.size() + uses;
+  }
+
+  /** The names of the parameters and definitions that were written out. */
+  Set<String> used() {
+    return used;
   }
 
   String written() {
@@ -139,7 +148,7 @@ public final class SourceMap {
       boolean within = frame.caller != null && !place.span.equals(frame.whole);
       place = within ? new Place(frame.caller, place.span) : frame.use;
     }
-    return new QueryError(
-        message + trail + (trail.isEmpty() ? "" : "\nwhich is used in the query:"), place.span);
+    String last = place.frame.whole == null ? "\nwhich is used here:" : "\nwhich is used in the query:";
+    return new QueryError(message + trail + (trail.isEmpty() ? "" : last), place.span);
   }
 }

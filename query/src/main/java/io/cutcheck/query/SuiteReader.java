@@ -37,6 +37,7 @@ public final class SuiteReader {
 
   private final long mostParts;
   private final boolean traced;
+  private final boolean stored;
   private long parts;
   private long length;
   private boolean selfContained = true;
@@ -47,13 +48,19 @@ public final class SuiteReader {
 
   /** A reader that refuses a suite as soon as it has more {@link #parts} than this. */
   public SuiteReader(Suite.Overrides overrides, long mostParts) {
-    this(overrides, mostParts, true);
+    this(overrides, mostParts, true, false);
   }
 
-  private SuiteReader(Suite.Overrides overrides, long mostParts, boolean traced) {
+  private SuiteReader(Suite.Overrides overrides, long mostParts, boolean traced, boolean stored) {
+    this.stored = stored;
     this.mostParts = mostParts;
     this.overrides = overrides;
     this.traced = traced;
+  }
+
+  /** A reader for a suite that is stored already, in whose unused definitions errors may remain. */
+  public static SuiteReader ofStored() {
+    return new SuiteReader(Suite.Overrides.NONE, Suite.MAX_LENGTH, true, true);
   }
 
   /**
@@ -61,7 +68,7 @@ public final class SuiteReader {
    * errors and warnings point to a query's use of a definition, and not into the definition.
    */
   public static SuiteReader beyondLimits() {
-    return new SuiteReader(Suite.Overrides.NONE, Long.MAX_VALUE, false);
+    return new SuiteReader(Suite.Overrides.NONE, Long.MAX_VALUE, false, true);
   }
 
   /** The suite in a file's text. With a null file, there is nothing for it to include. */
@@ -94,6 +101,9 @@ public final class SuiteReader {
     }
     if (questions.isEmpty()) {
       throw new SuiteError("no queries; write a [table] for each, with query = 'possibly ...'");
+    }
+    if (!stored) {
+      UnusedDefinitions.requireSound(shared, questions);
     }
     return new Suite(chosen(questions));
   }

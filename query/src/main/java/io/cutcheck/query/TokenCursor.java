@@ -1,5 +1,7 @@
 package io.cutcheck.query;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.cutcheck.query.Token.Kind;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -11,6 +13,7 @@ final class TokenCursor {
 
   private final List<Token> tokens;
   private final int[] closers;
+  private final Set<String> unknown = new HashSet<>();
   private int at;
 
   TokenCursor(List<Token> tokens) {
@@ -101,8 +104,49 @@ final class TokenCursor {
     }
   }
 
+  /**
+   * Lets a name stand for anything, as an argument does in a definition that is parsed without a
+   * use. A query has no such names.
+   */
+  void takeForUnknown(String name) {
+    unknown.add(name);
+  }
+
+  /**
+   * How many tokens ahead an unknown name ends that starts so many ahead, or NONE. It may be called,
+   * and in parentheses.
+   */
+  int unknownLength(int ahead) {
+    if (unknown.isEmpty()) {
+      return NONE;
+    }
+    if (peek(ahead).is("(")) {
+      int inner = unknownLength(ahead + 1);
+      return inner != NONE && peek(inner).is(")") ? inner + 1 : NONE;
+    }
+    if (peek(ahead).kind() != Kind.NAME || !unknown.contains(peek(ahead).text())) {
+      return NONE;
+    }
+    return peek(ahead + 1).is("(") ? closer(ahead + 1) + 1 : ahead + 1;
+  }
+
+  boolean acceptUnknown() {
+    int length = unknownLength(0);
+    at += Math.max(length, 0);
+    return length != NONE;
+  }
+
+  /** Whether there is one among the tokens from that position to the last one taken. */
+  boolean hasUnknownSince(int position) {
+    return tokens.subList(position, at).stream()
+        .anyMatch(token -> token.kind() == Kind.NAME && unknown.contains(token.text()));
+  }
+
   /** A string literal, perhaps in parentheses. */
   String string() {
+    if (acceptUnknown()) {
+      return "";
+    }
     int parentheses = open();
     String value = expect(Kind.STRING, "a string in double quotes").text();
     close(parentheses);

@@ -98,6 +98,21 @@ class DefinitionsTest {
           [define];a = '1) + (2'                    @ closes nothing
           [define];a = 'p.x for p in procs'         @ expected an operator
           [define];a = ''                           @ expected a value
+          [define];a = '1 < 2 < 3'                  @ the definition of a: comparisons don't chain
+          [define];"f(p, n)" = '0 < p.x < n'        @ the definition of f(p, n): comparisons don't chain
+          [define];"f(a, b, c)" = 'a == b == c'     @ comparisons don't chain
+          [define];"f(x)" = 'x if x > 1'            @ expected "else"
+          [define];"f(x)" = 'abs(x, 1)'             @ expected ")"
+          [define];"f(x)" = 'x // 0'                @ a positive literal
+          [define];"f(x)" = 'any(x.a)'              @ needs a "for"
+          [define];"f(x)" = 'x in [1 + 1]'          @ only literals
+          [define];"f(x)" = 'x.a.values()'          @ no methods
+          [define];"f(d)" = 'any(0 < p.x < 2 for p in d)' @ comparisons don't chain
+          [define];a = 'any(p for p in procs)'      @ a process is not a value
+          [define];a = 'procs("a", "b")'            @ expected ")"
+          [define];a = '[1, 2 + 3]'                 @ only literals
+          [define];a = 'proc("a")';b = 'a + 1'      @ the definition of b: a process is not a value
+          [define];a = '1 < 2 < 3';"f(x)" = 'true';[b];query = 'possibly f(a)' @ don't chain
           [define];a = 5                            @ a value belongs in [params]
           [define];"count(x)" = 'x'                 @ "count" is built in
           [define];ended = 'true'                   @ "ended" is built in
@@ -128,6 +143,54 @@ class DefinitionsTest {
     assertThatThrownBy(() -> Suite.parse(toml))
         .isInstanceOf(SuiteError.class)
         .hasMessageContaining(message);
+  }
+
+  /** Each is first shown to have a use. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          f          @ proc("a")                        @ f.x
+          f          @ (procs("a*"))                    @ any(p.x for p in f)
+          f          @ pairs(procs)                     @ any(p.x for p, q in f)
+          f          @ inflight                         @ any(m.x for m in f)
+          f          @ [1, -2]                          @ 1 in f
+          f          @ [p.x for p in procs]             @ any(f)
+          f(m)       @ m                                @ any(lost(f(m)) for m in sent)
+          f(m)       @ sender(m)                        @ any(f(m).x for m in sent)
+          f(p)       @ history(prev(p))                 @ any(s.x for p in procs for s in f(p))
+          f(a, b)    @ a == b and (a) != (b) and src(a) == "" @ any(f(m, m) for m in sent)
+          f(a)       @ any(a == p or p != (a) for p in procs) @ f(proc("a"))
+          f(a)       @ any(a == m or m != a for m in sent) @ any(f(m) for m in sent)
+          f(a)       @ a == proc("b").x or proc("b").x == a @ f(1)
+          f(a, b)    @ before(a, b) and a.x == b["x"]   @ f(proc("a"), proc("b"))
+          f(p, v, k) @ p[v][k] > len(p[v]) or k in p[v] @ f(proc("a"), "m", 1)
+          f(p, v)    @ any(p[v][k] for k in p[v])       @ f(proc("a"), "m")
+          f(m, k)    @ m[k + 1] + m["a"] + (m)[k] + len(m) > 0 and k in m @ f(proc("a").m, 1)
+          f(n)       @ 7 // n + 7 % (n) in [n, -n, 3]   @ f(2)
+          f(s)       @ any(proc(s).x for p in procs(s) for k in keys(s)) @ f("a")
+          f(list)    @ 1 not in list                    @ f([1])
+          f(d)       @ any(lost(m) and m.x for m in d)  @ f(sent)
+          f(d)       @ any(k > 1 for k in d)            @ f(proc("a").m)
+          f(d)       @ any(p.x for p, q in pairs(d))    @ f(procs)
+          f(d)       @ any(name(p) == "" for p, q in d) @ f(pairs(procs))
+          f(g)       @ g(p.x for p in procs)            @ f(any)
+          f(g)       @ any(g(p).x for p in procs)       @ f(prev)
+          f(g)       @ any(s.x for s in g("a"))         @ f(events)
+          f(each)    @ any(each)                        @ f([p.x for p in procs])
+          f(p, sent) @ p.x > sent and any(p.x for p in procs) @ f(proc("a"), 1)
+          """)
+  void aDefinitionThatCanBeUsedNeedNotBe(String title, String body, String use) throws SuiteError {
+    String suite = "[define]\n\"%s\" = '%s'\n[q]\nquery = 'possibly %s'";
+    Suite.parse(suite.formatted(title, body, use));
+    Suite.parse(suite.formatted(title, body, "true"));
+  }
+
+  @Test
+  void aSuiteThatIsStoredStaysUsableWithAnErrorInAnUnusedDefinition() throws SuiteError {
+    String toml = "[define]\nbroken = '1 < 2 < 3'\n[q]\nquery = 'possibly true'";
+    assertThat(SuiteReader.ofStored().read(toml, null).questions()).hasSize(1);
   }
 
   @Test

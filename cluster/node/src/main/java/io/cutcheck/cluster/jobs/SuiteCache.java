@@ -89,7 +89,7 @@ public final class SuiteCache {
 
   private static Parsed parse(String text) {
     try {
-      return parse(text, new SuiteReader(Suite.Overrides.NONE));
+      return parse(text, SuiteReader.ofStored());
     } catch (SuiteError beyondLimits) {
       try {
         return parse(text, SuiteReader.beyondLimits());

@@ -55,6 +55,22 @@ class SuiteCacheTest {
   }
 
   @Test
+  void anErrorInAnUnusedDefinitionRefusesANewSuiteAndNoStoredOne() {
+    String suite = "[define]\nbroken = '1 < 2 < 3'\n" + questions(1, "1", "");
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          catalog.suites().put("old", suite);
+          var suites = new SuiteCache(catalog);
+
+          assertThatThrownBy(() -> suites.parseNew(suite)).hasMessageContaining("don't chain");
+          assertThat(suites.suite("old").orElseThrow().questions()).hasSize(1);
+        });
+  }
+
+  @Test
   void questionsShareTheirFilesUnsetNames() throws SuiteError {
     var asked = new SuiteCache(null).parseNew("unset.u = 0\n" + questions(2, "1", "")).questions();
 
