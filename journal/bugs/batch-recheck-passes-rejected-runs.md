@@ -17,7 +17,7 @@ the page say "Not checked". The two other rejections are recorded. If the batch 
 
 `BatchRefusals` also records an upload that got 409, and a rejected one under the name of a run that the batch has. They go by names that no run can have,
 so older nodes list them too. The first is removed when the same tar joins the batch, and the second when that name is next accepted.
-A batch's first ten rejections are copied outside the catalog before they are answered. If that fails, and for later ones, the copy is made in the background.
+A rejection is copied outside the catalog before it is answered, unless the batch has ten that are not mended. Then, or if that fails, the copy is made in the background.
 
 ## Test
 
@@ -37,3 +37,12 @@ A later gate passed after a 409, and after a 422 under the name of one of the ba
 A rejection just before the loss of the catalog was missing after the rebuild, which is mended for the first ten.
 On a live cluster of one new node and two of 54240ace, the old nodes showed such an entry, their `digest --fail-on-new` exited 2, and they deleted it with its batch.
 An empty folder and a linked subfolder failed the later gate, as they should.
+
+A second review found three more ways to pass, and mended them:
+
+- Logs that `submit` could not pack, as when one grows meanwhile, never reached the cluster, so a later gate passed. `submit` now sends a body that is no tar in their place, which any node rejects
+  (`BatchGateTest.aBatchHearsOfLogsThatCouldNotEvenBePacked`).
+- Ten mended rejections kept the next from being copied before its answer (`SharedRecordsAfterLossTest.soDoARejectionAndWarningsThatFollowManyMendedOnes`). From its eleventh entry on, each rejection now lists the batch; that was not timed.
+- By reading, a rejection after 25,000 others was dropped, though those could all be mended. It now leaves `further+uploads`, which nothing mends.
+
+A call that is refused before its logs are read (400, 403, 404), or that never gets an answer, leaves nothing in the batch. Only its sender knows of it.

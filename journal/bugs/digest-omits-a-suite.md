@@ -12,7 +12,7 @@ One run of 130 was checked against a second suite, and failed. The digest never 
 
 `BatchSuites` lists the checks of every run. A record alone would not do: older nodes write none, a rebuild may lack it, and a check can be asked of one
 run. The record only says [whose a shared run's check is](new-failure-backdated-by-shared-run.md). The digest, the page, `cancel --batch`, issues and the
-choice of a version all go by that list. A night that is divided between versions counts each run by the first that it has.
+choice of a version all go by that list. A night with several versions [has the failures of all](issues-count-one-version-a-night.md).
 
 Failures whose reports are unread are also never folded into "other reasons", where `--fail-on-new` did not see them.
 

@@ -31,5 +31,5 @@ Each question can raise one more false alarm, on the night when a known bug firs
 
 ## Review
 
-On a live mixed cluster, a question that a recheck added to a batch that had passed was new, and so was one in a later batch. A night that is compared with itself by `--since` passes.
+On a live mixed cluster, a question that a recheck added to a batch that had passed was new, and so was one in a later batch. A night that was compared with itself by `--since` [passed](since-itself-passes.md).
 The changed test is as strict for what it is about: its old first night was the bug, and two new tests hold the opposite.

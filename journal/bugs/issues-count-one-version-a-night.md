@@ -1,7 +1,5 @@
 # A suite's issues count only one version for each run of a night
 
-Status: open
-
 ## How it showed
 
 A batch of one run was checked against a suite, and then against a draft of it with another question. Both failed, and both `submit`s exited with 1.
@@ -9,13 +7,21 @@ A batch of one run was checked against a suite, and then against a draft of it w
 
 ## Cause
 
-`BatchHistory.count` takes each run by the first of [the night's versions](new-failure-backdated-by-shared-run.md) that it was checked against, and leaves it out of the others.
+`BatchHistory.count` took each run by the first of [the night's versions](new-failure-backdated-by-shared-run.md) that it was checked against, and left it out of the others.
 
-## What a fix would need
+## Fix
 
-A night must join the failures of all its versions for each run, and still count that run once. It needs a rule for a question that two versions word differently
-under one name. None was attempted. Until then, read each version's digest, or give experiments a suite of another name.
+`NightVersions` joins the failures of all versions, run by run. A run counts once, and so does a fingerprint in it. The list of issues has every version's failures, also of a version that was asked of one run.
+
+Where two versions of a run have a question of one name, a digest takes only the preferred one's verdict for an earlier night. Otherwise a draft with a lower cap would make the first real failure old.
+For the same reason, a question's first failure is alarming even if a stored issue has its fingerprint, unless that is muted. An issue is not gone while some run was not asked its question.
 
 ## Test
 
-`open-bugs/issues-count-one-version-a-night/reproduce`, expected to fail.
+`BatchGateTest.aRunThatWasCheckedAgainstSeveralVersionsHasTheIssuesOfAllAndCountsOnce` and `aDraftsWordingOfAQuestionHasIssuesButDoesNotMakeItsFirstRealFailureOld`;
+`IssueTrackerTest.aQuestionsFirstFailureIsAlarmingThoughAStoredIssueHasItsFingerprint`.
+
+## Cost
+
+`GET …/issues` lists the checks of every run of every night, and a night with several versions is read once for each. That was not timed.
+A failure that a draft had may be ongoing in the list, and still new in a digest.

@@ -11,7 +11,7 @@ A repeated upload was compared by its logs alone, and not validated.
 ## Fix
 
 If its manifest's counts or its ignored files differ from the stored run's, it is validated in full, and gets 422 if it breaks a rule. Otherwise the answer is 200
-with its `warnings`, which `submit` adds to the report, so that `--strict` sees them. The stored run and its reports stay as they are.
+with its `warnings`, which `submit` adds to the report, so that `--strict` sees them. The stored run and its reports stay as they are, and [the batch keeps the warnings](repeated-uploads-warnings-are-lost.md).
 
 ## Test
 

@@ -31,6 +31,7 @@ final class DigestCommand extends ClientCommand {
 
   @Override
   void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
+    newFailures.requireOtherThan(batch);
     var suites = suite == null ? cluster.suitesOf(batch) : List.of(suite);
     if (suites.isEmpty()) {
       throw new UsageError("cutcheck: no run of " + batch + " is checked; name a --suite");
@@ -38,7 +39,7 @@ final class DigestCommand extends ClientCommand {
     for (String name : suites) {
       if (newFailures.failOnNew()) {
         var exit = new ExitTally();
-        newFailures.judge(cluster, batch, name, exit, err());
+        newFailures.judge(cluster, batch, name, false, exit, err());
         exitWith(exit.code());
       }
       out.println(cluster.digest(batch, name, newFailures.since()));

@@ -29,19 +29,28 @@ final class NewFailureOptions {
     return since;
   }
 
+  /** A node refuses that too, unless it is an older one. */
+  void requireOtherThan(String batch) {
+    if (since != null && since.equals(batch)) {
+      throw new UsageError(
+          "cutcheck: --since names %s itself, in which nothing would be new; name another batch"
+              .formatted(batch));
+    }
+  }
+
   /**
    * Judges the whole batch. The failures that the tally has so far give way to the alarming issues,
    * which are named. It gains 2 or 3 if it can't be said that there is no other. With no earlier
-   * batch, every failure is new.
+   * batch, every failure is new. If {@code strict}, a warning in any of its runs gives 2.
    */
-  void judge(ClusterClient cluster, String batch, String suite, ExitTally exit, PrintWriter err)
+  void judge(ClusterClient cluster, String batch, String suite, boolean strict, ExitTally exit, PrintWriter err)
       throws IOException, InterruptedException {
     JsonNode digest = cluster.groupedDigest(batch, suite, since);
     exit.excuseFailures();
     exit.add(digest.path("runs").asInt() > 0 ? ExitCode.OK : ExitCode.INVALID);
     exit.add(digest.path("running").asInt() > 0 ? ExitCode.INCOMPLETE : ExitCode.OK);
     for (JsonNode notice : digest.path("notices")) {
-      exit.add(codeOf(notice));
+      exit.add(codeOf(notice, strict));
     }
     int found = 0;
     for (JsonNode row : digest.path("queries")) {
@@ -51,7 +60,7 @@ final class NewFailureOptions {
             TextFormat.printable("cutcheck: " + row.path("name").asText() + " held in no run"));
       }
       for (JsonNode group : row.path("groups")) {
-        exit.add(codeOf(group));
+        exit.add(codeOf(group, strict));
       }
     }
     for (JsonNode issue : digest.path("issues")) {
@@ -64,17 +73,17 @@ final class NewFailureOptions {
       exit.add(ExitCode.UNEXPECTED);
       return;
     }
-    boolean passes = exit.code() == ExitCode.OK;
-    err.println("cutcheck: no new failure" + (passes ? "" : ", but not every run is decided"));
+    String doubt = ", but not every run is decided" + (strict ? " without a warning" : "");
+    err.println("cutcheck: no new failure" + (exit.code() == ExitCode.OK ? "" : doubt));
   }
 
   /** A run without a verdict may hide a new failure, so it never passes. */
-  private static ExitCode codeOf(JsonNode group) {
+  private static ExitCode codeOf(JsonNode group, boolean strict) {
     return switch (group.path("kind").asText()) {
       case "failed" -> group.path("key").asText().isEmpty() ? ExitCode.INCOMPLETE : ExitCode.OK;
       case "error" -> ExitCode.FAILED;
       case "rejected", "invalid" -> ExitCode.INVALID;
-      case "warned" -> ExitCode.OK;
+      case "warned" -> strict ? ExitCode.INVALID : ExitCode.OK;
       default -> ExitCode.INCOMPLETE;
     };
   }

@@ -35,6 +35,10 @@ final class ResultOptions {
     return json;
   }
 
+  boolean strict() {
+    return strict;
+  }
+
   /** Comes before anything that can fail, so that no earlier pass outlives that failure. */
   void voidOldFiles() throws IOException {
     if (junit != null && (Files.isRegularFile(junit) || Files.notExists(junit))) {

@@ -202,7 +202,9 @@ final class SubmitCommand implements Callable<Integer> {
     cluster.checkBatch(batch, suite);
     var items = new ArrayDeque<Item>();
     for (JsonNode name : members.path("runs")) {
-      var stored = new NamedResult(name.asText(), new UploadResult.Stored(false));
+      List<String> warnings =
+          members.path("warnings").path(name.asText()).valueStream().map(JsonNode::asText).toList();
+      var stored = new NamedResult(name.asText(), new UploadResult.Stored(false, warnings));
       items.add(
           item(stored.run(), Optional.empty(), CompletableFuture.completedFuture(stored), readers));
     }
@@ -224,6 +226,7 @@ final class SubmitCommand implements Callable<Integer> {
     if (newFailures.failOnNew() ? !await || batch == null : newFailures.since() != null) {
       throw new UsageError("cutcheck: --since needs --fail-on-new, which needs --batch and --wait");
     }
+    newFailures.requireOtherThan(batch);
     var names =
         new ArrayList<>(
             runs.stream()
@@ -301,7 +304,8 @@ final class SubmitCommand implements Callable<Integer> {
     return results.finish(
         exit -> {
           if (newFailures.failOnNew() && exit.code() != ExitCode.FAILED) {
-            newFailures.judge(cluster, batch, suite, exit, spec.commandLine().getErr());
+            newFailures.judge(
+cluster, batch, suite, output.strict(), exit, spec.commandLine().getErr());
           }
         });
   }

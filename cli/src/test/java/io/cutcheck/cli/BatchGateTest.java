@@ -2,6 +2,7 @@ package io.cutcheck.cli;
 
 import static io.cutcheck.cli.Ran.cutcheck;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.trace.RunSource;
@@ -224,6 +225,101 @@ class BatchGateTest {
     Files.delete(manifest);
     assertThat(submit(suite, "beside-1", run, "--strict").exit()).as("unsealed").isEqualTo(2);
     assertThat(submit(suite, "beside-1", run).exit()).isZero();
+  }
+
+  @Test
+  void aBatchKeepsTheWarningsOfARepeatedUpload() throws Exception {
+    Path suite = suite("warned", "x");
+    Path run = run("warned-a");
+    submit(suite, "warned-1", run);
+    submit(suite, "warned-2", run);
+    Path ignored = Files.createFile(run.resolve("c.jsonl.tmp"));
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.of(run), tar);
+    Files.delete(ignored);
+    api.get("/v1/batches/warned-2/checks/warned/results").is(200);
+
+    api.put("/v1/runs/warned-a?batch=warned-2", tar.toByteArray()).is(200);
+
+    Ran gate = submit(suite, "warned-2", "--strict");
+    assertThat(gate.exit()).isEqualTo(2);
+    assertThat(gate.out()).contains("c.jsonl.tmp");
+    assertThat(digest("warned-2").out()).contains("c.jsonl.tmp");
+    String check = "/v1/batches/warned-2/checks/warned";
+    assertThat(api.get(check).json().path("warned")).hasSize(1);
+    assertThat(api.get(check + "/results").json().path("passed").asInt()).isZero();
+    assertThat(submit(suite, "warned-2", GATE).exit()).as("it is no rejection").isZero();
+    assertThat(submit(suite, "warned-1", "--strict").exit()).as("another batch").isZero();
+    assertThat(submit(suite, "warned-2", run, GATE, "--strict").exit()).isEqualTo(2);
+
+    submit(suite, "warned-2", run("warned-b"));
+    api.send("DELETE", "/v1/runs/warned-a", BodyPublishers.noBody()).is(204);
+    assertThat(submit(suite, "warned-2", "--strict").exit()).as("deleted").isZero();
+    assertThat(submit(suite, "warned-2", run, GATE, "--strict").exit()).as("anew").isZero();
+  }
+
+  @Test
+  void aStrictGateOnNewFailuresHeedsTheWarningsOfTheWholeBatch() throws IOException {
+    Path suite = suite("strict", "x");
+    Path warned = run("strict-a");
+    Files.createFile(warned.resolve("c.jsonl.tmp"));
+    submit(suite, "strict-1", warned);
+
+    assertThat(submit(suite, "strict-1", run("strict-b"), GATE).exit()).isZero();
+    assertThat(submit(suite, "strict-1", run("strict-b"), GATE, "--strict").exit()).isEqualTo(2);
+  }
+
+  @Test
+  void aBatchHearsOfLogsThatCouldNotEvenBePacked() throws IOException {
+    Path suite = suite("unpacked", "x");
+    submit(suite, "unpacked-1", run("unpacked-a"));
+    Path run = run("unpacked-b");
+    // It is longer than its size says, as a log is that grows while it is packed.
+    Path status = Path.of("/proc/self/status");
+    assumeTrue(Files.exists(status), "this needs Linux");
+    Path growing = Files.createSymbolicLink(run.resolve("b.jsonl"), status);
+    assertThat(submit(suite, "unpacked-1", run).exit()).isNotZero();
+
+    assertThat(submit(suite, "unpacked-1").exit()).isEqualTo(2);
+
+    Files.delete(growing);
+    assertThat(submit(suite, "unpacked-1", run, GATE).exit()).as("mended").isZero();
+  }
+
+  @Test
+  void aNightIsNotComparedWithItself() throws Exception {
+    Path suite = suite("itself", "x");
+    Path run = run("itself-a", "x");
+    submit(suite, "itself-1", run);
+
+    assertThat(digest("itself-1", GATE, "--since=itself-1").exit()).isEqualTo(2);
+    assertThat(submit(suite, "itself-1", run, GATE, "--since=itself-1").exit()).isEqualTo(2);
+    api.get("/v1/batches/itself-1/checks/itself/digest?since=itself-1").is(400);
+  }
+
+  @Test
+  void aRunThatWasCheckedAgainstSeveralVersionsHasTheIssuesOfAllAndCountsOnce() throws Exception {
+    submit(suite("several", "x"), "several-1", run("several-a", "x", "y", "z"));
+    submit(suite("several", "x", "y"), "several-1");
+    var last = BodyPublishers.ofFile(suite("several", "z"));
+    api.send("POST", "/v1/suites/several/versions", last).is(201);
+    api.put("/v1/runs/several-a/checks/several", "").is(202);
+    api.get("/v1/runs/several-a/checks/several@v2?wait=60").is(200);
+
+    assertThat(failing("several")).containsExactlyInAnyOrder("x", "y", "z");
+    assertThat(api.get("/v1/suites/several/issues").json().findValues("nights"))
+        .allMatch(it -> it.toString().equals("[{\"batch\":\"several-1\",\"failed\":1,\"runs\":1}]"));
+  }
+
+  @Test
+  void aDraftsWordingOfAQuestionHasIssuesButDoesNotMakeItsFirstRealFailureOld() throws Exception {
+    Path suite = suite("worded", "x");
+    assertThat(submit(suite, "worded-1", run("worded-a")).exit()).isZero();
+    Files.writeString(suite, "[x]\nquery = 'possibly any(p.w for p in procs)'\n");
+    assertThat(submit(suite, "worded-1").exit()).isOne();
+    assertThat(failing("worded")).containsExactly("x");
+
+    assertThat(submit(suite("worded", "x"), "worded-2", run("worded-b", "x"), GATE).exit()).isOne();
   }
 
   private static Path suite(String name, String... questions) throws IOException {

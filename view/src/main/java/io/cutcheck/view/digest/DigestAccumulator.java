@@ -196,20 +196,19 @@ public final class DigestAccumulator {
 
   /** The failures, to be sorted into issues with those of other nights. */
   public NightFailures failures(String batch, String suite) {
-    var night = new NightFailures(batch, suite, Set.of());
-    addFailuresTo(night, suite);
-    return night;
+    var night = new NightVersions();
+    night.add(suite, this);
+    return night.join(batch, NightVersions.Wordings.ALL);
   }
 
-  /** For a night whose other runs were checked against other versions. */
-  public void addFailuresTo(NightFailures night, String suite) {
-    night.continueWith(suite, questions.stream().map(Question::name).collect(Collectors.toSet()));
-    failures.forEach(night::add);
-    for (int index = 0; index < questions.size(); index++) {
-      if (decidedOf(index) < runs) {
-        night.addOpen(questions.get(index).name());
-      }
-    }
+  NightVersions.Part part(String suite) {
+    Set<String> open =
+        IntStream.range(0, questions.size())
+            .filter(index -> decidedOf(index) < runs)
+            .mapToObj(index -> questions.get(index).name())
+            .collect(Collectors.toSet());
+    Set<String> asked = questions.stream().map(Question::name).collect(Collectors.toSet());
+    return new NightVersions.Part(suite, asked, open, failures);
   }
 
   /** The tracker's last night must be this batch's {@link #failures}. */

@@ -14,7 +14,7 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
   private static final double CHANCE_OF_ABSENCE = 0.01;
   private static final double CHANCE_OF_SURGE = 0.001;
 
-  Issue describe(KnownIssue known, List<Issue.Merged> merged) {
+  Issue describe(KnownIssue known, List<Issue.Merged> merged, boolean hasFirstFailure) {
     List<Issue.Night> counts =
         nights.stream()
             .filter(
@@ -48,7 +48,7 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
         known.id(),
         state,
         escalating,
-        escalating || !known.muted() && (regressed || state.equals("new")),
+        escalating || !known.muted() && (regressed || hasFirstFailure || state.equals("new")),
         known.muted(),
         known.muteNote(),
         runs,

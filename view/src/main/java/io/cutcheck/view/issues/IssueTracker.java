@@ -36,6 +36,9 @@ public final class IssueTracker {
   /** The questions that the nights so far have failed. */
   private final Set<String> failedBefore = new HashSet<>();
 
+  /** Those that only the last of them has failed. */
+  private Set<String> firstFailed = Set.of();
+
   /** The nights are the oldest first. */
   public IssueTracker(List<KnownIssue> stored, List<NightFailures> nights) {
     this.nights = nights;
@@ -50,7 +53,9 @@ public final class IssueTracker {
         }
       }
       assign(unassigned, night);
-      failedBefore.addAll(questionsOf(night.failures.keySet()));
+      firstFailed = questionsOf(night.failures.keySet());
+      firstFailed.removeAll(failedBefore);
+      failedBefore.addAll(firstFailed);
     }
   }
 
@@ -104,7 +109,7 @@ public final class IssueTracker {
   }
 
   private static Set<String> questionsOf(Collection<Fingerprint> prints) {
-    return prints.stream().map(Fingerprint::question).collect(Collectors.toSet());
+    return prints.stream().map(Fingerprint::question).collect(Collectors.toCollection(HashSet::new));
   }
 
   /** The alarming first and the muted last; otherwise by state, and then the commonest first. */
@@ -116,7 +121,7 @@ public final class IssueTracker {
         .map(
             it ->
                 new IssueHistory(it.getValue(), nights)
-                    .describe(known.get(it.getKey()), mergedInto(it.getKey())))
+                    .describe(known.get(it.getKey()), mergedInto(it.getKey()), hasFirstFailure(it.getKey())))
         .sorted(
             Comparator.<Issue, Boolean>comparing(issue -> !issue.alarming())
                 .thenComparing(Issue::muted)
@@ -124,6 +129,15 @@ public final class IssueTracker {
                 .thenComparingInt(issue -> -issue.runs())
                 .thenComparing(Issue::id))
         .toList();
+  }
+
+  /**
+   * A stored issue may have a fingerprint that no earlier one of these nights has. What a person has
+   * merged into it does not count.
+   */
+  private boolean hasFirstFailure(String id) {
+    return members.getOrDefault(id, List.of()).stream()
+        .anyMatch(print -> firstFailed.contains(print.question()));
   }
 
   private List<Issue.Merged> mergedInto(String id) {

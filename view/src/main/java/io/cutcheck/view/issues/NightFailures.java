@@ -51,7 +51,7 @@ public final class NightFailures {
 
   final String batch;
   final Set<String> asked;
-  private String suite;
+  private final String suite;
   int runs;
   private int unread;
 
@@ -62,14 +62,13 @@ public final class NightFailures {
     this.asked = new HashSet<>(asked);
   }
 
-  /** Says that the runs that follow were checked against another version. */
-  public void continueWith(String version, Set<String> questions) {
-    suite = version;
-    asked.addAll(questions);
-  }
-
   /** Adds a run with its failures, of which a key is null if its report is not yet read. */
   public void add(String run, List<Failure> ofRun) {
+    add(run, ofRun, Map.of());
+  }
+
+  /** The same, with the version that found each failure, where that may be another. */
+  public void add(String run, List<Failure> ofRun, Map<Fingerprint, String> versions) {
     for (Failure failure : ofRun) {
       Fingerprint print = failure.fingerprint;
       if (print.key() == null) {
@@ -80,7 +79,8 @@ public final class NightFailures {
       if (failures.size() >= MOST_FINGERPRINTS && !failures.containsKey(print)) {
         print = new Fingerprint(print.question(), "other reasons");
       }
-      Occurrences found = failures.computeIfAbsent(print, _ -> new Occurrences(run, suite));
+      String version = versions.getOrDefault(failure.fingerprint, suite);
+      Occurrences found = failures.computeIfAbsent(print, _ -> new Occurrences(run, version));
       found.runs.set(runs);
       for (Failure other : ofRun) {
         int[] counts =

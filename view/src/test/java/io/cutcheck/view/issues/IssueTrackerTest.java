@@ -115,6 +115,19 @@ class IssueTrackerTest {
     assertThat(issues().getFirst()).matches(issue -> issue.alarming() && issue.runs() == 2);
   }
 
+  /** As when it was stored with the failures of a draft, or of a night that has been deleted. */
+  @Test
+  void aQuestionsFirstFailureIsAlarmingThoughAStoredIssueHasItsFingerprint() {
+    List<String> prints =
+        Stream.of(VOTES, LEADERS).map(failing -> failure(failing).fingerprint().id()).toList();
+    var stored = new KnownIssue(prints.getFirst(), prints, false, null, null, null);
+    night(VOTES);
+    night(VOTES, LEADERS);
+
+    assertThat(tracker(List.of(stored)).issues()).singleElement().matches(Issue::alarming);
+    assertThat(tracker(List.of(stored.withMuted(true, null))).issues()).noneMatch(Issue::alarming);
+  }
+
   @Test
   void aQuestionsFirstFailureIsNewThoughAMutedIssueExplainsIt() {
     night(VOTES);

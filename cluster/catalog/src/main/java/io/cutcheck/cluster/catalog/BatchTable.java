@@ -1,5 +1,8 @@
 package io.cutcheck.cluster.catalog;
 
+import java.util.function.Predicate;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Instant;
@@ -13,16 +16,34 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Named groups of runs, each with the uploads that were meant for it and were rejected. */
+/**
+ * Named groups of runs, each with the uploads that were meant for it and were rejected. The
+ * warnings of a repeated upload lie among those, under the name of its run. So they last as long,
+ * and an older node keeps them too, but takes them for a rejection that is mended.
+ */
 public final class BatchTable {
   private static final int MAX_REJECTED = 25_000;
   private static final int MOST_COPIED_AT_ONCE = 10;
+
+  /** Stands for all that a batch has no room for. No run can have this name, and so mend it. */
+  private static final String FURTHER = "further+uploads";
 
   /** A batch at a glance. */
   public record Batch(String name, String created, int runs, int rejected) {}
 
   /** An upload that was refused, with the first of its problems. */
-  public record Rejected(String run, JsonNode problem, long clock) {}
+  public record Rejected(String run, JsonNode problem, long clock) {
+    /** For one that was accepted, with warnings that the stored run may lack. */
+    public static Rejected ofWarnings(String run, List<String> warnings, long clock) {
+      ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "warned");
+      warnings.forEach(problem.put("message", warnings.getFirst()).putArray("warnings")::add);
+      return new Rejected(run, problem, clock);
+    }
+
+    private List<String> warnings() {
+      return problem.path("warnings").valueStream().map(JsonNode::asText).toList();
+    }
+  }
 
   private final Znodes znodes;
   private final List<CatalogListener> listeners;
@@ -105,43 +126,82 @@ public final class BatchTable {
   /** Remembers a rejection, so that the run is not silently missing in the morning. */
   public void reject(String batch, Rejected rejected) throws Unavailable {
     createIfAbsent(batch);
-    String path = CatalogPaths.rejected(batch) + "/" + rejected.run();
-    if (znodes.countChildren(CatalogPaths.rejected(batch)) < MAX_REJECTED
-        && !znodes.commit(znodes.create(path, rejected))) {
-      znodes.commit(znodes.set(path, rejected, -1));
+    Rejected entry =
+        znodes.countChildren(CatalogPaths.rejected(batch)) < MAX_REJECTED
+            ? rejected
+            : further(rejected.clock());
+    String path = CatalogPaths.rejected(batch) + "/" + entry.run();
+    if (!znodes.commit(znodes.create(path, entry))) {
+      znodes.commit(znodes.set(path, entry, -1));
     }
+  }
+
+  private static Rejected further(long clock) {
+    String message = "the batch has no room to list over %d uploads; use another batch";
+    ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "too_large");
+    return new Rejected(FURTHER, problem.put("message", message.formatted(MAX_REJECTED)), clock);
   }
 
   /**
    * The same, and waits for a copy outside the catalog, so that a rebuilt batch does not pass. That
-   * takes two disks, and a batch with many rejections fails by its first ones.
+   * takes two disks, and a batch with many rejections that are not mended fails by its first ones.
    */
   public void rejectAndCopy(String batch, Rejected rejected) throws Unavailable {
-    int before = znodes.countChildren(CatalogPaths.rejected(batch));
+    boolean fails =
+        znodes.countChildren(CatalogPaths.rejected(batch)) >= MOST_COPIED_AT_ONCE
+            && names(batch, isMended(runs(batch)).negate()).size() >= MOST_COPIED_AT_ONCE;
     reject(batch, rejected);
-    if (before < MOST_COPIED_AT_ONCE
-        && znodes.countChildren(CatalogPaths.rejected(batch)) > before) {
+    if (!fails) {
       try {
         for (CatalogListener listener : listeners) {
           listener.sharedChanged(
               SharedRecords.ofRejection(batch, rejected, starts(List.of(batch))));
         }
-      } catch (Unavailable _) {
-        // The client must still hear why its logs were refused. A copy follows in the background.
+      } catch (Unavailable e) {
+        // A copy follows in the background. Only an acknowledgement must wait for it.
         listeners.forEach(CatalogListener::suitesChanged);
+        if (!rejected.warnings().isEmpty()) {
+          throw e;
+        }
       }
     }
   }
 
   /** The rejected uploads, without those that were mended and are among these members. */
   public List<Rejected> rejected(String batch, List<String> members) throws Unavailable {
-    var mended = new HashSet<>(members);
+    return entries(batch, isMended(members).negate()).stream()
+        .filter(entry -> entry.warnings().isEmpty())
+        .toList();
+  }
+
+  /** For each of these members that came again with warnings, those. */
+  public Map<String, List<String>> warnings(String batch, List<String> members) throws Unavailable {
+    var warnings = new TreeMap<String, List<String>>();
+    entries(batch, isMended(members)).forEach(entry -> warnings.put(entry.run(), entry.warnings()));
+    warnings.values().removeIf(List::isEmpty);
+    return warnings;
+  }
+
+  /** All its rejections, mended or not, and its warnings. */
+  List<Rejected> entries(String batch) throws Unavailable {
+    return entries(batch, _ -> true);
+  }
+
+  private List<Rejected> entries(String batch, Predicate<String> wanted) throws Unavailable {
     String parent = CatalogPaths.rejected(batch);
-    var names = znodes.children(parent).stream().filter(run -> !mended.contains(run)).sorted();
-    return znodes.readAll(names.map(run -> parent + "/" + run).toList()).stream()
+    List<String> paths = names(batch, wanted).stream().map(run -> parent + "/" + run).toList();
+    return znodes.readAll(paths).stream()
         .flatMap(Optional::stream)
         .map(znode -> znode.as(Rejected.class))
         .toList();
+  }
+
+  private List<String> names(String batch, Predicate<String> wanted) throws Unavailable {
+    return znodes.children(CatalogPaths.rejected(batch)).stream().filter(wanted).sorted().toList();
+  }
+
+  private static Predicate<String> isMended(List<String> members) {
+    return new HashSet<>(members)::contains;
   }
 
   public boolean has(String batch, String run) throws Unavailable {
@@ -165,6 +225,14 @@ public final class BatchTable {
     return versions;
   }
 
+  /** The same for the warnings of a run that it no longer has, which are not those of the next. */
+  public Map<String, Integer> versionOfOldWarnings(String batch, String run) throws Unavailable {
+    Znode found = znodes.read(CatalogPaths.rejected(batch) + "/" + run).orElse(null);
+    return found == null || found.as(Rejected.class).warnings().isEmpty() || has(batch, run)
+        ? Map.of()
+        : Map.of(run, found.version());
+  }
+
   /** Forgets each, unless it has happened again since it had that version. */
   public void forgetRejections(String batch, Map<String, Integer> versions) throws Unavailable {
     for (var rejection : versions.entrySet()) {
@@ -175,7 +243,7 @@ public final class BatchTable {
 
   /** Forgets the rejections from before that time, and then the batch if nothing is left of it. */
   public void expire(String batch, long clock) throws Unavailable {
-    for (Rejected rejected : rejected(batch, List.of())) {
+    for (Rejected rejected : entries(batch)) {
       if (rejected.clock() < clock) {
         znodes.commit(znodes.delete(CatalogPaths.rejected(batch) + "/" + rejected.run(), -1));
       }

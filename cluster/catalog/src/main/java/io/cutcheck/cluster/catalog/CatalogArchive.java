@@ -97,7 +97,7 @@ public final class CatalogArchive {
       catalog.suites().read(suite).ifPresent(text -> shared.suites().put(suite, text));
     }
     for (String batch : catalog.batches().names()) {
-      shared.rejected().put(batch, catalog.batches().rejected(batch, List.of()));
+      shared.rejected().put(batch, catalog.batches().entries(batch));
       catalog
           .batches()
           .read(batch)
@@ -113,7 +113,7 @@ public final class CatalogArchive {
     long now = catalog.clock().now();
     for (var batch : shared.rejected().entrySet()) {
       var known =
-          catalog.batches().rejected(batch.getKey(), List.of()).stream()
+          catalog.batches().entries(batch.getKey()).stream()
               .map(BatchTable.Rejected::run)
               .collect(Collectors.toSet());
       for (BatchTable.Rejected upload : batch.getValue()) {

@@ -70,8 +70,10 @@ public record SharedRecords(
     SharedRecords lasting = change.withLastingOf(this);
     var bound = new TreeMap<>(bindings);
     bound.putAll(change.bindings);
-    return new SharedRecords(lasting.suites, rejected, bound, lasting.issues, started)
-        .withBatchesOf(change, change.rejected.keySet(), _ -> true);
+    var uploads = new TreeMap<>(rejected);
+    uploads.putAll(change.rejected);
+    return new SharedRecords(lasting.suites, uploads, bound, lasting.issues, started)
+        .withBatchesOf(this, change.rejected.keySet(), _ -> true);
   }
 
   /** The batches of which it has a record that the other copy lacks. */

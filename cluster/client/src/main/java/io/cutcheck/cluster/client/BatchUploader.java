@@ -2,6 +2,7 @@ package io.cutcheck.cluster.client;
 
 import static java.net.http.HttpRequest.BodyPublishers.noBody;
 import static java.net.http.HttpRequest.BodyPublishers.ofFile;
+import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +20,7 @@ import java.util.Optional;
 public record BatchUploader(ClusterClient cluster, UploadOptions options) {
   private static final int LONGEST_NAME = 128;
   private static final int HASH_DIGITS = 16;
+  private static final String NO_TAR = "These logs could not be packed.\n";
 
   /** What became of an upload, and under which name. */
   public record NamedResult(String run, UploadResult result) {}
@@ -29,13 +31,30 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
 
   /** Uploads a folder or a tar. */
   public NamedResult upload(String run, Path logs) throws IOException, InterruptedException {
-    try (PackedRun packed = PackedRun.of(logs)) {
+    try (PackedRun packed = pack(run, logs)) {
       return upload(
           run,
           Optional.of(packed.file()),
           name -> cluster.put(name, ofFile(packed.file()), null, options));
     } catch (RejectedRun e) {
       return new NamedResult(run, UploadResult.rejected(run, e));
+    }
+  }
+
+  /** If that fails, the batch gets something to reject instead, lest it pass without the run. */
+  private PackedRun pack(String run, Path logs)
+      throws IOException, RejectedRun, InterruptedException {
+    try {
+      return PackedRun.of(logs);
+    } catch (IOException | RejectedRun e) {
+      try {
+        if (options.batch() != null) {
+          upload(run, Optional.empty(), name -> cluster.put(name, ofString(NO_TAR), null, options));
+        }
+      } catch (IOException untold) {
+        e.addSuppressed(untold);
+      }
+      throw e;
     }
   }
 

@@ -64,6 +64,7 @@ public record BatchRoutes(
     Batch batch = lookup.batch(call);
     List<String> runs = batches().runs(batch.name());
     int limit = call.limit(Integer.MAX_VALUE);
+    List<String> named = runs.stream().limit(limit).toList();
     var suites = new ArrayList<String>();
     for (String stored : new BatchSuites(lookup.catalog()).all(batch.name())) {
       suites.add(lookup.versions().displayName(stored));
@@ -75,7 +76,8 @@ public record BatchRoutes(
             .put("batch", batch.name())
             .put("created", batch.created())
             .putPOJO("suites", suites)
-            .putPOJO("runs", runs.stream().limit(limit).toList())
+            .putPOJO("runs", named)
+            .putPOJO("warnings", batches().warnings(batch.name(), named))
             .putPOJO(
                 "rejected", batches().rejected(batch.name(), runs).stream().limit(limit).toList()));
   }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.view.digest.NightVersions.Wordings;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.reports.BatchHistory;
 import io.cutcheck.cluster.reports.DigestBuilder;
@@ -56,6 +57,10 @@ public record DigestRoutes(
     Batch batch = lookup.batch(call);
     NamedSuite suite = lookup.suiteOfBatch(batch.name(), call.name("suite"));
     Optional<String> since = call.nameParameter("since");
+    if (since.equals(Optional.of(batch.name()))) {
+      throw new HttpProblem(
+          400, "since names " + batch.name() + " itself, in which nothing would be new; name another batch");
+    }
     DigestCache.Source source = () -> digest(batch, suite, since, names, patience);
     return call.flag("recent")
         ? recent.of(new DigestCache.Key(batch.name(), suite.displayName(), names, since), source)
@@ -68,7 +73,7 @@ public record DigestRoutes(
     String stored = suite.storedName();
     List<Batch> earlier = since.isPresent() ? List.of(named(since.get())) : before(batch);
     DigestAccumulator tonight = digests.accumulate(batch.name(), suite, names, patience);
-    var nights = new ArrayList<>(issues.nights(earlier, stored, patience));
+    var nights = new ArrayList<>(issues.nights(earlier, stored, Wordings.PREFERRED, patience));
     if (since.isPresent() && nights.isEmpty()) {
       throw HttpProblem.notFound("check of " + since.get() + " against " + suite.displayName());
     }

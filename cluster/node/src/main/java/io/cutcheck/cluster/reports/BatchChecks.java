@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.reports;
 
+import java.util.Map;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
@@ -12,22 +13,35 @@ import java.util.Optional;
  * Runs of a batch and their checks against one version, as they were read.
  *
  * @param checks in the order of the runs
+ * @param warnings by run, those of its repeated upload
  */
 record BatchChecks(
     NamedSuite suite,
     List<String> runs,
     List<Optional<CheckEntry>> checks,
-    List<Rejected> rejected) {
+    List<Rejected> rejected,
+    Map<String, List<String>> warnings) {
   /** Of the whole batch. */
   static BatchChecks read(Catalog catalog, String batch, NamedSuite suite) throws Unavailable {
     List<String> runs = catalog.batches().runs(batch);
-    return read(catalog, suite, runs, catalog.batches().rejected(batch, runs));
+    return new BatchChecks(
+        suite,
+        runs,
+        read(catalog, suite, runs).checks(),
+        catalog.batches().rejected(batch, runs),
+        catalog.batches().warnings(batch, runs));
   }
 
-  static BatchChecks read(
-      Catalog catalog, NamedSuite suite, List<String> runs, List<Rejected> rejected)
-      throws Unavailable {
+  /** Without what the batch knows of their uploads. */
+  static BatchChecks read(Catalog catalog, NamedSuite suite, List<String> runs) throws Unavailable {
     List<CheckId> ids = runs.stream().map(run -> new CheckId(run, suite.storedName())).toList();
-    return new BatchChecks(suite, runs, catalog.checks().readAll(ids), rejected);
+    return new BatchChecks(suite, runs, catalog.checks().readAll(ids), List.of(), Map.of());
+  }
+
+  /** Of the runs that have these checks. */
+  static BatchChecks of(NamedSuite suite, List<CheckEntry> checks) {
+    List<String> runs = checks.stream().map(check -> check.id().run()).toList();
+    return new BatchChecks(
+        suite, runs, checks.stream().map(Optional::of).toList(), List.of(), Map.of());
   }
 }

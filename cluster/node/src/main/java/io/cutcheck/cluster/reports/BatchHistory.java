@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.reports;
 
+import io.cutcheck.view.digest.NightVersions.Wordings;
+import io.cutcheck.view.digest.NightVersions;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
@@ -106,41 +108,43 @@ public final class BatchHistory {
                 .results(batch.name(), suite.displayName()));
   }
 
-  /**
-   * Counts each run by the first of these versions that it has. Opens reports for at most {@code
-   * patience}.
-   */
-  NightFailures failures(Batch batch, List<NightVersion> versions, Duration patience)
+  /** Under these versions, the preferred first. Opens reports for at most {@code patience}. */
+  NightFailures failures(
+      Batch batch, List<NightVersion> versions, Wordings wordings, Duration patience)
       throws Unavailable, InterruptedException {
+    String counting = versions.size() > 1 ? " " + wordings : "";
     return reused(
         NightFailures.class,
         batch,
-        versions.stream().map(it -> it.suite().displayName() + " " + it.askedAt()).toList(),
+        versions.stream()
+            .map(it -> it.suite().displayName() + " " + it.askedAt() + counting)
+            .toList(),
         night -> night.unread() == 0,
-        open -> count(batch.name(), versions, patience, open));
+        open -> count(batch.name(), versions, wordings, patience, open));
   }
 
   private NightFailures count(
-      String batch, List<NightVersion> versions, Duration patience, OpenChecks open)
+      String batch,
+      List<NightVersion> versions,
+      Wordings wordings,
+      Duration patience,
+      OpenChecks open)
       throws Unavailable {
     long start = clock.nanoTime();
-    var night = new NightFailures(batch, versions.getFirst().suite().displayName(), Set.of());
-    List<String> left = catalog.batches().runs(batch);
-    boolean whole = catalog.batches().rejected(batch, left).isEmpty();
+    List<String> runs = catalog.batches().runs(batch);
+    var joined = new NightVersions();
     for (NightVersion version : versions) {
-      BatchChecks read = open.note(BatchChecks.read(catalog, version.suite(), left, List.of()));
-      List<CheckEntry> own = ownChecks(batch, version, read);
-      List<String> runs = own.stream().map(check -> check.id().run()).toList();
-      if (!own.isEmpty()) {
-        var part =
-            new BatchChecks(read.suite(), runs, own.stream().map(Optional::of).toList(), List.of());
-        digests
-            .accumulate(part, 0, patience.minus(clock.since(start)))
-            .addFailuresTo(night, read.suite().displayName());
+      BatchChecks read = open.note(BatchChecks.read(catalog, version.suite(), runs));
+      BatchChecks own = BatchChecks.of(read.suite(), ownChecks(batch, version, read));
+      if (!own.runs().isEmpty()) {
+        joined.add(
+            own.suite().displayName(),
+            digests.accumulate(own, 0, patience.minus(clock.since(start))));
       }
-      left = left.stream().filter(Predicate.not(new HashSet<>(runs)::contains)).toList();
     }
-    if (!whole || !left.isEmpty()) {
+
+    NightFailures night = joined.join(batch, wordings);
+    if (night.runs() < runs.size() || !catalog.batches().rejected(batch, runs).isEmpty()) {
       night.leaveAllOpen();
     }
     return night;

@@ -71,6 +71,7 @@ public record BatchSummary(
         catalog
             .checks()
             .readAll(runs.stream().map(run -> new CheckId(run, suite.storedName())).toList());
+    Map<String, List<String>> repeated = catalog.batches().warnings(batch, runs);
     SequencedMap<String, CheckRecord> checked = new LinkedHashMap<>();
     var unchecked = new ArrayList<String>();
     var setAside = new ArrayList<String>();
@@ -88,7 +89,7 @@ public record BatchSummary(
       if (RetryPolicy.isSetAside(record.claim())) {
         setAside.add(run);
       }
-      if (record.warned()) {
+      if (record.warned() || repeated.containsKey(run)) {
         warned.add(run);
       }
     }

@@ -122,7 +122,7 @@ public final class DigestBuilder {
                 add(
                     run,
                     traits.getOrDefault(run.name(), RunTraits.named(run.name())),
-                    suite,
+                    batch,
                     accumulator));
     IntStream.range(0, runs.size())
         .filter(at -> checks.get(at).isEmpty())
@@ -155,9 +155,12 @@ public final class DigestBuilder {
     return place + problem.path("message").asText() + " (" + problem.path("code").asText() + ")";
   }
 
-  private static void add(Run run, RunTraits traits, Suite suite, DigestAccumulator accumulator) {
-    String warning = run.record().warned() ? run.keys().warning() : null;
-    accumulator.add(traits, notes(run.record(), suite, run.keys()), warning);
+  private static void add(
+      Run run, RunTraits traits, BatchChecks batch, DigestAccumulator accumulator) {
+    List<String> repeated = batch.warnings().get(run.name());
+    String warning =
+        repeated != null ? repeated.getFirst() : run.record().warned() ? run.keys().warning() : null;
+    accumulator.add(traits, notes(run.record(), batch.suite().suite(), run.keys()), warning);
     accumulator.addPeaks(run.name(), run.record().peaks());
     if (RetryPolicy.isSetAside(run.record().claim())) {
       accumulator.notice(Kind.UNCHECKED, "set aside, because its job keeps failing", run.name());

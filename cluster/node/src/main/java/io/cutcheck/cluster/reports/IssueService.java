@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.reports;
 
+import io.cutcheck.view.digest.NightVersions.Wordings;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -48,7 +49,7 @@ public record IssueService(
    *
    * @param patience for how long to open reports, for all batches together
    */
-  public List<NightFailures> nights(List<Batch> newestFirst, String suite, Duration patience)
+  public List<NightFailures> nights(List<Batch> newestFirst, String suite, Wordings wordings, Duration patience)
       throws Unavailable, InterruptedException {
     long start = clock.nanoTime();
     var nights = new ArrayList<NightFailures>();
@@ -59,29 +60,36 @@ public record IssueService(
       if (nights.size() == MOST_NIGHTS) {
         break;
       }
-      night(batch, preferredFirst, () -> patience.minus(clock.since(start)))
+      night(batch, preferredFirst, wordings, () -> patience.minus(clock.since(start)))
           .ifPresent(nights::addFirst);
     }
     return nights;
   }
 
-  /** The runs' other checks matter only if the versions that the batch has bound leave some out. */
+  /**
+   * To tell what is new, the runs' other checks matter only if the versions that the batch has bound
+   * leave some out. To overlook one can only make more failures new.
+   */
   private Optional<NightFailures> night(
-      Batch batch, List<String> preferredFirst, Supplier<Duration> patience)
+      Batch batch, List<String> preferredFirst, Wordings wordings, Supplier<Duration> patience)
       throws Unavailable, InterruptedException {
     var asked = new BatchSuites(catalog);
     Map<String, Long> bound = asked.bound(batch.name(), preferredFirst);
     List<String> first = preferredFirst.stream().filter(bound::containsKey).toList();
-    Optional<NightFailures> night = failures(batch, first, bound, patience.get());
+    if (wordings == Wordings.ALL) {
+      List<String> all = asked.ofNight(batch.name(), preferredFirst);
+      return failures(batch, all, bound, wordings, patience.get());
+    }
+    Optional<NightFailures> night = failures(batch, first, bound, wordings, patience.get());
     if (night.filter(it -> it.runs() >= batch.runs()).isPresent()) {
       return night;
     }
     List<String> all = asked.ofNight(batch.name(), preferredFirst);
-    return all.equals(first) ? night : failures(batch, all, bound, patience.get());
+    return all.equals(first) ? night : failures(batch, all, bound, wordings, patience.get());
   }
 
   private Optional<NightFailures> failures(
-      Batch batch, List<String> stored, Map<String, Long> bound, Duration patience)
+      Batch batch, List<String> stored, Map<String, Long> bound, Wordings wordings, Duration patience)
       throws Unavailable, InterruptedException {
     var asked = new ArrayList<NightVersion>();
     for (String name : stored) {
@@ -89,7 +97,7 @@ public record IssueService(
     }
     return asked.isEmpty()
         ? Optional.empty()
-        : Optional.of(history.failures(batch, asked, patience)).filter(night -> night.runs() > 0);
+        : Optional.of(history.failures(batch, asked, wordings, patience)).filter(night -> night.runs() > 0);
   }
 
   public IssueTracker track(String suite, List<NightFailures> nights) throws Unavailable {

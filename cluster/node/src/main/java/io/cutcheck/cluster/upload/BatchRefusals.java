@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.upload;
 
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
@@ -14,10 +15,11 @@ import java.util.Map;
  * Tells a batch of the uploads that were meant for it and were refused, since it must not pass
  * without them. A rejection counts as mended while the batch has a run of its name. So where that
  * name is taken already, it goes by one that no run can have, and the upload that mends it removes
- * it.
+ * it. The batch also hears of a repeated upload's warnings, which no report has.
  */
 record BatchRefusals(Catalog catalog) {
   private static final int HASH_DIGITS = 16;
+  private static final int MOST_WARNINGS = 3;
 
   void rejected(String run, String batch, UploadReceipt receipt) throws Unavailable {
     ObjectNode first = receipt.problems().get(0).deepCopy();
@@ -36,9 +38,27 @@ record BatchRefusals(Catalog catalog) {
   /** The refusals that this upload mends if it is stored, each with its version. */
   Map<String, Integer> mendedBy(String run, String batch, ReceivedUpload received)
       throws IOException {
-    return catalog.batches().hasRejections(batch)
-        ? catalog.batches().rejectionVersions(batch, List.of(sentAgain(run), otherLogs(received)))
-        : Map.of();
+    var mended = new HashMap<String, Integer>();
+    if (catalog.batches().hasRejections(batch)) {
+      List<String> names = List.of(sentAgain(run), otherLogs(received));
+      mended.putAll(catalog.batches().rejectionVersions(batch, names));
+      mended.putAll(catalog.batches().versionOfOldWarnings(batch, run));
+    }
+    return mended;
+  }
+
+  /** As a first upload's do, its warnings stay though the logs come once more without them. */
+  void accepted(String run, String batch, UploadReceipt receipt, Map<String, Integer> mended)
+      throws Unavailable {
+    List<String> warnings =
+        receipt.warnings().stream().limit(MOST_WARNINGS).map("%.300s"::formatted).toList();
+    // Before any refusal is forgotten, or the batch would pass for a moment.
+    if (!warnings.isEmpty()) {
+      catalog
+          .batches()
+          .rejectAndCopy(batch, Rejected.ofWarnings(run, warnings, catalog.clock().now()));
+    }
+    catalog.batches().forgetRejections(batch, mended);
   }
 
   private void add(String batch, String name, ObjectNode problem) throws Unavailable {

@@ -104,7 +104,7 @@ public final class UploadRouter {
       switch (receipt.kind()) {
         case REJECTED -> refusals.rejected(upload.run(), batch, receipt);
         case CONFLICT -> refusals.nameTaken(upload.run(), batch, received);
-        case CREATED, SAME -> catalog.batches().forgetRejections(batch, mended);
+        case CREATED, SAME -> refusals.accepted(upload.run(), batch, receipt, mended);
       }
     }
     return receipt;

@@ -2,6 +2,9 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.catalog.RunEntry;
+import java.util.Map;
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -101,6 +104,52 @@ class SharedRecordsAfterLossTest {
 
           assertThat(history.catalog().batches().list()).hasSize(5).isEqualTo(acknowledged);
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoARejectionAndWarningsThatFollowManyMendedOnes(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          var members = new ArrayList<>(List.of("warned"));
+          history.upload("warned");
+          for (int i = 0; i < 10; i++) {
+            members.add("mended-" + i);
+            history.catalog().batches().reject("night", rejection(members.getLast()));
+            history.upload(members.getLast());
+          }
+          Catalog catalog = history.catalog();
+          for (String member : members) {
+            RunEntry run = catalog.runs().read(member);
+            assertThat(catalog.change(run).put(run.record().renewed(catalog.clock().now(), "night")).commit()).isTrue();
+          }
+          history.sleep(5);
+          SimulatedNode node = history.cluster().node("n2");
+          node.call(
+              () -> {
+                node.catalog().batches().rejectAndCopy("night", rejection("broken"));
+                var warned = BatchTable.Rejected.ofWarnings("warned", List.of("unsealed"), 0);
+                node.catalog().batches().rejectAndCopy("night", warned);
+                return null;
+              });
+          node.kill();
+          history.stores().wipe("n2");
+          history.cluster().zooKeeper().restore(0);
+          history.stores().start("n2");
+          history.sleep(3);
+          history.rebuild();
+
+          BatchTable batches = history.catalog().batches();
+          assertThat(batches.rejected("night", members)).hasSize(1);
+          assertThat(batches.warnings("night", members))
+              .isEqualTo(Map.of("warned", List.of("unsealed")));
+        });
+  }
+
+  private static BatchTable.Rejected rejection(String run) {
+    return new BatchTable.Rejected(run, TextNode.valueOf("why"), 0);
   }
 
   @ParameterizedTest
