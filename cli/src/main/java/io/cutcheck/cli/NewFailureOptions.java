@@ -43,7 +43,13 @@ final class NewFailureOptions {
    * which are named. It gains 2 or 3 if it can't be said that there is no other. With no earlier
    * batch, every failure is new. If {@code strict}, a warning in any of its runs gives 2.
    */
-  void judge(ClusterClient cluster, String batch, String suite, boolean strict, ExitTally exit, PrintWriter err)
+  void judge(
+      ClusterClient cluster,
+      String batch,
+      String suite,
+      boolean strict,
+      ExitTally exit,
+      PrintWriter err)
       throws IOException, InterruptedException {
     JsonNode digest = cluster.groupedDigest(batch, suite, since);
     exit.excuseFailures();

@@ -305,7 +305,7 @@ final class SubmitCommand implements Callable<Integer> {
         exit -> {
           if (newFailures.failOnNew() && exit.code() != ExitCode.FAILED) {
             newFailures.judge(
-cluster, batch, suite, output.strict(), exit, spec.commandLine().getErr());
+                cluster, batch, suite, output.strict(), exit, spec.commandLine().getErr());
           }
         });
   }

@@ -308,7 +308,8 @@ class BatchGateTest {
 
     assertThat(failing("several")).containsExactlyInAnyOrder("x", "y", "z");
     assertThat(api.get("/v1/suites/several/issues").json().findValues("nights"))
-        .allMatch(it -> it.toString().equals("[{\"batch\":\"several-1\",\"failed\":1,\"runs\":1}]"));
+        .allMatch(
+            it -> it.toString().equals("[{\"batch\":\"several-1\",\"failed\":1,\"runs\":1}]"));
   }
 
   @Test

@@ -192,7 +192,9 @@ final class ReferenceParser {
     int start = tokens.position();
     if (tokens.acceptUnknown()) {
       // A variable may be a value or a map, so it does for all that has no member of its own.
-      var read = new Expr.VariableOf(ANY_STATE, atMemberName() ? memberName(start, "") : "_", tokens.since(start));
+      var read =
+          new Expr.VariableOf(
+              ANY_STATE, atMemberName() ? memberName(start, "") : "_", tokens.since(start));
       refuseMethodCall(read);
       return read;
     }
@@ -215,7 +217,8 @@ final class ReferenceParser {
       parentheses++;
     }
     boolean isString =
-        tokens.peek(1 + parentheses).kind() == Kind.STRING && tokens.peek(2 + 2 * parentheses).is("]");
+        tokens.peek(1 + parentheses).kind() == Kind.STRING
+            && tokens.peek(2 + 2 * parentheses).is("]");
     return tokens.peek().is(".")
         || tokens.peek().is("[") && (isString || tokens.unknownLength(1) == tokens.closer(0));
   }
@@ -258,7 +261,8 @@ final class ReferenceParser {
   Expr identity() {
     int start = tokens.position();
     int right = length(0) + 1;
-    if (tokens.unknownLength(0) != TokenCursor.NONE || tokens.unknownLength(right) != TokenCursor.NONE) {
+    if (tokens.unknownLength(0) != TokenCursor.NONE
+        || tokens.unknownLength(right) != TokenCursor.NONE) {
       anyReference();
       tokens.next();
       anyReference();

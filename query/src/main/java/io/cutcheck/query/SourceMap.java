@@ -1,9 +1,9 @@
 package io.cutcheck.query;
 
-import java.util.Set;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Leads from a query's expanded text back to what was written, so that errors, warnings and reasons
@@ -61,7 +61,8 @@ public final class SourceMap {
 
   private final Set<String> used;
 
-  SourceMap(Frame query, Definitions definitions, List<Origin> origins, int uses, Set<String> used) {
+  SourceMap(
+      Frame query, Definitions definitions, List<Origin> origins, int uses, Set<String> used) {
     this.used = Set.copyOf(used);
     this.uses = uses;
     this.query = query;
@@ -148,7 +149,8 @@ public final class SourceMap {
       boolean within = frame.caller != null && !place.span.equals(frame.whole);
       place = within ? new Place(frame.caller, place.span) : frame.use;
     }
-    String last = place.frame.whole == null ? "\nwhich is used here:" : "\nwhich is used in the query:";
+    String last =
+        place.frame.whole == null ? "\nwhich is used here:" : "\nwhich is used in the query:";
     return new QueryError(message + trail + (trail.isEmpty() ? "" : last), place.span);
   }
 }

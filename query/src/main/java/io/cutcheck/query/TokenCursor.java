@@ -1,11 +1,11 @@
 package io.cutcheck.query;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.cutcheck.query.Token.Kind;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A cursor over a query's tokens, whose brackets are known to match. */
 final class TokenCursor {
@@ -113,8 +113,8 @@ final class TokenCursor {
   }
 
   /**
-   * How many tokens ahead an unknown name ends that starts so many ahead, or NONE. It may be called,
-   * and in parentheses.
+   * How many tokens ahead an unknown name ends that starts so many ahead, or NONE. It may be
+   * called, and in parentheses.
    */
   int unknownLength(int ahead) {
     if (unknown.isEmpty()) {

@@ -58,7 +58,8 @@ final class UnusedDefinitions {
       int shift = form.before().length() + 1;
       TokenCursor tokens = null;
       try {
-        tokens = new TokenCursor(Lexer.split(form.before() + "(" + body.text() + "\n)" + form.after()));
+        tokens =
+            new TokenCursor(Lexer.split(form.before() + "(" + body.text() + "\n)" + form.after()));
         body.arguments().forEach(tokens::takeForUnknown);
         form.rule().accept(new OperatorParser(tokens));
         tokens.expect(Token.Kind.END, "nothing more");
@@ -68,7 +69,9 @@ final class UnusedDefinitions {
         if (best == null || reached > furthest) {
           furthest = reached;
           int start = Math.max(0, e.span().start() - shift);
-          best = new QueryError(e.getMessage(), new Span(start, Math.max(start + 1, e.span().end() - shift)));
+          best =
+              new QueryError(
+                  e.getMessage(), new Span(start, Math.max(start + 1, e.span().end() - shift)));
         }
       }
     }

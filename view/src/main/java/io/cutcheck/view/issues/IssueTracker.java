@@ -109,7 +109,9 @@ public final class IssueTracker {
   }
 
   private static Set<String> questionsOf(Collection<Fingerprint> prints) {
-    return prints.stream().map(Fingerprint::question).collect(Collectors.toCollection(HashSet::new));
+    return prints.stream()
+        .map(Fingerprint::question)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** The alarming first and the muted last; otherwise by state, and then the commonest first. */
@@ -121,7 +123,10 @@ public final class IssueTracker {
         .map(
             it ->
                 new IssueHistory(it.getValue(), nights)
-                    .describe(known.get(it.getKey()), mergedInto(it.getKey()), hasFirstFailure(it.getKey())))
+                    .describe(
+                        known.get(it.getKey()),
+                        mergedInto(it.getKey()),
+                        hasFirstFailure(it.getKey())))
         .sorted(
             Comparator.<Issue, Boolean>comparing(issue -> !issue.alarming())
                 .thenComparing(Issue::muted)
@@ -132,8 +137,8 @@ public final class IssueTracker {
   }
 
   /**
-   * A stored issue may have a fingerprint that no earlier one of these nights has. What a person has
-   * merged into it does not count.
+   * A stored issue may have a fingerprint that no earlier one of these nights has. What a person
+   * has merged into it does not count.
    */
   private boolean hasFirstFailure(String id) {
     return members.getOrDefault(id, List.of()).stream()

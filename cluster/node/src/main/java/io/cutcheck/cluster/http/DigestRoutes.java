@@ -2,7 +2,6 @@ package io.cutcheck.cluster.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutcheck.view.digest.NightVersions.Wordings;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.reports.BatchHistory;
 import io.cutcheck.cluster.reports.DigestBuilder;
@@ -11,6 +10,7 @@ import io.cutcheck.cluster.reports.IssueService;
 import io.cutcheck.cluster.reports.NamedSuite;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.DigestAccumulator;
+import io.cutcheck.view.digest.NightVersions.Wordings;
 import io.cutcheck.view.issues.IssueTracker;
 import java.io.IOException;
 import java.net.URI;
@@ -59,7 +59,10 @@ public record DigestRoutes(
     Optional<String> since = call.nameParameter("since");
     if (since.equals(Optional.of(batch.name()))) {
       throw new HttpProblem(
-          400, "since names " + batch.name() + " itself, in which nothing would be new; name another batch");
+          400,
+          "since names "
+              + batch.name()
+              + " itself, in which nothing would be new; name another batch");
     }
     DigestCache.Source source = () -> digest(batch, suite, since, names, patience);
     return call.flag("recent")

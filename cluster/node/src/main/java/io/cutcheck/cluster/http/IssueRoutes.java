@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.view.digest.NightVersions.Wordings;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.reports.IssueService;
+import io.cutcheck.view.digest.NightVersions.Wordings;
 import io.cutcheck.view.issues.Issue;
 import io.cutcheck.view.issues.IssueTracker;
 import io.cutcheck.view.issues.KnownIssue;
@@ -123,7 +123,8 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
       throw HttpProblem.notFound("suite " + suite);
     }
     return issues.trackAndStore(
-        suite, issues.nights(lookup.catalog().batches().list(), suite, Wordings.ALL, LONGEST_GROUPING));
+        suite,
+        issues.nights(lookup.catalog().batches().list(), suite, Wordings.ALL, LONGEST_GROUPING));
   }
 
   private static KnownIssue find(IssueTracker tracker, String id) {

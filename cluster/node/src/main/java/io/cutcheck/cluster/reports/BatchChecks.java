@@ -1,12 +1,12 @@
 package io.cutcheck.cluster.reports;
 
-import java.util.Map;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**

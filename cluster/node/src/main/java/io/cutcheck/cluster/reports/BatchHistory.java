@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.reports;
 
-import io.cutcheck.view.digest.NightVersions.Wordings;
-import io.cutcheck.view.digest.NightVersions;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
@@ -12,13 +10,14 @@ import io.cutcheck.cluster.catalog.CheckTiming;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.view.digest.BatchResults;
+import io.cutcheck.view.digest.NightVersions;
+import io.cutcheck.view.digest.NightVersions.Wordings;
 import io.cutcheck.view.issues.NightFailures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**

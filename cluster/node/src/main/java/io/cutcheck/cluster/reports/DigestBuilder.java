@@ -159,7 +159,9 @@ public final class DigestBuilder {
       Run run, RunTraits traits, BatchChecks batch, DigestAccumulator accumulator) {
     List<String> repeated = batch.warnings().get(run.name());
     String warning =
-        repeated != null ? repeated.getFirst() : run.record().warned() ? run.keys().warning() : null;
+        repeated != null
+            ? repeated.getFirst()
+            : run.record().warned() ? run.keys().warning() : null;
     accumulator.add(traits, notes(run.record(), batch.suite().suite(), run.keys()), warning);
     accumulator.addPeaks(run.name(), run.record().peaks());
     if (RetryPolicy.isSetAside(run.record().claim())) {

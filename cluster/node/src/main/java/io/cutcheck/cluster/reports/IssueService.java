@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.reports;
 
-import io.cutcheck.view.digest.NightVersions.Wordings;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -10,6 +9,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.reports.BatchHistory.NightVersion;
+import io.cutcheck.view.digest.NightVersions.Wordings;
 import io.cutcheck.view.issues.IssueTracker;
 import io.cutcheck.view.issues.KnownIssue;
 import io.cutcheck.view.issues.NightFailures;
@@ -49,7 +49,8 @@ public record IssueService(
    *
    * @param patience for how long to open reports, for all batches together
    */
-  public List<NightFailures> nights(List<Batch> newestFirst, String suite, Wordings wordings, Duration patience)
+  public List<NightFailures> nights(
+      List<Batch> newestFirst, String suite, Wordings wordings, Duration patience)
       throws Unavailable, InterruptedException {
     long start = clock.nanoTime();
     var nights = new ArrayList<NightFailures>();
@@ -67,8 +68,8 @@ public record IssueService(
   }
 
   /**
-   * To tell what is new, the runs' other checks matter only if the versions that the batch has bound
-   * leave some out. To overlook one can only make more failures new.
+   * To tell what is new, the runs' other checks matter only if the versions that the batch has
+   * bound leave some out. To overlook one can only make more failures new.
    */
   private Optional<NightFailures> night(
       Batch batch, List<String> preferredFirst, Wordings wordings, Supplier<Duration> patience)
@@ -89,7 +90,11 @@ public record IssueService(
   }
 
   private Optional<NightFailures> failures(
-      Batch batch, List<String> stored, Map<String, Long> bound, Wordings wordings, Duration patience)
+      Batch batch,
+      List<String> stored,
+      Map<String, Long> bound,
+      Wordings wordings,
+      Duration patience)
       throws Unavailable, InterruptedException {
     var asked = new ArrayList<NightVersion>();
     for (String name : stored) {
@@ -97,7 +102,8 @@ public record IssueService(
     }
     return asked.isEmpty()
         ? Optional.empty()
-        : Optional.of(history.failures(batch, asked, wordings, patience)).filter(night -> night.runs() > 0);
+        : Optional.of(history.failures(batch, asked, wordings, patience))
+            .filter(night -> night.runs() > 0);
   }
 
   public IssueTracker track(String suite, List<NightFailures> nights) throws Unavailable {

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.upload;
 
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
@@ -8,6 +7,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 

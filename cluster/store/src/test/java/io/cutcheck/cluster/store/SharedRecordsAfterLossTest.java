@@ -2,18 +2,18 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.RunEntry;
-import java.util.Map;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,7 +123,12 @@ class SharedRecordsAfterLossTest {
           Catalog catalog = history.catalog();
           for (String member : members) {
             RunEntry run = catalog.runs().read(member);
-            assertThat(catalog.change(run).put(run.record().renewed(catalog.clock().now(), "night")).commit()).isTrue();
+            assertThat(
+                    catalog
+                        .change(run)
+                        .put(run.record().renewed(catalog.clock().now(), "night"))
+                        .commit())
+                .isTrue();
           }
           history.sleep(5);
           SimulatedNode node = history.cluster().node("n2");
