@@ -15,8 +15,8 @@ warning also survives packing, and `submit` gives it too.
 
 ## Test
 
-`ArchiveTest.aLogBehindALinkToAFolderIsNotLeftOut` and `aFolderThatCouldNotBeReadEarnsAWarning`. The second begins at the tar, since root can read any
-folder.
+`ArchiveTest.aLogBehindALinkToAFolderIsNotLeftOut` and `aFolderThatCouldNotBeReadEarnsAWarning`. The second begins at the tar.
+`aFolderThatIsClosedToItsReaderEarnsAWarning` reads a real closed folder, as root in a process that has given up its right to read everything. It and the first were seen to fail without the fix.
 
 ## Cost
 

@@ -19,3 +19,8 @@ Two values that differed only in half a surrogate pair were both written with `?
 ## Cost
 
 None.
+
+## Review
+
+Both importers had the same fault: each byte that is not UTF-8 became U+FFFD, so `Zürich` and `Zärich` in Latin-1 were equal. `LosslessText` keeps them apart
+(`OtlpImporterTest.bytesThatAreNotUtf8StayDifferent`, which failed first).

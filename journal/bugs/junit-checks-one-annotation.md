@@ -20,3 +20,8 @@ Overloaded tests, which shared a folder and could delete each other's logs, now 
 ## Cost
 
 None, but for the checks that were asked for.
+
+## Review
+
+An annotation on a `@BeforeEach` method, or on the interface's method that a test implements, was passed over in silence if the class had another. The first now applies to each test, and the second unless
+the test has its own (`CutcheckExtensionTest.soIsThatOfASetUpMethodAndOfAMethodThatATestImplements`, which failed first).

@@ -22,3 +22,8 @@ The limit on spans is as before: refusing sooner would lose spans that a larger 
 ## Cost
 
 Two syncs an export (not measured), and disk space for the exports while it listens.
+
+## Review
+
+The folder of a listener that died in mid-run had no mark, so importing it gave half a test as a sealed run. It now has `listener-has-not-ended` from the start until an orderly end
+(`ImportCommandTest.theExportsAreAWholeRunOnlyOnceTheListenerHasEnded`, which failed first).

@@ -13,7 +13,7 @@ Only some ways out of `OtlpExportHandler` counted a refusal, the decoder took un
 
 Every request that may have had spans and is not stored is counted, also one that Jetty refuses itself, such as `//v1/traces`. Both decoders
 refuse an object that has other keys in place of its spans. A run that lacks spans gets no `end` lines, so every version of `check` warns of
-it. A folder inside an input folder gets a warning.
+it. So does one whose input folder has a folder that is not read.
 
 ## Test
 
@@ -23,3 +23,13 @@ it. A folder inside an input folder gets a warning.
 ## Cost
 
 A stray POST, or an export that failed and was then sent again, also leaves the run unsealed, since the listener can't know what it held.
+
+## Review
+
+These still gave a sealed run, and are mended, each with a test in `OtlpImporterTest` or `ImportCommandTest`:
+
+- a span whose SDK says that it has dropped events or attributes, which now leaves the run unsealed;
+- a folder inside an input folder, which was only a line on standard error;
+- JSON with one key twice, and a span with no times, which are now refused.
+
+A parent that is not in the input is still only a note, since an untraced caller looks the same.

@@ -25,3 +25,8 @@ still taken to have waited for it.
 ## Cost
 
 Less order, so a `held` may be false where links were there from the start, or where clocks differ.
+
+## Review
+
+A server that answered, and ended its span up to 5 ms after its caller's by a perfect clock, was still ordered before that. The response now leaves no later than the call's end by the clocks, and at the
+least after the server's start (`OtlpImporterTest.norIsOneThatAnsweredAndThenWentOnForAMoment`, which failed first). So a `held` may be false where a server's clock is ahead by a few milliseconds.

@@ -15,8 +15,8 @@ Any exception from a call that logs an event, or starts a log, abandons that log
 file can't be made, the log is renamed to it. `seal`, `close` and `resume` refuse while it is there, in both languages, and `check` warns of it as of
 any file with `.jsonl` in its name. A node's `--protocol-log` that was so marked is not continued.
 
-A Java event that is begun and never ended is still noticed only by `close`. In a process that is killed, it can't be told from one that was under
-way.
+A Java event that is begun and never ended is noticed by `close`, when the program exits, and when its thread ends another event: the mark then stays until the
+first is ended too. If it is its thread's last and the process is killed, it can't be told from one that was under way, whose call never returned.
 
 ## Test
 
@@ -31,4 +31,7 @@ folder.
 
 ## Review
 
-In Python, a clock that raises, a wrong keyword, and a refused value in a field, a pickled copy or a resumed log each left the run unsealed. The Java library was only read.
+In Python, a clock that raises, a wrong keyword, and a refused value in a field, a pickled copy or a resumed log each left the run unsealed.
+In Java, five programs that never closed their log lost an event and were sealed: by an `Error` from the clock, a failure in `setAll` or `reset`, an unended event before another, and one before
+an ordinary exit. All are mended (`ProcessLogTest.soDoesOneThatWasLostToAnErrorOrLeftBehindByItsThread`, `aProgramThatExitsWithAnEventUnendedStopsTheSealWithoutClosingItsLog`).
+An open log now has a shutdown hook, which waits up to 2 s for unended events. A process that is killed inside two nested events leaves the mark too. Python's test now names the one error of each refused value.

@@ -33,5 +33,7 @@ it was.
 ## Review
 
 Five of the Raft questions and the first two of two-phase commit were held against the properties written out in Python, on 400 random runs for each
-suite, with initial states and forgetting. No bug was missed. The cookbook was not tried in this way. The suite of `examples/ratis` is its own, and
-its `log_matching` still compares logs at one cut.
+suite, with initial states and forgetting. No bug was missed. The cookbook was not tried in this way.
+
+All eight of the cookbook's cases under "Test" were seen to fail with its old text. Its fast recipes had never met their bugs, and all do in `CookbookTest.eachFastRecipeFailsOnARunWithItsBug`.
+In `examples/ratis`, `log_matching` and `acknowledged_write_is_kept` looked at one cut, and missed a bug across a crash. Both now range over `history` (`SharedSuitesTest.theSuiteForRatisSeesABugAcrossACrash`).

@@ -75,11 +75,17 @@ def test_a_child_takes_a_log_over_is_killed_and_resumes_it(tmp_path, start_metho
     check(tmp_path, 'possibly proc("a").leader', expect="held")
 
 
-@pytest.mark.parametrize("refused", [{"term": True}, {"term": 0.5}, {"term": 2**63}, {"txn": 1}, {"text": "\ud800"}])
-def test_a_refused_event_is_not_written_and_its_run_is_never_sealed(tmp_path, refused):
+@pytest.mark.parametrize("refused, error", [
+    ({"term": True}, TypeError),
+    ({"term": 0.5}, TypeError),
+    ({"term": 2**63}, TypeError),
+    ({"txn": 1}, TypeError),
+    ({"text": "\ud800"}, UnicodeEncodeError),
+])
+def test_a_refused_event_is_not_written_and_its_run_is_never_sealed(tmp_path, refused, error):
     run = RunLog(tmp_path)
     a = run.process("a", term=1, txn={})
-    with pytest.raises((TypeError, UnicodeError)):
+    with pytest.raises(error):
         a.set(up=True, **refused)
     for sealing in run.close, lambda: seal(tmp_path):
         with pytest.raises(OSError, match="lacks an event"):

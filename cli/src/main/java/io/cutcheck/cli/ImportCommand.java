@@ -2,6 +2,7 @@ package io.cutcheck.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.importer.LosslessText;
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.ImportResult;
 import io.cutcheck.importer.InitialValue;
@@ -77,12 +78,11 @@ final class ImportCommand {
       return spec.commandLine().getErr();
     }
 
-    /** Bytes that are not UTF-8 are replaced: other tools' logs often have a few. */
     static String text(Path file) throws IOException {
       if (Files.isDirectory(file)) {
         throw new UsageError(file + ": a folder; name a file");
       }
-      return new String(Files.readAllBytes(file), UTF_8);
+      return LosslessText.of(Files.readAllBytes(file));
     }
   }
 

@@ -135,7 +135,7 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
   ImportResult read(List<InitialValue> initialValues) throws ImportException, IOException {
     OtlpImporter importer = new OtlpImporter();
     for (Path input : inputs) {
-      for (Path file : filesIn(input)) {
+      for (Path file : filesIn(input, importer)) {
         importer.add(file);
       }
     }
@@ -146,6 +146,7 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
         err().println("listening for OTLP over HTTP and gRPC at " + receiver.endpoint());
         awaitEndOfRun(receiver, importer);
       }
+      importer.endListening();
     }
     return importer.finish(initialValues);
   }
@@ -187,16 +188,18 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
         parts.group(1) == null ? "127.0.0.1" : parts.group(1), Integer.parseInt(parts.group(2)));
   }
 
-  private List<Path> filesIn(Path input) throws IOException {
+  private List<Path> filesIn(Path input, OtlpImporter importer) throws IOException {
     if (!Files.isDirectory(input)) {
       return List.of(input);
     }
     try (Stream<Path> entries = Files.list(input)) {
       Map<Boolean, List<Path>> isFile =
           entries.sorted().collect(partitioningBy(Files::isRegularFile));
-      isFile
-          .get(false)
-          .forEach(other -> err().println("warning: " + other + " is no file, and is not read"));
+      Path run = out().toAbsolutePath().normalize();
+      isFile.get(false).stream()
+          .filter(other -> !other.toAbsolutePath().normalize().equals(run))
+          .filter(other -> !inputs.contains(other))
+          .forEach(other -> importer.recordLoss(other + " is no file, and is not read"));
       return isFile.get(true);
     }
   }

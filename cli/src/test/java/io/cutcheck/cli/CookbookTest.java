@@ -2,6 +2,8 @@ package io.cutcheck.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.query.Question;
@@ -144,6 +146,43 @@ class CookbookTest {
         """;
     Map<String, String> logs = Map.of("client.jsonl", client, "server.jsonl", server);
     assertThat(check(logs, recipe("stale_read").question).isUnexpected()).isTrue();
+  }
+
+  /** One run has all that the recipes of the first group describe, and lacks what they require. */
+  @Test
+  void eachFastRecipeFailsOnARunWithItsBug() throws Exception {
+    String init =
+        """
+        {"init":{"role":"%s","zone":"a","term":%d,"committed":%d,"balance":-1,"busy":true,\
+        "holds_lease":true,"down":true,"paused":false}}
+        """;
+    String pause = "{\"set\":{\"paused\":true}}\n{\"set\":{\"paused\":false}}\n";
+    String message = "{\"id\":\"%s\",\"to\":\"n1\",\"data\":{\"kind\":\"%s\",\"credits\":400}}";
+    List<String> ids = IntStream.range(0, 33).mapToObj(id -> "m" + id).toList();
+    String sends =
+        ids.stream().map(id -> message.formatted(id, "lease")).collect(Collectors.joining(","));
+    Map<String, String> logs =
+        Map.of(
+            "n0.jsonl",
+            init.formatted("client", 0, 9)
+                + "{\"send\":[%s,%s]}\n".formatted(sends, message.formatted("lost", "pay")),
+            "n1.jsonl",
+            init.formatted("replica", 1, 0)
+                + pause
+                + "{\"recv\":[\"%s\"]}\n".formatted(String.join("\",\"", ids)),
+            "n2.jsonl",
+            init.formatted("replica", 1, 4) + pause);
+
+    List<Question> fast = new ArrayList<>();
+    for (Document.Block block : Document.read("docs/cookbook.md").blocks()) {
+      if (block.tags().contains("fast")) {
+        fast.addAll(Suite.parse(block.text()).questions());
+      }
+    }
+    assertThat(fast).hasSizeGreaterThan(20);
+    for (Question question : fast) {
+      assertThat(check(logs, question).isUnexpected()).as(question.name()).isTrue();
+    }
   }
 
   private static Entry recipe(String name) throws Exception {

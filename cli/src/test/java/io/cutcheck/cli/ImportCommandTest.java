@@ -158,6 +158,28 @@ class ImportCommandTest {
     assertThat(again.err()).contains("the run is not sealed");
   }
 
+  @Test
+  void theExportsAreAWholeRunOnlyOnceTheListenerHasEnded() throws Exception {
+    Path run = scratch.resolve("run");
+    Path kept = scratch.resolve("run.exports");
+    // The copy is what a listener leaves that is killed at this moment.
+    Path killed = scratch.resolve("killed");
+    String command = "%s; cp -r '%s' '%s'".formatted(EXPORT, kept, killed);
+    cutcheck(
+        "import", "otlp", "--listen", "0", "--out", run, "--init", "typo:x=1", "--exec", command);
+
+    assertThat(sealsRunOf(kept)).isTrue();
+    assertThat(sealsRunOf(killed)).isFalse();
+    Files.createDirectory(kept.resolve("zone-b"));
+    assertThat(sealsRunOf(kept)).as("with a folder that is not read").isFalse();
+  }
+
+  private boolean sealsRunOf(Path exports) throws Exception {
+    Path run = Files.createTempDirectory(scratch, "run");
+    assertThat(cutcheck("import", "otlp", exports, "--out", run).exit()).isZero();
+    return cutcheck("check", run, "--strict", "--query", "possibly false").exit() == 0;
+  }
+
   private Ran importLog(String log, String pattern, Path out) throws Exception {
     return cutcheck(
         "import",

@@ -31,6 +31,31 @@ class SharedSuitesTest {
     assertThat(tested.out()).contains(peaks + " with no run").doesNotContain("warning");
   }
 
+  /** In each, s1 has lost in a crash what shows the bug, before the other hears from it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          log_matching               | {"log_term":{"1":1},"log_hash":{"1":7}} | s2     | {"log_term":{"1":1},"log_hash":{"1":8}}
+          acknowledged_write_is_kept | {"applied":{"1":7}}                     | client | {"acknowledged":{"1":8}}
+          """)
+  void theSuiteForRatisSeesABugAcrossACrash(
+      String question, String before, String other, String after, @TempDir Path run)
+      throws IOException {
+    Files.writeString(
+        run.resolve("s1.jsonl"),
+        """
+        {"set":%s}
+        {"set":%s,"send":[{"id":"m","to":"%s"}]}
+        """
+            .formatted(before, before.replaceAll(":\\d", ":null"), other));
+    Files.writeString(run.resolve(other + ".jsonl"), "{\"recv\":[\"m\"],\"set\":" + after + "}");
+    Path suite = Ran.REPOSITORY.resolve("examples/ratis/suite.toml");
+
+    assertThat(cutcheck("check", run, "--suite", suite, "--only", question).exit()).isOne();
+  }
+
   @Test
   void allCanBeIncludedAtOnceUnderOtherNames(@TempDir Path folder) throws IOException {
     Path run = Files.createDirectory(folder.resolve("run"));

@@ -37,7 +37,7 @@ final class OtlpDecoder {
       }
     }
     return OtlpJsonDecoder.decode(
-        source, new String(bytes, UTF_8).replaceFirst("\\A\uFEFF", ""), limits);
+        source, LosslessText.of(bytes).replaceFirst("\\A\uFEFF", ""), limits);
   }
 
   private static byte[] decompress(String source, byte[] input, int maxBytes)

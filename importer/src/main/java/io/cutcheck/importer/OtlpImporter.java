@@ -42,6 +42,7 @@ public final class OtlpImporter {
   private String firstRefusal;
   private final List<String> otherLosses = new ArrayList<>();
   private SavedExports saved;
+  private boolean unmarked;
 
   /** Spans may take half the heap. The rest is for decoding, and for making the run. */
   public OtlpImporter() {
@@ -62,6 +63,7 @@ public final class OtlpImporter {
     switch (file.getFileName().toString()) {
       case SavedExports.LOSS -> recordLoss(Files.readString(file));
       case SavedExports.UNFINISHED -> recordLoss("the listener could not save an export");
+      case SavedExports.LISTENING -> recordLoss("the listener died before the end of the run");
       default -> add(file.toString(), Files.readAllBytes(file));
     }
   }
@@ -79,7 +81,7 @@ public final class OtlpImporter {
       throws ImportException, IOException {
     Map<String, OtlpSpan> added = new LinkedHashMap<>();
     for (OtlpSpan span : OtlpDecoder.decode(source, export, limits)) {
-      if (span.id() == null || span.end() < span.start()) {
+      if (span.id() == null || span.end() == 0 || span.end() < span.start()) {
         throw new ImportException(
             "%s: the span \"%s\" (%s) has no id, has no end, or ends before it starts"
                 .formatted(source, span.name(), span.id()));
@@ -120,6 +122,17 @@ public final class OtlpImporter {
     spans.putAll(added);
   }
 
+  /** Says that no more exports will come, and that each loss has been recorded. */
+  public synchronized void endListening() {
+    try {
+      if (saved != null && !unmarked) {
+        saved.endListening();
+      }
+    } catch (IOException _) {
+      // The folder then passes for incomplete, which does no harm to the run.
+    }
+  }
+
   /** Remembers that an export was lost, since the run then lacks spans. */
   synchronized void recordRefusal(ImportException reason) {
     if (refusals++ == 0) {
@@ -140,6 +153,7 @@ public final class OtlpImporter {
         saved.recordLoss(why);
       }
     } catch (IOException e) {
+      unmarked = true;
       otherLosses.add(saved.folder() + " could not be marked as incomplete: " + e.getMessage());
     }
   }
@@ -166,7 +180,14 @@ public final class OtlpImporter {
     }
     otherLosses.forEach(
         why -> warnings.add("spans may be missing, so the run is not sealed: " + why));
-    if (refusals > 0 || !otherLosses.isEmpty()) {
+    List<OtlpSpan> cutShort = spans.values().stream().filter(OtlpSpan::cutShort).toList();
+    if (!cutShort.isEmpty()) {
+      warnings.add(
+          ("an SDK has dropped events or attributes of %d spans, so the run is not sealed; raise its"
+                  + " limits, such as OTEL_SPAN_EVENT_COUNT_LIMIT. The first is %s on %s")
+              .formatted(cutShort.size(), cutShort.getFirst().id(), cutShort.getFirst().process()));
+    }
+    if (refusals > 0 || !otherLosses.isEmpty() || !cutShort.isEmpty()) {
       run.markIncomplete();
     }
     List<String> names = spans.values().stream().map(OtlpSpan::name).distinct().sorted().toList();

@@ -1,5 +1,7 @@
 package io.cutcheck.importer;
 
+import java.util.stream.Stream;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -45,7 +47,7 @@ final class OtlpJsonDecoder {
     List<OtlpSpan> spans = new ArrayList<>();
     var constraints = StreamReadConstraints.builder().maxTokenCount(2 * limits.fields()).build();
     JsonParser parser =
-        JsonFactory.builder().streamReadConstraints(constraints).build().createParser(text);
+        JsonFactory.builder().streamReadConstraints(constraints).enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build().createParser(text);
     try (parser) {
       while (parser.nextToken() != null) {
         JsonNode request = JSON.readTree(parser);
@@ -114,7 +116,10 @@ final class OtlpJsonDecoder {
         json.path("endTimeUnixNano").asLong(),
         isEnum(json.path("status").path("code"), 2, "STATUS_CODE_ERROR"),
         attributes(json),
-        json.path("events").valueStream().map(OtlpJsonDecoder::event).toList());
+        json.path("events").valueStream().map(OtlpJsonDecoder::event).toList(),
+        json.path("droppedEventsCount").asLong() != 0
+            || Stream.concat(Stream.of(json), json.path("events").valueStream())
+                .anyMatch(owner -> owner.path("droppedAttributesCount").asLong() != 0));
   }
 
   private static SpanEvent event(JsonNode json) {

@@ -124,7 +124,10 @@ final class OtlpProtobufDecoder {
         span.getEndTimeUnixNano(),
         span.getStatus().getCode() == Status.StatusCode.STATUS_CODE_ERROR,
         attributes(span.getAttributesList()),
-        span.getEventsList().stream().map(OtlpProtobufDecoder::event).toList());
+        span.getEventsList().stream().map(OtlpProtobufDecoder::event).toList(),
+        span.getDroppedEventsCount() != 0
+            || span.getDroppedAttributesCount() != 0
+            || span.getEventsList().stream().anyMatch(it -> it.getDroppedAttributesCount() != 0));
   }
 
   private static SpanEvent event(Span.Event event) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * Times are in nanoseconds. Attributes that are lists or maps are left out.
  *
  * @param parent null for a root
+ * @param cutShort whether its SDK says that it has dropped events or attributes
  */
 record OtlpSpan(
     SpanOrigin origin,
@@ -22,7 +23,8 @@ record OtlpSpan(
     long end,
     boolean failed,
     Map<String, Object> attributes,
-    List<SpanEvent> events) {
+    List<SpanEvent> events,
+    boolean cutShort) {
 
   private static final int ENTRY_BYTES = 128;
   private static final int GRPC_CANCELLED = 1;

@@ -22,6 +22,9 @@ public final class SavedExports {
   /** A file that was not yet whole when the listener died, and so was never acknowledged. */
   static final String UNFINISHED = "export-not-finished.tmp";
 
+  /** Is there from the start, until the listener has ended in good order. */
+  static final String LISTENING = "listener-has-not-ended";
+
   private final Path folder;
   private int count;
 
@@ -37,7 +40,8 @@ public final class SavedExports {
     for (int taken = 0; ; taken++) {
       Path folder = place.resolve(own.getFileName() + ".exports" + (taken == 0 ? "" : taken + 1));
       try {
-        return new SavedExports(Files.createDirectory(folder));
+        Files.createFile(Files.createDirectory(folder).resolve(LISTENING));
+        return new SavedExports(folder);
       } catch (FileAlreadyExistsException _) {
         // It has the spans of an earlier import that failed.
       }
@@ -60,6 +64,10 @@ public final class SavedExports {
 
   synchronized void recordLoss(String why) throws IOException {
     write(LOSS, why.getBytes(UTF_8));
+  }
+
+  synchronized void endListening() throws IOException {
+    Files.delete(folder.resolve(LISTENING));
   }
 
   public synchronized void delete() throws IOException {

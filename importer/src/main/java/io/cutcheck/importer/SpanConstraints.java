@@ -136,36 +136,31 @@ final class SpanConstraints {
 
   /**
    * Takes the response to leave as late as it can have: at the server span's end, but no longer
-   * after its start than the call took. A busy server often ends its span after the client has gone
-   * on.
+   * after its start than the call took, nor after the call's end by the clocks. A busy server often
+   * ends its span after the client has gone on.
    */
   private void orderResponse(OtlpSpan client, OtlpSpan server) {
     SpanPoint arrival = ends.get(client.id());
-    if (client.duration() >= server.duration()) {
-      if (mayHaveWaited(client, ends.get(server.id()), server)) {
-        arrival.certainlyAfter.add(ends.get(server.id()));
-      }
-    } else if (client.gotResponse() && !client.process().equals(server.process())) {
-      SpanPoint departure =
-          pointsByTime
-              .get(server.process())
-              .floorEntry(server.start() + client.duration())
-              .getValue();
-      arrival.probableResponse = mayHaveWaited(client, departure, server) ? departure : null;
+    long latest = client.end() + ticks.get(client.process()) + ticks.get(server.process()) - 1;
+    boolean outlasts = client.duration() < server.duration();
+    boolean answered = client.gotResponse() && !client.process().equals(server.process());
+    if (outlasts && !answered) {
+      return;
     }
-  }
 
-  /**
-   * Whether the clocks allow that the call ended after the point. A request may wait in a queue
-   * until its caller has gone, so only a call that records a response gets the benefit of skew.
-   */
-  private boolean mayHaveWaited(OtlpSpan client, SpanPoint point, OtlpSpan server) {
-    long late = point.time - client.end();
-    if (late > USUAL_SKEW) {
+    TreeMap<Long, SpanPoint> points = pointsByTime.get(server.process());
+    long departure = outlasts ? points.floorKey(server.start() + client.duration()) : server.end();
+    if (departure - client.end() > USUAL_SKEW) {
       contradicted.add(server.id() + " on " + server.process());
+    } else if (!outlasts && departure <= latest) {
+      arrival.certainlyAfter.add(ends.get(server.id()));
+    } else if (answered) {
+      // A request may wait in a queue until its caller has gone, but not one that was answered.
+      arrival.probableResponse =
+          latest < server.start()
+              ? starts.get(server.id())
+              : points.floorEntry(Math.min(departure, latest)).getValue();
     }
-    long rounding = ticks.get(client.process()) + ticks.get(server.process());
-    return client.gotResponse() ? late <= USUAL_SKEW : late < rounding;
   }
 
   /** A child usually ends before its parent. */

@@ -1,10 +1,14 @@
 package io.cutcheck.importer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import io.opentelemetry.proto.trace.v1.Span;
+import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
+import com.google.protobuf.ByteString;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.List;
@@ -222,6 +226,59 @@ class OtlpImporterTest {
                 linksOfCall(attribute("http.response.status_code", 202), 99),
                 linksOfCall(attribute("rpc.grpc.status_code", 1), 99)))
         .containsOnly(List.of("web@1:1 to db@1:1"));
+  }
+
+  @Test
+  void norIsOneThatAnsweredAndThenWentOnForAMoment() throws Exception {
+    String ok = attribute("http.response.status_code", 200);
+    assertThat(linksOfCall(ok, 104)).containsExactly("db@1:1 to web@1:2", "web@1:1 to db@1:1");
+
+    String outlasting = timed("s", "c", "2", 4, 120, "") + "," + timed("w", "", "1", 102, 103, "");
+    ImportResult imported =
+        read(export("web", timed("c", "", "3", 0, 100, ok)) + export("db", outlasting));
+    assertThat(links(ShiVizImporterTest.trace(imported)))
+        .containsExactly("db@1:1 to web@1:2", "web@1:1 to db@1:1");
+  }
+
+  @Test
+  void whatAnSdkSaysThatItHasDroppedLeavesTheRunUnsealed() throws Exception {
+    for (String dropped :
+        List.of(
+            ",\"droppedEventsCount\":1",
+            ",\"droppedAttributesCount\":1",
+            ",\"events\":[{\"timeUnixNano\":1,\"droppedAttributesCount\":1}]")) {
+      ImportResult imported = read(export("web", span("a", "", "1", 1, 2, dropped)));
+      assertThat(ShiVizImporterTest.trace(imported).sealed()).isFalse();
+      assertThat(imported.warnings()).singleElement(STRING).contains("dropped");
+    }
+
+    var span = Span.newBuilder().setSpanId(ByteString.copyFromUtf8("a")).setEndTimeUnixNano(2);
+    var request = ExportTraceServiceRequest.newBuilder();
+    request.addResourceSpansBuilder().addScopeSpansBuilder().addSpans(span.setDroppedEventsCount(1));
+    var importer = new OtlpImporter();
+    importer.add("t.bin", request.build().toByteArray());
+    assertThat(ShiVizImporterTest.trace(importer.finish(List.of())).sealed()).isFalse();
+  }
+
+  @Test
+  void aSpanWithoutTimesAndSpansUnderASecondKeyAreRefused() {
+    String whole = export("web", span("a", "", "1", 1, 2, ""));
+    assertThatThrownBy(() -> read(whole.replace("TimeUnixNano", "_time_unix_nano")))
+        .hasMessageContaining("has no end");
+    assertThatThrownBy(() -> read(whole.replace("]}]}]}", "],\"spans\":[]}]}]}") + whole))
+        .hasMessageContaining("Duplicate");
+  }
+
+  @Test
+  void bytesThatAreNotUtf8StayDifferent() throws Exception {
+    var importer = new OtlpImporter();
+    for (String city : List.of("Z\u00fcrich", "Z\u00e4rich")) {
+      String more = ",\"attributes\":[{\"key\":\"c\",\"value\":{\"stringValue\":\"" + city + "\"}}]";
+      String id = "" + city.hashCode();
+      importer.add("t.json", export("s" + id, span(id, "", "1", 1, 2, more)).getBytes(ISO_8859_1));
+    }
+    Variable city = ShiVizImporterTest.trace(importer.finish(List.of())).variables().get("c");
+    assertThat(city.valueAt(0, 1)).isNotEqualTo(city.valueAt(1, 1));
   }
 
   @Test

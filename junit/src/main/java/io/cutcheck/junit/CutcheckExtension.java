@@ -2,6 +2,12 @@ package io.cutcheck.junit;
 
 import static org.junit.platform.commons.support.AnnotationSupport.findAnnotation;
 
+import static org.junit.platform.commons.support.AnnotationSupport.findAnnotatedMethods;
+import static org.junit.platform.commons.support.HierarchyTraversalMode.TOP_DOWN;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterEach;
+import java.lang.reflect.Method;
+import java.util.Arrays;
 import io.cutcheck.log.RunLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -97,13 +103,35 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
     return words;
   }
 
-  /** Those of the method, of its class, and of the classes around that, each once. */
+  /**
+   * Those of the method, of its class, of the classes around that, and of their methods that run
+   * before or after it, each once.
+   */
   private static Set<Cutcheck> annotations(ExtensionContext test) {
-    Set<Cutcheck> found = new LinkedHashSet<>();
+    Set<Cutcheck> found = ofMethod(test.getRequiredTestMethod(), test.getRequiredTestClass());
     Set<AnnotatedElement> visited = new HashSet<>();
-    collect(test.getRequiredTestMethod(), visited, found);
     for (Object instance : test.getRequiredTestInstances().getAllInstances()) {
       collect(instance.getClass(), visited, found);
+      for (Class<? extends Annotation> around : List.of(BeforeEach.class, AfterEach.class)) {
+        findAnnotatedMethods(instance.getClass(), around, TOP_DOWN)
+            .forEach(method -> found.addAll(ofMethod(method, instance.getClass())));
+      }
+    }
+    return found;
+  }
+
+  /** Its own or, if it has none, those of the nearest methods that it overrides in that type. */
+  private static Set<Cutcheck> ofMethod(Method method, Class<?> type) {
+    Set<Cutcheck> found = new LinkedHashSet<>();
+    for (Method same : type.getDeclaredMethods()) {
+      if (same.getName().equals(method.getName())
+          && Arrays.equals(same.getParameterTypes(), method.getParameterTypes())) {
+        collect(same, new HashSet<>(), found);
+      }
+    }
+    if (found.isEmpty()) {
+      Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+          .forEach(above -> found.addAll(ofMethod(method, above)));
     }
     return found;
   }

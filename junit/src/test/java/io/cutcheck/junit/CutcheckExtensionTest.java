@@ -76,6 +76,13 @@ class CutcheckExtensionTest {
   }
 
   @Test
+  void soIsThatOfASetUpMethodAndOfAMethodThatATestImplements() {
+    Map<String, String> outcomes = outcomes(run(AnnotatedElsewhere.class));
+    assertThat(outcomes.get("inherits(RunLog)")).contains("x == 1", "x == 2");
+    assertThat(outcomes.get("replaces(RunLog)")).contains("x == 1").doesNotContain("x == 2");
+  }
+
+  @Test
   void anExpectationBesideASuiteIsRefused() {
     assertThat(outcomes(run(ExpectationBesideSuite.class)).get("planted(RunLog)"))
         .contains("expect of @Cutcheck needs a query");
@@ -130,6 +137,36 @@ class CutcheckExtensionTest {
     @Cutcheck(query = "possibly proc(\"a\").x == 5")
     void all(RunLog run) {
       List.of(1, 2, 3, 4, 5).forEach(x -> run.process("a").set("x", x));
+    }
+  }
+
+  interface Scenarios {
+    @NeverTwo
+    void inherits(RunLog run);
+
+    @NeverTwo
+    void replaces(RunLog run);
+  }
+
+  @Cutcheck(query = "possibly proc(\"a\").x > 9")
+  static class AnnotatedElsewhere implements Scenarios {
+    @BeforeEach
+    @NeverOne
+    void start(RunLog run) {
+      run.process("a").set("x", 1);
+    }
+
+    @Test
+    @Override
+    public void inherits(RunLog run) {
+      run.process("a").set("x", 2);
+    }
+
+    @Test
+    @Override
+    @Cutcheck(query = "possibly proc(\"a\").x > 8")
+    public void replaces(RunLog run) {
+      inherits(run);
     }
   }
 

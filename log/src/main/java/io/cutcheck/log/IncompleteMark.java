@@ -24,6 +24,15 @@ final class IncompleteMark {
     }
   }
 
+  /** Leaves or removes a mark for an event that may yet come. */
+  static void set(Path log, boolean marked) throws IOException {
+    if (marked) {
+      Files.write(markOf(log), new byte[0]);
+    } else {
+      Files.deleteIfExists(markOf(log));
+    }
+  }
+
   static void requireNone(Path log) {
     if (Files.exists(markOf(log))) {
       throw refusal(markOf(log));

@@ -20,7 +20,8 @@ final class LogAppender {
   private final FileOutputStream out;
 
   private final StringBuilder text = new StringBuilder();
-  private RuntimeException failure;
+  private Throwable failure;
+  private boolean marked;
   private boolean closed;
 
   LogAppender(Path path, boolean mayExist) {
@@ -58,7 +59,7 @@ final class LogAppender {
   }
 
   /** Refuses all further lines, the last one too, because an event is missing. */
-  void abandon(RuntimeException why) {
+  void abandon(Throwable why) {
     if (failure == null && !closed) {
       failure = why;
       try {
@@ -66,6 +67,18 @@ final class LogAppender {
       } catch (IOException e) {
         why.addSuppressed(e);
       }
+    }
+  }
+
+  /** Says whether an event is missing for now, in case this program is killed. */
+  void markWhile(boolean missing) {
+    try {
+      if (marked != missing) {
+        IncompleteMark.set(path, missing);
+        marked = missing;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(path + ": " + e.getMessage(), e);
     }
   }
 

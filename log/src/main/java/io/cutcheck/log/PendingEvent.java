@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  */
 public final class PendingEvent {
   final String label;
+  final Thread thread = Thread.currentThread();
   final Set<String> receipts = new LinkedHashSet<>();
   final List<Consumer<LoggedState>> updates = new ArrayList<>();
   final List<Map<String, Object>> sends = new ArrayList<>();
@@ -41,8 +42,11 @@ public final class PendingEvent {
 
   /** Sets several variables. It is fine to give the whole state each time. */
   public PendingEvent setAll(Map<String, ?> variables) {
-    variables.forEach(this::set);
-    return this;
+    return log.checked(
+        () -> {
+          variables.forEach(this::set);
+          return this;
+        });
   }
 
   /** Adds to an integer variable, atomically. */
@@ -65,7 +69,7 @@ public final class PendingEvent {
 
   /** Puts every variable but those named back to its initial value, or to zero if it had none. */
   public PendingEvent reset(Set<String> keptVariables) {
-    Set<String> kept = Set.copyOf(keptVariables);
+    Set<String> kept = log.checked(() -> Set.copyOf(keptVariables));
     return update(state -> state.reset(log.initialState(), kept));
   }
 

@@ -23,12 +23,15 @@ import java.util.regex.Pattern;
 public final class ProcessLog implements AutoCloseable {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}");
 
+  private static final long PATIENCE_AT_EXIT_MILLIS = 2000;
+
   private final String name;
   private final Map<String, Object> initialState;
   private final LoggedState state = new LoggedState();
   private final Set<String> received = new HashSet<>();
   private final AtomicLong messages = new AtomicLong();
-  private final AtomicLong unfinishedEvents = new AtomicLong();
+  private final UnendedEvents unended = new UnendedEvents();
+  private final Thread onExit = new Thread(this::abandonIfEventStaysUnended);
   private final LogAppender file;
   private final String idPrefix;
   private LongSupplier clock = System::currentTimeMillis;
@@ -56,10 +59,11 @@ public final class ProcessLog implements AutoCloseable {
         idPrefix = name + "#" + (events + 1) + ".";
         event("restart").reset(durable).log();
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       file.abandon(e);
       throw e;
     }
+    unlessExiting(() -> Runtime.getRuntime().addShutdownHook(onExit));
   }
 
   /** Starts a new log in the folder of a run, with its variables' values before any event. */
@@ -95,8 +99,9 @@ public final class ProcessLog implements AutoCloseable {
 
   /** Begins an event with a label, which witnesses show and queries can read. */
   public PendingEvent event(String label) {
-    unfinishedEvents.incrementAndGet();
-    return new PendingEvent(this, label);
+    PendingEvent event = new PendingEvent(this, label);
+    unended.begin(event);
+    return event;
   }
 
   /** Logs a variable's value, if it has changed. */
@@ -137,7 +142,7 @@ public final class ProcessLog implements AutoCloseable {
   <T> T checked(Supplier<T> part) {
     try {
       return part.get();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       synchronized (this) {
         file.abandon(e);
       }
@@ -146,8 +151,8 @@ public final class ProcessLog implements AutoCloseable {
   }
 
   synchronized void write(PendingEvent event) {
-    file.requireOpen();
     try {
+      file.requireOpen();
       Map<String, Object> line = new LinkedHashMap<>();
       line.put("seq", events + 1);
       if (event.label != null) {
@@ -167,9 +172,11 @@ public final class ProcessLog implements AutoCloseable {
         file.append(line);
         events++;
       }
-      unfinishedEvents.decrementAndGet();
-    } catch (RuntimeException e) {
+      unended.end(event);
+      file.markWhile(unended.anyIsLeftBehind());
+    } catch (RuntimeException | Error e) {
       // What is remembered now differs from what is written, so later events could be wrong.
+      unended.end(event);
       file.abandon(e);
       throw e;
     }
@@ -194,10 +201,34 @@ public final class ProcessLog implements AutoCloseable {
    */
   @Override
   public synchronized void close() {
-    if (unfinishedEvents.get() > 0) {
-      file.abandon(
-          new IllegalStateException("an event was begun, but never ended with log() or send()"));
+    unlessExiting(() -> Runtime.getRuntime().removeShutdownHook(onExit));
+    if (!unended.all().isEmpty()) {
+      abandonForUnendedEvent();
     }
     file.close(Map.of("end", events));
+  }
+
+  /** For a program that exits without closing its log. Its other threads may still be logging. */
+  private void abandonIfEventStaysUnended() {
+    try {
+      if (!unended.awaitEnds(PATIENCE_AT_EXIT_MILLIS)) {
+        abandonForUnendedEvent();
+      }
+    } catch (InterruptedException e) {
+      abandonForUnendedEvent();
+    }
+  }
+
+  private synchronized void abandonForUnendedEvent() {
+    file.abandon(
+        new IllegalStateException("an event was begun, but never ended with log() or send()"));
+  }
+
+  private static void unlessExiting(Runnable changeOfHooks) {
+    try {
+      changeOfHooks.run();
+    } catch (IllegalStateException exiting) {
+      // The hooks are running already.
+    }
   }
 }

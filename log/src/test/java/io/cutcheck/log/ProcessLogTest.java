@@ -161,6 +161,58 @@ class ProcessLogTest {
     }
   }
 
+  /** None of these programs closes its log, as if it had been killed. */
+  @Test
+  void soDoesOneThatWasLostToAnErrorOrLeftBehindByItsThread() throws Exception {
+    List<Consumer<ProcessLog>> programs =
+        List.of(
+            b -> {
+              b.useClock(
+                  () -> {
+                    throw new AssertionError("no time");
+                  });
+              assertThatThrownBy(() -> b.set("leader", true)).hasMessage("no time");
+            },
+            b -> assertThatThrownBy(() -> b.event().setAll(null).log()),
+            b -> assertThatThrownBy(() -> b.event().reset(null).log()),
+            b -> {
+              b.event().set("leader", true);
+              b.set("term", 2);
+            });
+    for (Consumer<ProcessLog> program : programs) {
+      Path run = Files.createTempDirectory(folder, "run");
+      program.accept(ProcessLog.open(run, "b", Map.of()));
+      assertThatThrownBy(() -> RunLog.seal(run)).hasMessageContaining("lacks an event");
+    }
+  }
+
+  @Test
+  void anEventMayBeEndedAfterALaterOne() {
+    ProcessLog b = ProcessLog.open(folder, "b", Map.of());
+    PendingEvent first = b.event().set("x", 1);
+    b.set("y", 1);
+    first.log();
+    RunLog.seal(folder);
+  }
+
+  @Test
+  void aProgramThatExitsWithAnEventUnendedStopsTheSealWithoutClosingItsLog() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    var program = new ProcessBuilder(java, "-cp", classes, Forgetful.class.getName(), folder + "");
+    assertThat(program.start().waitFor()).isZero();
+
+    assertThatThrownBy(() -> RunLog.seal(folder)).hasMessageContaining("b.jsonl.lacks-an-event");
+    assertThat(folder.resolve("a.jsonl.lacks-an-event")).doesNotExist();
+  }
+
+  static final class Forgetful {
+    public static void main(String[] arguments) {
+      ProcessLog.open(Path.of(arguments[0]), "a", Map.of()).set("leader", true);
+      ProcessLog.open(Path.of(arguments[0]), "b", Map.of()).event().set("leader", true);
+    }
+  }
+
   @Test
   void aWholeLastLineNeedsNoLineBreak() throws Exception {
     String log = "{ \"init\": {\"x\": \"\"}}\n{\"set\":{\"x\":\"{\\\"{\"}}";

@@ -5,6 +5,11 @@ import static io.cutcheck.trace.TestRuns.rejection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.Set;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -236,7 +241,44 @@ class ArchiveTest {
         .containsExactly("malformed zone-b/b.jsonl:0");
   }
 
-  /** Tests run as root too, who can read any folder. So this is the tar that such a run becomes. */
+  @Test
+  void aFolderThatIsClosedToItsReaderEarnsAWarning() throws Exception {
+    Path run = Files.createDirectory(scratch.resolve("run"));
+    Files.writeString(run.resolve("a.jsonl"), "{}");
+    Path closed = Files.createDirectory(run.resolve("zone-b"));
+    Files.writeString(closed.resolve("b.jsonl"), "{}");
+    Files.setPosixFilePermissions(closed, Set.of());
+    var command = new ArrayList<String>();
+    if (Files.isReadable(closed)) {
+      // Root can read any folder, unless it gives that up.
+      command.addAll(List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search"));
+      assumeTrue(canRun(command), "as root, this needs setpriv");
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(WarningsPrinter.class.getName(), run.toString()));
+
+    Process reader = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+    assertThat(reader.getInputStream()).asString(UTF_8).contains("\"zone-b\" can't be read");
+  }
+
+  private static boolean canRun(List<String> prefix) throws InterruptedException {
+    try {
+      List<String> command = Stream.concat(prefix.stream(), Stream.of("test", "-r", "pom.xml")).toList();
+      return new ProcessBuilder(command).start().waitFor() == 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  static final class WarningsPrinter {
+    public static void main(String[] arguments) throws Exception {
+      System.out.println(Traces.read(RunSource.of(Path.of(arguments[0]))).warnings());
+    }
+  }
+
+  /** This is the tar that such a run becomes. */
   @Test
   void aFolderThatCouldNotBeReadEarnsAWarning() throws Exception {
     assertThat(Traces.read(tar("run/a.jsonl", "run/zone-b" + Archive.UNREADABLE)).warnings())
