@@ -1,11 +1,10 @@
 package io.cutcheck.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutcheck.importer.LosslessText;
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.ImportResult;
 import io.cutcheck.importer.InitialValue;
+import io.cutcheck.importer.LosslessText;
 import io.cutcheck.importer.ShiVizImporter;
 import java.io.IOException;
 import java.io.PrintWriter;

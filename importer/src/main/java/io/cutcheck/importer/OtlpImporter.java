@@ -183,8 +183,8 @@ public final class OtlpImporter {
     List<OtlpSpan> cutShort = spans.values().stream().filter(OtlpSpan::cutShort).toList();
     if (!cutShort.isEmpty()) {
       warnings.add(
-          ("an SDK has dropped events or attributes of %d spans, so the run is not sealed; raise its"
-                  + " limits, such as OTEL_SPAN_EVENT_COUNT_LIMIT. The first is %s on %s")
+          ("an SDK has dropped events or attributes of %d spans, so the run is not sealed; raise"
+               + " its limits, such as OTEL_SPAN_EVENT_COUNT_LIMIT. The first is %s on %s")
               .formatted(cutShort.size(), cutShort.getFirst().id(), cutShort.getFirst().process()));
     }
     if (refusals > 0 || !otherLosses.isEmpty() || !cutShort.isEmpty()) {

@@ -1,11 +1,10 @@
 package io.cutcheck.importer;
 
-import java.util.stream.Stream;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cutcheck.importer.OtlpSpan.SpanEvent;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decodes OTLP's JSON encoding: one export request, or several in a row. Protobuf's own JSON parser
@@ -47,7 +47,11 @@ final class OtlpJsonDecoder {
     List<OtlpSpan> spans = new ArrayList<>();
     var constraints = StreamReadConstraints.builder().maxTokenCount(2 * limits.fields()).build();
     JsonParser parser =
-        JsonFactory.builder().streamReadConstraints(constraints).enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build().createParser(text);
+        JsonFactory.builder()
+            .streamReadConstraints(constraints)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build()
+            .createParser(text);
     try (parser) {
       while (parser.nextToken() != null) {
         JsonNode request = JSON.readTree(parser);

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
-import io.opentelemetry.proto.trace.v1.Span;
-import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
 import com.google.protobuf.ByteString;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
+import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
+import io.opentelemetry.proto.trace.v1.Span;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -254,7 +254,10 @@ class OtlpImporterTest {
 
     var span = Span.newBuilder().setSpanId(ByteString.copyFromUtf8("a")).setEndTimeUnixNano(2);
     var request = ExportTraceServiceRequest.newBuilder();
-    request.addResourceSpansBuilder().addScopeSpansBuilder().addSpans(span.setDroppedEventsCount(1));
+    request
+        .addResourceSpansBuilder()
+        .addScopeSpansBuilder()
+        .addSpans(span.setDroppedEventsCount(1));
     var importer = new OtlpImporter();
     importer.add("t.bin", request.build().toByteArray());
     assertThat(ShiVizImporterTest.trace(importer.finish(List.of())).sealed()).isFalse();
@@ -273,7 +276,8 @@ class OtlpImporterTest {
   void bytesThatAreNotUtf8StayDifferent() throws Exception {
     var importer = new OtlpImporter();
     for (String city : List.of("Z\u00fcrich", "Z\u00e4rich")) {
-      String more = ",\"attributes\":[{\"key\":\"c\",\"value\":{\"stringValue\":\"" + city + "\"}}]";
+      String more =
+          ",\"attributes\":[{\"key\":\"c\",\"value\":{\"stringValue\":\"" + city + "\"}}]";
       String id = "" + city.hashCode();
       importer.add("t.json", export("s" + id, span(id, "", "1", 1, 2, more)).getBytes(ISO_8859_1));
     }

@@ -2,14 +2,11 @@ package io.cutcheck.trace;
 
 import static io.cutcheck.trace.TestRuns.json;
 import static io.cutcheck.trace.TestRuns.rejection;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.Set;
+
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,9 +14,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
@@ -265,7 +265,8 @@ class ArchiveTest {
 
   private static boolean canRun(List<String> prefix) throws InterruptedException {
     try {
-      List<String> command = Stream.concat(prefix.stream(), Stream.of("test", "-r", "pom.xml")).toList();
+      List<String> command =
+          Stream.concat(prefix.stream(), Stream.of("test", "-r", "pom.xml")).toList();
       return new ProcessBuilder(command).start().waitFor() == 0;
     } catch (IOException _) {
       return false;
