@@ -22,3 +22,7 @@ and not 1.
 
 About 0.1 s at each start (one measurement, on a busy machine). An agent in the options is loaded twice. With a debugger (`jdwp`) there is
 no trial.
+
+## Review
+
+With the trial start taken out of the launcher, `scripts/test-launcher` failed at "an option in JAVA_TOOL_OPTIONS that Java refuses is no verdict", with exit code 1.

@@ -4,6 +4,10 @@ import static io.cutcheck.cli.Ran.cutcheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.testkit.Eventually;
@@ -51,6 +55,55 @@ class RecoveryTest {
       late.assertIntact(api);
       assertThat(api.get("/metrics").text()).contains("cutcheck_store_set_aside 0");
     }
+  }
+
+  @Test
+  void aRebuildMakesNoFailureOfASharedRunOlderOrNewer() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      // Each suite is named after the way in which the run that two nights share is first asked it.
+      List<String> suites = List.of("upload", "batch", "run", "monday");
+      for (String suite : suites) {
+        String shared = "/v1/runs/%s-shared?batch=%1$s-".formatted(suite);
+        api.put("/v1/suites/" + suite, "[q]\nquery = 'possibly any(p.x for p in procs)'").is(201);
+        api.put("/v1/runs/%s-own?batch=%1$s-mon&suite=%1$s".formatted(suite), tar(false)).is(201);
+        api.put(shared + (suite.equals("monday") ? "mon&suite=monday" : "mon"), tar(true)).is(201);
+        api.put(shared + (suite.equals("upload") ? "tue&suite=upload" : "tue"), tar(true)).is(200);
+      }
+      api.put("/v1/batches/batch-tue/checks/batch", "").is(202);
+      api.put("/v1/batches/monday-tue/checks/monday", "").is(202);
+      api.put("/v1/runs/run-shared/checks/run", "").is(202);
+      assertThat(gatesOfTuesday(cluster, suites)).containsExactly(1, 1, 1, 0);
+
+      Machine node = cluster.node(0);
+      node.kill();
+      Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
+      node.start();
+      Eventually.holds("advice", () -> api.get("/readyz").text().contains("cluster rebuild"));
+      assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
+      cluster.awaitReady(0);
+
+      assertThat(gatesOfTuesday(cluster, suites)).containsExactly(1, 1, 1, 0);
+    }
+  }
+
+  private byte[] tar(boolean x) throws Exception {
+    var tar = new ByteArrayOutputStream();
+    Path run = Files.createTempDirectory(folder, "run");
+    Files.writeString(run.resolve("a.jsonl"), "{\"set\":{\"x\":" + x + "}}\n");
+    Traces.writeTar(RunSource.of(run), tar);
+    return tar.toByteArray();
+  }
+
+  private static List<Integer> gatesOfTuesday(TestCluster cluster, List<String> suites)
+      throws Exception {
+    var exits = new ArrayList<Integer>();
+    for (String suite : suites) {
+      cluster.api(0).get("/v1/runs/%s-shared/checks/%1$s?wait=60".formatted(suite)).is(200);
+      String batch = suite + "-tue";
+      exits.add(cutcheck("digest", batch, "--fail-on-new", "--server", cluster.servers()).exit());
+    }
+    return exits;
   }
 
   @Test

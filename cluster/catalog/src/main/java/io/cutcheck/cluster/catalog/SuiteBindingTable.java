@@ -18,6 +18,9 @@ import java.util.stream.Stream;
  * <p>The exact name of a version is bound too, to itself. So the bindings also say which versions
  * were asked of the batch, and which were only asked of another that has some of the same runs.
  *
+ * <p>A further entry says that a batch was asked a version of only some of its runs, and that one
+ * of the others got it later, through another batch.
+ *
  * <p>A name is bound before the upload that uses it is stored, and so before its batch exists.
  */
 public final class SuiteBindingTable {
@@ -28,6 +31,9 @@ public final class SuiteBindingTable {
   private record Binding(String stored, long clock) {}
 
   private static final String SEPARATOR = ",";
+
+  /** Follows a version's stored name. No suite can have such a name. */
+  private static final String IN_PART = "+part";
 
   private final Znodes znodes;
   private final ClusterClock clock;
@@ -61,6 +67,16 @@ public final class SuiteBindingTable {
       listener.sharedChanged(SharedRecords.ofBinding(batch + SEPARATOR + suite, bound));
     }
     return bound;
+  }
+
+  public boolean wasAskedInPart(String batch, String stored) throws Unavailable {
+    return read(batch, stored + IN_PART).isPresent();
+  }
+
+  public void noteAskedInPart(String batch, String stored) throws Unavailable {
+    if (!wasAskedInPart(batch, stored)) {
+      bind(batch, stored + IN_PART, stored);
+    }
   }
 
   /** Forgets the batch's bindings, so that a later batch of its name starts afresh. */
@@ -136,7 +152,7 @@ public final class SuiteBindingTable {
 
   /** The name that an exported key binds. */
   static Optional<String> suiteOf(String key) {
-    return Stream.of(key.split(SEPARATOR, 2)).skip(1).findFirst();
+    return Stream.of(key.split(SEPARATOR, 2)).skip(1).map(name -> name.replace(IN_PART, "")).findFirst();
   }
 
   static String batchOf(String key) {

@@ -95,8 +95,9 @@ public record BatchRoutes(
     String name = call.name("suite");
     var intent = CallIntent.askBatch(batch, SuiteVersion.bareName(name));
     String stored = call.change(intent, () -> lookup.suiteToCheck(name, batch)).storedName();
-    int runs =
-        call.store(intent, () -> submitter.check(batches().runs(batch, call.arrival()), stored));
+    List<String> asked = batches().runs(batch, call.arrival());
+    new BatchSuites(lookup.catalog()).beforeAsking(asked, stored, batch);
+    int runs = call.store(intent, () -> submitter.check(asked, stored));
     String suite = lookup.versions().displayName(stored);
     call.header("Location", "/v1/batches/" + batch + "/checks/" + suite)
         .reply(202, Map.of("batch", batch, "suite", suite, "runs", runs));

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.jobs.JobCanceller;
@@ -32,6 +33,7 @@ public record CheckRoutes(
     String run = lookup.run(call).name();
     String suite = lookup.suiteToCheck(call.name("suite")).storedName();
     var intent = CallIntent.ask(run, SuiteVersion.bareName(suite));
+    new BatchSuites(lookup.catalog()).beforeAsking(List.of(run), suite, null);
     if (call.change(intent, () -> submitter.check(List.of(run), suite)) == 0) {
       throw HttpProblem.notFound("run " + run);
     }

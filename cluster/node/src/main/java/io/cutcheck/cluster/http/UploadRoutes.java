@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.TooLarge;
@@ -87,6 +88,9 @@ public final class UploadRoutes {
           Objects.equals(suite, likely)
               ? found
               : StateOnArrival.read(lookup.catalog(), run, suite, call.arrival());
+      if (suite != null) {
+        new BatchSuites(lookup.catalog()).beforeAsking(List.of(run), suite, batch);
+      }
       var upload = new UploadRequest(run, suite, batch, tags, call.arrival().nonce(), state, null);
       receipt = call.store(CallIntent.upload(run, batch), () -> router.accept(upload, received));
     } catch (TooLarge e) {

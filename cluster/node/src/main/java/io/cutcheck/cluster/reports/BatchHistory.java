@@ -33,7 +33,7 @@ public final class BatchHistory {
   /**
    * A version of the suite, by which some of a night's runs count.
    *
-   * @param askedAt the transaction in which it was asked of the batch by name, or zero
+   * @param askedAt the transaction in which it was asked of the batch by name; zero if it was not, or of only a part
    */
   record NightVersion(NamedSuite suite, long askedAt) {}
 
@@ -156,8 +156,10 @@ public final class BatchHistory {
     List<String> runs = checks.stream().map(check -> check.id().run()).toList();
     var later = new HashSet<String>();
     for (var timing : CheckTiming.ofShared(catalog, batch, read.suite().storedName(), runs)) {
+      // After a rebuild all of a run's times are equal, and only the binding says whose it is.
       if (timing.isLater()
-          && timing.nextJoinedAt() > Math.max(timing.joinedAt(), version.askedAt())) {
+          && (version.askedAt() == 0
+              || timing.nextJoinedAt() > Math.max(timing.joinedAt(), version.askedAt()))) {
         later.add(timing.run());
       }
     }

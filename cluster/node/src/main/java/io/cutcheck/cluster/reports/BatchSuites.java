@@ -1,5 +1,10 @@
 package io.cutcheck.cluster.reports;
 
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.TreeSet;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckTiming;
 import io.cutcheck.cluster.common.Unavailable;
@@ -81,6 +86,35 @@ public record BatchSuites(Catalog catalog) {
     Map<String, Long> bound = catalog.bindings().boundSince(batch, names);
     bound.keySet().retainAll(Set.copyOf(stored));
     return bound;
+  }
+
+  /**
+   * Comes before these runs are asked a version for the batch, or for their last if that is null. A
+   * rebuild loses the {@link CheckTiming}. So an earlier batch that has bound the version, and yet
+   * left one of them out, notes that not all of its runs' checks are its own.
+   */
+  public void beforeAsking(List<String> runs, String stored, String batch) throws Unavailable {
+    var earlier = new TreeSet<String>();
+    for (List<String> some : runs.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
+      var lacking = new HashMap<CheckId, List<String>>();
+      for (RunEntry run : catalog.runs().readAll(some)) {
+        List<String> batches = run.exists() ? run.record().batches() : List.of();
+        int place = batch == null ? batches.size() - 1 : batches.indexOf(batch);
+        List<String> before = batches.subList(0, place < 0 ? batches.size() : place);
+        if (!before.isEmpty()) {
+          lacking.put(new CheckId(run.name(), stored), before);
+        }
+      }
+      catalog.checks().readAll(List.copyOf(lacking.keySet())).stream()
+          .flatMap(Optional::stream)
+          .forEach(check -> lacking.remove(check.id()));
+      lacking.values().forEach(earlier::addAll);
+    }
+    for (String other : earlier) {
+      if (!bound(other, List.of(stored)).isEmpty()) {
+        catalog.bindings().noteAskedInPart(other, stored);
+      }
+    }
   }
 
   private Map<String, List<String>> runsBySuite(String batch) throws Unavailable {
