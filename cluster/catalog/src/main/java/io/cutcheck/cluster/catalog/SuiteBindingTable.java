@@ -152,7 +152,10 @@ public final class SuiteBindingTable {
 
   /** The name that an exported key binds. */
   static Optional<String> suiteOf(String key) {
-    return Stream.of(key.split(SEPARATOR, 2)).skip(1).map(name -> name.replace(IN_PART, "")).findFirst();
+    return Stream.of(key.split(SEPARATOR, 2))
+        .skip(1)
+        .map(name -> name.replace(IN_PART, ""))
+        .findFirst();
   }
 
   static String batchOf(String key) {

@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.jobs.SuiteVersion;
+import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.reports.ReportReader;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.Json;

@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;

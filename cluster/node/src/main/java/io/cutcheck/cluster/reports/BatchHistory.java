@@ -33,7 +33,8 @@ public final class BatchHistory {
   /**
    * A version of the suite, by which some of a night's runs count.
    *
-   * @param askedAt the transaction in which it was asked of the batch by name; zero if it was not, or of only a part
+   * @param askedAt the transaction in which it was asked of the batch by name; zero if it was not,
+   *     or of only a part
    */
   record NightVersion(NamedSuite suite, long askedAt) {}
 

@@ -1,21 +1,21 @@
 package io.cutcheck.cluster.reports;
 
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.TreeSet;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckTiming;
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 

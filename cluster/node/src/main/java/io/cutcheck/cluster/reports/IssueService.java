@@ -98,7 +98,8 @@ public record IssueService(
       throws Unavailable, InterruptedException {
     var asked = new ArrayList<NightVersion>();
     for (String name : stored) {
-      boolean whole = bound.containsKey(name) && !catalog.bindings().wasAskedInPart(batch.name(), name);
+      boolean whole =
+          bound.containsKey(name) && !catalog.bindings().wasAskedInPart(batch.name(), name);
       asked.add(new NightVersion(suites.storedSuite(name), whole ? bound.get(name) : 0));
     }
     return asked.isEmpty()
