@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,10 +12,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Named groups of runs, each with the uploads that were meant for it and were rejected. The
@@ -23,7 +27,10 @@ import java.util.stream.IntStream;
  */
 public final class BatchTable {
   private static final int MAX_REJECTED = 25_000;
-  private static final int MOST_COPIED_AT_ONCE = 10;
+  private static final int MOST_IDS = 32;
+
+  /** So few that those of a whole batch fit a znode. */
+  private static final long ID_BITS = (1L << 48) - 1;
 
   /** Stands for all that a batch has no room for. No run can have this name, and so mend it. */
   private static final String FURTHER = "further+uploads";
@@ -31,8 +38,44 @@ public final class BatchTable {
   /** A batch at a glance. */
   public record Batch(String name, String created, int runs, int rejected) {}
 
-  /** An upload that was refused, with the first of its problems. */
-  public record Rejected(String run, JsonNode problem, long clock) {
+  /**
+   * An upload that was refused, with the first of its problems.
+   *
+   * @param ids a random one for each time that it was, the latest first. Older versions give none,
+   *     and clients see none
+   */
+  public record Rejected(
+      String run,
+      JsonNode problem,
+      long clock,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> ids) {
+    public Rejected {
+      ids = ids == null ? List.of() : List.copyOf(ids);
+    }
+
+    public Rejected(String run, JsonNode problem, long clock) {
+      this(run, problem, clock, List.of());
+    }
+
+    /** Whether whoever has cleared these has seen each time that it was refused. */
+    public boolean isAmong(Set<Long> cleared) {
+      return !ids.isEmpty() && cleared.containsAll(ids);
+    }
+
+    private boolean isLaterThan(Rejected other) {
+      return !other.ids.isEmpty() && ids.indexOf(other.ids.getFirst()) > 0;
+    }
+
+    /** One without ids gets none, or it would be cleared with the other. */
+    private Rejected after(Rejected earlier) {
+      Stream<Long> all = Stream.concat(ids.stream(), earlier.ids.stream());
+      return ids.isEmpty() ? this : with(all.distinct().limit(MOST_IDS).toList());
+    }
+
+    private Rejected with(List<Long> others) {
+      return new Rejected(run, problem, clock, others);
+    }
+
     /** For one that was accepted, with warnings that the stored run may lack. */
     public static Rejected ofWarnings(String run, List<String> warnings, long clock) {
       ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "warned");
@@ -46,9 +89,11 @@ public final class BatchTable {
   }
 
   private final Znodes znodes;
+  private final TombstoneTable tombstones;
   private final List<CatalogListener> listeners;
 
-  BatchTable(Znodes znodes, List<CatalogListener> listeners) {
+  BatchTable(Znodes znodes, TombstoneTable tombstones, List<CatalogListener> listeners) {
+    this.tombstones = tombstones;
     this.listeners = listeners;
     this.znodes = znodes;
   }
@@ -123,17 +168,19 @@ public final class BatchTable {
         .toList();
   }
 
-  /** Remembers a rejection, so that the run is not silently missing in the morning. */
-  public void reject(String batch, Rejected rejected) throws Unavailable {
-    createIfAbsent(batch);
-    Rejected entry =
-        znodes.countChildren(CatalogPaths.rejected(batch)) < MAX_REJECTED
-            ? rejected
-            : further(rejected.clock());
-    String path = CatalogPaths.rejected(batch) + "/" + entry.run();
-    if (!znodes.commit(znodes.create(path, entry))) {
-      znodes.commit(znodes.set(path, entry, -1));
-    }
+  /**
+   * Remembers a rejection, so that the run is not silently missing in the morning. Returns it as it
+   * is stored.
+   */
+  public Rejected reject(String batch, Rejected rejected) throws Unavailable {
+    long id = UUID.randomUUID().getLeastSignificantBits() & ID_BITS;
+    return put(batch, rejected.with(List.of(id)), true);
+  }
+
+  /** The same, and waits for a copy outside the catalog, so that a rebuilt batch does not pass. */
+  public void rejectAndCopy(String batch, Rejected rejected) throws Unavailable {
+    var copy = SharedRecords.ofRejection(batch, reject(batch, rejected), starts(List.of(batch)));
+    store(new Note(Note.Kind.REJECTION, batch, List.of(), null, null, copy));
   }
 
   private static Rejected further(long clock) {
@@ -143,34 +190,53 @@ public final class BatchTable {
   }
 
   /**
-   * The same, and waits for a copy outside the catalog, so that a rebuilt batch does not pass. That
-   * takes two disks, and a batch with many rejections that are not mended fails by its first ones.
+   * Adds the batch's rejections that only the copy has, and that were not cleared. Their retention
+   * starts anew.
    */
-  public void rejectAndCopy(String batch, Rejected rejected) throws Unavailable {
-    boolean fails =
-        znodes.countChildren(CatalogPaths.rejected(batch)) >= MOST_COPIED_AT_ONCE
-            && names(batch, isMended(runs(batch)).negate()).size() >= MOST_COPIED_AT_ONCE;
-    reject(batch, rejected);
-    if (!fails) {
-      try {
-        for (CatalogListener listener : listeners) {
-          listener.sharedChanged(
-              SharedRecords.ofRejection(batch, rejected, starts(List.of(batch))));
-        }
-      } catch (Unavailable e) {
-        // A copy follows in the background. Only an acknowledgement must wait for it.
-        listeners.forEach(CatalogListener::suitesChanged);
-        if (!rejected.warnings().isEmpty()) {
-          throw e;
-        }
+  void restore(String batch, SharedRecords copy, Set<Long> cleared) throws Unavailable {
+    long now = ClusterClock.read(znodes).as(Long.class);
+    for (Rejected saved : copy.rejected().getOrDefault(batch, List.of())) {
+      if (!saved.isAmong(cleared)) {
+        put(batch, new Rejected(saved.run(), saved.problem(), now, saved.ids()), false);
       }
     }
+    if (copy.started().containsKey(batch)
+        && !copy.rejected().get(batch).stream().allMatch(saved -> saved.isAmong(cleared))) {
+      restoreStart(batch, copy.started().get(batch));
+    }
+  }
+
+  /** Of two under one name the later stays, with the ids of both. */
+  private Rejected put(String batch, Rejected rejected, boolean isNew) throws Unavailable {
+    String parent = CatalogPaths.rejected(batch);
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      createIfAbsent(batch);
+      boolean isFull =
+          znodes.countChildren(parent) >= MAX_REJECTED
+              && znodes.read(parent + "/" + rejected.run()).isEmpty();
+      Rejected entry = isFull ? further(rejected.clock()).with(rejected.ids()) : rejected;
+      String path = parent + "/" + entry.run();
+      Znode found = znodes.read(path).orElse(null);
+      if (found == null) {
+        if (znodes.commit(znodes.create(path, entry))) {
+          return entry;
+        }
+        continue;
+      }
+      Rejected old = found.as(Rejected.class);
+      Rejected both = isNew || entry.isLaterThan(old) ? entry.after(old) : old.after(entry);
+      if (isFull || both.equals(old) || znodes.commit(znodes.set(path, both, found.version()))) {
+        return isFull ? old : both;
+      }
+    }
+    throw Catalog.contended(batch);
   }
 
   /** The rejected uploads, without those that were mended and are among these members. */
   public List<Rejected> rejected(String batch, List<String> members) throws Unavailable {
     return entries(batch, isMended(members).negate()).stream()
         .filter(entry -> entry.warnings().isEmpty())
+        .map(entry -> entry.with(List.of()))
         .toList();
   }
 
@@ -188,10 +254,7 @@ public final class BatchTable {
   }
 
   private List<Rejected> entries(String batch, Predicate<String> wanted) throws Unavailable {
-    String parent = CatalogPaths.rejected(batch);
-    List<String> paths = names(batch, wanted).stream().map(run -> parent + "/" + run).toList();
-    return znodes.readAll(paths).stream()
-        .flatMap(Optional::stream)
+    return rejections(batch, names(batch, wanted)).stream()
         .map(znode -> znode.as(Rejected.class))
         .toList();
   }
@@ -202,6 +265,13 @@ public final class BatchTable {
 
   private static Predicate<String> isMended(List<String> members) {
     return new HashSet<>(members)::contains;
+  }
+
+  private List<Znode> rejections(String batch, List<String> names) throws Unavailable {
+    String parent = CatalogPaths.rejected(batch);
+    return znodes.readAll(names.stream().map(run -> parent + "/" + run).toList()).stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   public boolean has(String batch, String run) throws Unavailable {
@@ -235,9 +305,51 @@ public final class BatchTable {
 
   /** Forgets each, unless it has happened again since it had that version. */
   public void forgetRejections(String batch, Map<String, Integer> versions) throws Unavailable {
-    for (var rejection : versions.entrySet()) {
-      String path = CatalogPaths.rejected(batch) + "/" + rejection.getKey();
-      znodes.commit(znodes.delete(path, rejection.getValue()));
+    List<Znode> mended =
+        rejections(batch, List.copyOf(versions.keySet())).stream()
+            .filter(found -> versions.get(found.as(Rejected.class).run()) == found.version())
+            .toList();
+    if (!mended.isEmpty()) {
+      clear(batch, mended);
+    }
+  }
+
+  /** Deletes its rejections, and then the batch if it has no runs. */
+  public void delete(String batch) throws Unavailable {
+    tombstones.addBatch(batch);
+    clear(batch, rejections(batch, znodes.children(CatalogPaths.rejected(batch))));
+    removeIfEmpty(batch);
+  }
+
+  /**
+   * They go last, so that a call which is repeated finds them again if their note was not stored.
+   */
+  private void clear(String batch, List<Znode> found) throws Unavailable {
+    List<Long> ids = found.stream().flatMap(one -> one.as(Rejected.class).ids().stream()).toList();
+    tombstones.clearRejections(batch, ids);
+    store(Note.of(Note.Kind.BATCH_CLEARED, batch, ids));
+    remove(batch, found);
+  }
+
+  /** Those that were cleared in a history which the catalog has lost. */
+  void removeRejections(String batch, Set<Long> cleared) throws Unavailable {
+    remove(
+        batch,
+        rejections(batch, znodes.children(CatalogPaths.rejected(batch))).stream()
+            .filter(found -> found.as(Rejected.class).isAmong(cleared))
+            .toList());
+  }
+
+  private void remove(String batch, List<Znode> found) throws Unavailable {
+    for (Znode one : found) {
+      String path = CatalogPaths.rejected(batch) + "/" + one.as(Rejected.class).run();
+      znodes.commit(znodes.delete(path, one.version()));
+    }
+  }
+
+  private void store(Note note) throws Unavailable {
+    for (CatalogListener listener : listeners) {
+      listener.noted(note, List.of());
     }
   }
 
@@ -248,9 +360,13 @@ public final class BatchTable {
         znodes.commit(znodes.delete(CatalogPaths.rejected(batch) + "/" + rejected.run(), -1));
       }
     }
-    if (read(batch).filter(found -> found.runs() + found.rejected() == 0).isPresent()) {
-      znodes.commit(paths(batch).reversed().stream().map(p -> znodes.delete(p, -1)).toList());
-    }
+    removeIfEmpty(batch);
+  }
+
+  /** Whether it was there, and has gone. */
+  boolean removeIfEmpty(String batch) throws Unavailable {
+    return read(batch).filter(found -> found.runs() + found.rejected() == 0).isPresent()
+        && znodes.commit(paths(batch).reversed().stream().map(p -> znodes.delete(p, -1)).toList());
   }
 
   /** Gives a batch that a rebuild has made anew the time at which it really began. */

@@ -42,7 +42,7 @@ public final class Catalog {
     runs = new RunTable(znodes, checks, tombstones, listeners);
     queues = new QueueTable(znodes);
     suites = new SuiteTable(znodes, listeners);
-    batches = new BatchTable(znodes, listeners);
+    batches = new BatchTable(znodes, tombstones, listeners);
   }
 
   /** Lays out a new catalog if there is none, and returns the id that tells it from any other. */
@@ -65,6 +65,7 @@ public final class Catalog {
     layOut(CatalogPaths.ANNOTATIONS, CatalogPaths.annotationShards());
     layOut(CatalogPaths.MARKS, CatalogPaths.markShards());
     layOut(CatalogPaths.DOOMED, List.of());
+    layOut(CatalogPaths.DELETING, List.of());
     layOut(CatalogPaths.CHECKPOINTS, List.of());
     layOut(CatalogPaths.ISSUES, List.of());
     layOut(CatalogPaths.PREDECESSORS, List.of());
@@ -126,7 +127,7 @@ public final class Catalog {
       catchUp();
       RunEntry run = runs.read(name);
       deleted = run.exists() ? run : deleted; // An attempt may succeed, and its reply be lost.
-      if (!run.exists() || runs.delete(run)) {
+      if (!run.exists() || runs.deleteForClient(run)) {
         return Optional.ofNullable(deleted);
       }
     }
@@ -226,6 +227,10 @@ public final class Catalog {
 
   public CatalogArchive archive() {
     return new CatalogArchive(this);
+  }
+
+  public NoteArchive notes() {
+    return new NoteArchive(this);
   }
 
   public ClusterClock clock() {

@@ -110,19 +110,8 @@ public final class CatalogArchive {
     restoreSuites(shared.suites());
 
     catalog.issues().restore(shared.issues());
-    long now = catalog.clock().now();
-    for (var batch : shared.rejected().entrySet()) {
-      var known =
-          catalog.batches().entries(batch.getKey()).stream()
-              .map(BatchTable.Rejected::run)
-              .collect(Collectors.toSet());
-      for (BatchTable.Rejected upload : batch.getValue()) {
-        if (!known.contains(upload.run())) {
-          catalog
-              .batches()
-              .reject(batch.getKey(), new BatchTable.Rejected(upload.run(), upload.problem(), now));
-        }
-      }
+    for (String batch : shared.rejected().keySet()) {
+      catalog.batches().restore(batch, shared, catalog.tombstones().clearedRejections(batch));
     }
     catalog.bindings().restore(shared.bindings());
     for (var batch : shared.started().entrySet()) {
@@ -171,13 +160,12 @@ public final class CatalogArchive {
     // The manifest may have read another clock than this one, so retention starts anew.
     long clock = catalog.clock().now();
     RunRecord record = run.exists() ? run.record() : manifest.record().withClock(clock);
-    if (run.exists() && lacksRenewal(record, manifest)) {
+    if (run.exists()
+        && (lacksRenewal(record, manifest)
+            || new RecordMerger(record, manifest.record()).lacksAcknowledgement())) {
       record = record.renewed(clock, null);
     }
-    for (String batch : manifest.record().batches()) {
-      record = record.hasJoined(batch) ? record : record.renewed(clock, batch);
-    }
-    record = record.with(record.annotations().restoredFrom(manifest.record().annotations()));
+    record = new RecordMerger(record, manifest.record()).merged(clock);
     boolean grows = !run.exists() || !record.equals(run.record());
     RunTransaction change = catalog.change(run).put(record).withoutNotice();
     List<CheckId> ids =
@@ -218,11 +206,17 @@ public final class CatalogArchive {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       catalog.catchUp();
       RunEntry run = catalog.runs().read(saved.run());
-      if (!run.exists()
-          || !lacksRenewal(run.record(), saved)
+      if (!run.exists() || !run.record().trace().equals(saved.record().trace())) {
+        return;
+      }
+      // Tags and batches wait for a rebuild, and so do the tokens that tell their order.
+      var merger = new RecordMerger(run.record(), saved.record());
+      boolean lacksToken = merger.lacksOnlyAcknowledgement();
+      RunRecord record = lacksToken ? run.record().with(merger.acknowledgements()) : run.record();
+      if (!lacksToken && !lacksRenewal(record, saved)
           || catalog
               .change(run)
-              .put(run.record().renewed(catalog.clock().now(), null))
+              .put(record.renewed(catalog.clock().now(), null))
               .withoutNotice()
               .commit()) {
         return;

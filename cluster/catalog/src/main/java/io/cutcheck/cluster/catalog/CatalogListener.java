@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Unavailable;
+import java.util.List;
 
 /**
  * Hears of this node's own writes, so that the store can keep its copies of the records current.
@@ -11,6 +12,14 @@ public interface CatalogListener {
 
   /** The run's checks or replicas may have changed. It must not block. */
   void checksChanged(String run);
+
+  /**
+   * A call is about to be answered. The writer waits until its note is stored, and fails if it
+   * can't be.
+   *
+   * @param near the nodes that have or had the run
+   */
+  void noted(Note note, List<String> near) throws Unavailable;
 
   /**
    * A suite, an issue or a binding may have changed. The writer waits for this, and fails if it

@@ -30,6 +30,7 @@ final class CatalogPaths {
   static final String ANNOTATIONS = "/annotations";
   static final String MARKS = "/marks";
   static final String DOOMED = "/doomed";
+  static final String DELETING = "/deleting";
   static final String ISSUES = "/issues";
   static final String PREDECESSORS = "/predecessors";
 
@@ -91,6 +92,10 @@ final class CatalogPaths {
 
   static String doomed(String run) {
     return DOOMED + "/" + run;
+  }
+
+  static String deleting(String key) {
+    return DELETING + "/" + key;
   }
 
   static List<String> markShards() {

@@ -70,6 +70,10 @@ public record RunAnnotations(
         || pinChanges == other.pinChanges && pinned && !other.pinned;
   }
 
+  boolean canRecallMoreBatches() {
+    return leftBatches.size() < MOST_LEFT_BATCHES;
+  }
+
   RunAnnotations leaving(String batch) {
     var left =
         Stream.concat(Stream.of(batch), leftBatches.stream()).distinct().limit(MOST_LEFT_BATCHES);

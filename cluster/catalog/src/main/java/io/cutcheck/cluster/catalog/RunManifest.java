@@ -83,6 +83,7 @@ public record RunManifest(
         && !deletedBefore.contains(other.record.nonce())
         && record.annotations().isCoveredBy(other.record.annotations())
         && record.batches().stream().allMatch(other.record::hasJoined)
+        && !new RecordMerger(other.record, record).lacksCalls()
         && checks.keySet().stream().allMatch(name -> hasAsMuch(other, name));
   }
 
@@ -93,7 +94,8 @@ public record RunManifest(
   public boolean mayBeRenewedSince(RunManifest other) {
     return record.trace().equals(other.record.trace())
         && (record.clock() > other.record.clock()
-            || catalog != null && other.catalog != null && !catalog.equals(other.catalog));
+            || catalog != null && other.catalog != null && !catalog.equals(other.catalog)
+            || new RecordMerger(other.record, record).lacksOnlyAcknowledgement());
   }
 
   /** Whether it has pinned the same logs, and the record does not know of that. */

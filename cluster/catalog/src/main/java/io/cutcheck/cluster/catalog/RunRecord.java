@@ -3,6 +3,8 @@ package io.cutcheck.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutcheck.cluster.common.Blob;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
  * @param uploaded the time of day, for people only
  * @param clock the {@link ClusterClock} at the last acknowledgement, for retention
  * @param nonce lets an uploader recognise its own record after a lost reply
+ * @param acks null if an older version, which keeps none, has written the record
  */
 public record RunRecord(
     Blob trace,
@@ -26,7 +29,8 @@ public record RunRecord(
     String uploaded,
     long clock,
     long nonce,
-    RunAnnotations annotations) {
+    RunAnnotations annotations,
+    Acknowledgements acks) {
   public RunRecord {
     annotations = annotations == null ? RunAnnotations.NONE : annotations;
     replicas = List.copyOf(replicas);
@@ -55,7 +59,8 @@ public record RunRecord(
         uploaded,
         clock,
         nonce,
-        RunAnnotations.NONE);
+        RunAnnotations.NONE,
+        Acknowledgements.FIRST);
   }
 
   public RunRecord with(RunAnnotations changed) {
@@ -70,7 +75,8 @@ public record RunRecord(
         uploaded,
         clock,
         nonce,
-        changed);
+        changed,
+        acks);
   }
 
   public RunRecord without(String batch) {
@@ -86,7 +92,8 @@ public record RunRecord(
         uploaded,
         clock,
         nonce,
-        annotations.leaving(batch));
+        annotations.leaving(batch),
+        acks);
   }
 
   /** Whether it is in the batch, or was until that was deleted. */
@@ -106,7 +113,8 @@ public record RunRecord(
         uploaded,
         clock,
         nonce,
-        annotations);
+        annotations,
+        acks);
   }
 
   public RunRecord withNonce(long other) {
@@ -121,7 +129,8 @@ public record RunRecord(
         uploaded,
         clock,
         other,
-        annotations);
+        annotations,
+        acks);
   }
 
   RunRecord withClock(long time) {
@@ -136,7 +145,8 @@ public record RunRecord(
         uploaded,
         time,
         nonce,
-        annotations);
+        annotations,
+        acks);
   }
 
   /** Acknowledged once more: retention starts anew, and the batch, unless null, is joined. */
@@ -154,6 +164,59 @@ public record RunRecord(
         uploaded,
         latest,
         nonce,
-        annotations);
+        annotations,
+        acks);
+  }
+
+  /** Acknowledged by one more call, for which the random token stands. */
+  public RunRecord acknowledged(long token) {
+    if (acks == null) {
+      return with(new Acknowledgements(token, List.of(token), null, null));
+    }
+    var tokens = Stream.concat(Stream.of(token), acks.tokens().stream()).toList();
+    return with(new Acknowledgements(origin(), tokens, acks.tags(), acks.batches()));
+  }
+
+  /** {@link #renewed}, and with these tags too, by the call that was last {@link #acknowledged}. */
+  public RunRecord uploadedAgain(long now, String batch, Map<String, String> tags) {
+    RunRecord record = renewed(now, batch).with(annotations.withTags(tags));
+    var tagged = new TreeMap<>(acks.tags());
+    var joined = new TreeMap<>(acks.batches());
+    tags.keySet().forEach(key -> tagged.put(key, identity()));
+    joined.keySet().removeIf(name -> !hasJoined(name));
+    Stream.ofNullable(batch).forEach(name -> joined.put(name, identity()));
+    return record.with(new Acknowledgements(acks.origin(), acks.tokens(), tagged, joined));
+  }
+
+  /** What stands for the last call that has acknowledged the run. */
+  long identity() {
+    return acks == null || acks.tokens().isEmpty() ? nonce : acks.tokens().getFirst();
+  }
+
+  /** The same for all such calls that the record knows of, the latest first. */
+  List<Long> identities() {
+    return acks == null
+        ? List.of(nonce)
+        : Stream.concat(acks.tokens().stream(), Stream.of(nonce, origin())).distinct().toList();
+  }
+
+  long origin() {
+    return acks.origin() == null ? nonce : acks.origin();
+  }
+
+  RunRecord with(Acknowledgements changed) {
+    return new RunRecord(
+        trace,
+        replicas,
+        batches,
+        processes,
+        events,
+        memoryBytes,
+        sealed,
+        uploaded,
+        clock,
+        nonce,
+        annotations,
+        changed);
   }
 }

@@ -163,6 +163,24 @@ public final class RunTable {
    * record: from then on there is no such run, and any node may clear away what is left.
    */
   public boolean delete(RunEntry run) throws Unavailable {
+    return delete(run, List.of(tombstoneOf(run)));
+  }
+
+  /** The same, for a client, who is answered after {@link NoteArchive#awaitDeletionsOf}. */
+  public boolean deleteForClient(RunEntry run) throws Unavailable {
+    return delete(run, List.of(tombstoneOf(run), NoteArchive.owe(znodes, run)));
+  }
+
+  /** The same, for a deletion that was {@linkplain TombstoneTable#recall recalled}. */
+  boolean deleteAgain(RunEntry run) throws Unavailable {
+    return delete(run, List.of());
+  }
+
+  private ZnodeOp tombstoneOf(RunEntry run) throws Unavailable {
+    return tombstones.add(run.name(), List.of(run.record().nonce()));
+  }
+
+  private boolean delete(RunEntry run, List<ZnodeOp> evidence) throws Unavailable {
     ProtocolLog.released(run.name());
     String shard = CatalogPaths.shardOf(run.name());
     List<CheckEntry> all = checks.of(run.name());
@@ -177,7 +195,7 @@ public final class RunTable {
     } else {
       operations.addAll(records.doom(run));
     }
-    operations.add(tombstones.add(run.name(), List.of(run.record().nonce())));
+    operations.addAll(evidence);
     // Versions start again with a new run of this name, so they can't tell the two apart.
     operations.add(znodes.set(shard, null, -1));
     boolean deleted = znodes.commit(operations);

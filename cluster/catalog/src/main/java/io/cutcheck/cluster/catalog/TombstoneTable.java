@@ -4,6 +4,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -15,6 +16,12 @@ import java.util.stream.Stream;
 public final class TombstoneTable {
   private static final int MOST_NONCES = 100;
   private static final String BATCH = "batch,";
+
+  /** What {@link Note}s name lies under keys of its own, which older nodes don't read. */
+  private static final String SEEN = "seen,";
+
+  private static final int MOST_SEEN_OF_A_RUN = 1000;
+  private static final int MOST_SEEN_OF_A_BATCH = 30_000;
 
   /**
    * @param nonces tell the runs of this name apart, the latest first
@@ -33,18 +40,46 @@ public final class TombstoneTable {
 
   /** Whether this very run was deleted, and not just another of its name. */
   public boolean contains(RunManifest manifest) throws Unavailable {
-    return nonces(manifest.run()).contains(manifest.record().nonce());
+    return contains(manifest.run(), manifest.record());
   }
 
-  /** Puts back the deletions that the manifest knows of. */
+  /** A recalled deletion is of another history, so it spares a run that was acknowledged since. */
+  public boolean contains(String run, RunRecord record) throws Unavailable {
+    return nonces(run).contains(record.nonce()) || nonces(SEEN + run).contains(record.identity());
+  }
+
+  /** Puts back the deletions that the manifest knows of, but for those that a note tells better. */
   public void restore(RunManifest manifest) throws Unavailable {
-    for (int attempt = 0;
-        !nonces(manifest.run()).containsAll(manifest.deletedBefore());
-        attempt++) {
+    var deleted = new ArrayList<>(manifest.deletedBefore());
+    if (!deleted.isEmpty()) {
+      deleted.removeAll(nonces(SEEN + manifest.run()));
+      addAll(manifest.run(), deleted, MOST_NONCES);
+    }
+  }
+
+  /** Puts back a deletion that had seen these {@linkplain RunRecord#identities identities}. */
+  void recall(String run, List<Long> identities) throws Unavailable {
+    addAll(SEEN + run, identities, MOST_SEEN_OF_A_RUN);
+  }
+
+  /** Records that the rejections with these ids are deleted or mended. */
+  void clearRejections(String batch, List<Long> ids) throws Unavailable {
+    addAll(SEEN + BATCH + batch, ids, MOST_SEEN_OF_A_BATCH);
+  }
+
+  public Set<Long> clearedRejections(String batch) throws Unavailable {
+    return Set.copyOf(nonces(SEEN + BATCH + batch));
+  }
+
+  private void addAll(String key, List<Long> ids, int most) throws Unavailable {
+    // The last are the latest, where notes are read in the order of their clocks.
+    List<Long> kept = ids.stream().distinct().toList();
+    kept = kept.subList(Math.max(0, kept.size() - most), kept.size());
+    for (int attempt = 0; !Set.copyOf(nonces(key)).containsAll(kept); attempt++) {
       if (attempt == Catalog.ATTEMPTS) {
-        throw Catalog.contended(manifest.run());
+        throw Catalog.contended(key);
       }
-      znodes.commit(add(manifest.run(), manifest.deletedBefore()));
+      znodes.commit(add(key, kept, most));
     }
   }
 
@@ -58,7 +93,7 @@ public final class TombstoneTable {
 
   /** Whether any run of this name was deleted. */
   public boolean containsName(String run) throws Unavailable {
-    return znodes.read(CatalogPaths.tombstone(run)).isPresent();
+    return has(run) || has(SEEN + run);
   }
 
   /** Records that a client deletes the batch. No run can have the name under which that is kept. */
@@ -72,7 +107,11 @@ public final class TombstoneTable {
 
   /** Whether any batch of this name was deleted. */
   public boolean containsBatch(String batch) throws Unavailable {
-    return containsName(BATCH + batch);
+    return has(BATCH + batch);
+  }
+
+  private boolean has(String key) throws Unavailable {
+    return znodes.read(CatalogPaths.tombstone(key)).isPresent();
   }
 
   /** Forgets the tombstones from before that time, in the next of the table's shards. */
@@ -95,14 +134,17 @@ public final class TombstoneTable {
 
   /** The step of a transaction that records these deletions. */
   ZnodeOp add(String run, List<Long> nonces) throws Unavailable {
+    return add(run, nonces, MOST_NONCES);
+  }
+
+  private ZnodeOp add(String run, List<Long> nonces, int most) throws Unavailable {
     String path = CatalogPaths.tombstone(run);
     Optional<Znode> old = znodes.read(path);
     Stream<Long> earlier =
         old.stream().flatMap(znode -> znode.as(Tombstone.class).nonces().stream());
     var tombstone =
         new Tombstone(
-            Stream.concat(nonces.stream(), earlier).distinct().limit(MOST_NONCES).toList(),
-            clock.now());
+            Stream.concat(nonces.stream(), earlier).distinct().limit(most).toList(), clock.now());
     return old.isEmpty()
         ? znodes.create(path, tombstone)
         : znodes.set(path, tombstone, old.get().version());

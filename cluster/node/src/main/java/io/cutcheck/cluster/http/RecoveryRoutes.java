@@ -17,6 +17,7 @@ public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, Scratc
     // Outside /v1, which a node does not serve until it has its catalog.
     routes.add("POST", "/admin/rebuild", Role.ADMIN, this::rebuild);
     PeerRoutes.add(routes, rebuilder.endpoint());
+    PeerRoutes.add(routes, rebuilder.notesEndpoint());
   }
 
   private void backUp(HttpCall call) throws IOException {

@@ -134,7 +134,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
     call.replyEmpty();
   }
 
-  private void pin(HttpCall call, boolean pinned) throws IOException {
+  private void pin(HttpCall call, boolean pinned) throws IOException, InterruptedException {
     String run = lookup.run(call).name();
     if (!call.change(CallIntent.pin(run, pinned), () -> housekeeping.setPinned(run, pinned))) {
       throw HttpProblem.notFound("run " + call.name("run"));

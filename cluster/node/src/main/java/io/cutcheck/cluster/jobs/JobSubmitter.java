@@ -184,6 +184,7 @@ public final class JobSubmitter {
       }
       Optional<CheckEntry> check = catalog.checks().read(id);
       if (!needsJob(check)) {
+        awaitCopy(run, id, check, question);
         return Optional.of(id);
       }
       RunTransaction change = catalog.change(run);
@@ -191,10 +192,25 @@ public final class JobSubmitter {
         requireRoom(change, run, question);
       }
       if (enqueue(change, run, id, check, question)) {
+        awaitCopy(run, id, check, question);
         return Optional.of(id);
       }
     }
     throw Catalog.contended(name);
+  }
+
+  /** Also if it was asked already, by a call that may have failed at this very point. */
+  private void awaitCopy(RunEntry run, CheckId id, Optional<CheckEntry> before, String question)
+      throws Unavailable {
+    CheckRecord old = before.map(CheckEntry::record).orElse(null);
+    if (old != null && old.isFinal()) {
+      return;
+    }
+    if (old == null || !old.isResumable() && Integer.valueOf(0).equals(old.turns())) {
+      catalog.notes().awaitQuery(run, id, question);
+    } else {
+      catalog.archive().awaitManifests(List.of(run.name())); // A note can't tell of a resumption.
+    }
   }
 
   /** Short questions that are far from any limit don't wait for each other. */

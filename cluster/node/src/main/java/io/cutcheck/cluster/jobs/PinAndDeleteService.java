@@ -32,19 +32,10 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   }
 
   /** False if there is no such run. */
-  public boolean setPinned(String name, boolean pinned) throws IOException {
+  public boolean setPinned(String name, boolean pinned) throws IOException, InterruptedException {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
-      if (!run.exists()
-          || catalog
-              .change(run)
-              .put(
-                  run.record()
-                      .with(
-                          run.record()
-                              .annotations()
-                              .withPinned(pinned, store.knowledgeOf(run).pinChanges())))
-              .commit()) {
+      if (!run.exists() || catalog.change(run).put(store.preparePin(run, pinned)).commit()) {
         return run.exists();
       }
     }
@@ -63,8 +54,9 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    catalog.tombstones().addBatch(batch);
-    catalog.batches().expire(batch, Long.MAX_VALUE);
+    // An earlier attempt may have deleted runs, and failed before their notes were stored.
+    catalog.notes().awaitDeletions();
+    catalog.batches().delete(batch);
     if (catalog.batches().read(batch).isEmpty()) {
       catalog.bindings().remove(batch);
     }
@@ -105,8 +97,12 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
             .guarded(
                 arrival,
                 CallIntent.removeFromBatch(batch, name, true),
-                () -> catalog.runs().delete(run))) {
-          store.collectGarbage(run);
+                () -> catalog.runs().deleteForClient(run))) {
+          try {
+            catalog.notes().awaitDeletionsOf(name);
+          } finally {
+            store.collectGarbage(run);
+          }
           return Fate.DELETED;
         }
       }

@@ -145,8 +145,8 @@ public record UploadRecorder(
 
   private boolean renew(RunEntry run, RunRecord confirmed, UploadRequest upload)
       throws IOException {
-    RunRecord record = confirmed.renewed(catalog.clock().now(), upload.batch());
-    record = record.with(record.annotations().withTags(upload.tags()));
+    RunRecord record =
+        confirmed.uploadedAgain(catalog.clock().now(), upload.batch(), upload.tags());
     if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {
       throw new Unavailable(run.name() + " has " + MOST_TAGS_A_RUN + " tags already");
     }

@@ -2,11 +2,13 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.BackupFilter;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,11 +19,12 @@ import java.util.stream.Stream;
 
 /**
  * Restores the catalog from what the store holds, while the cluster runs. The node that is asked
- * leads all nodes through the same steps, best evidence first. A rebuild only adds records, so it
- * is safe on a healthy cluster and can be repeated.
+ * leads all nodes through the same steps, best evidence first. A rebuild only makes acknowledged
+ * calls again, so it is safe on a healthy cluster and can be repeated.
  */
 public final class CatalogRebuilder {
   private static final String PATH = "/peer/rebuild";
+  private static final String NOTES_PATH = "/peer/rebuild-notes";
   private static final Duration LONGEST_STEP = Duration.ofHours(6);
   private static final int NODES_AT_ONCE = 32;
   private static final int RUNS_AT_ONCE = 8;
@@ -59,6 +62,11 @@ public final class CatalogRebuilder {
     return PeerEndpoint.post(PATH, call -> takeStep(call.json(Step.class, 100)));
   }
 
+  /** Apart from the other steps, so that a node of an older version can say that it has none. */
+  public PeerEndpoint notesEndpoint() {
+    return PeerEndpoint.post(NOTES_PATH, call -> importNotes(call.json(Note.Kind.class, 100)));
+  }
+
   /**
    * The backup, if there is one, supplies what no manifest has. If something can't be read, no
    * weaker evidence takes its place, and nodes that await the rebuild go on waiting.
@@ -71,7 +79,14 @@ public final class CatalogRebuilder {
     source.beginRebuild(force);
     List<Member> nodes = source.isShared() ? List.of(peers.self()) : peers.all();
     RebuildReport report =
-        onEach(nodes, Step.MANIFESTS_IN_USE).plus(onEach(nodes, Step.MANIFESTS_SET_ASIDE));
+        notesOnEach(nodes, Note.Kind.RUN_DELETED)
+            .plus(notesOnEach(nodes, Note.Kind.BATCH_CLEARED))
+            .plus(onEach(nodes, Step.MANIFESTS_IN_USE))
+            .plus(onEach(nodes, Step.MANIFESTS_SET_ASIDE))
+            .plus(notesOnEach(nodes, Note.Kind.REJECTION))
+            .plus(notesOnEach(nodes, Note.Kind.QUERY))
+            // Once more, for the batches that their last runs have left since.
+            .plus(notesOnEach(nodes, Note.Kind.BATCH_CLEARED));
     if (backup.isPresent() && (force || report.failures() == 0)) {
       report = report.plus(fromBackup(backup.get()));
     }
@@ -117,6 +132,40 @@ public final class CatalogRebuilder {
                     peers.isSelf(node.id())
                         ? takeStep(step)
                         : peers.post(node, PATH, step, RebuildReport.class, LONGEST_STEP)));
+  }
+
+  private RebuildReport notesOnEach(List<Member> nodes, Note.Kind kind) {
+    return all(
+        nodes.stream(), NODES_AT_ONCE, node -> attempt(node.id(), () -> notesOn(node, kind)));
+  }
+
+  private RebuildReport notesOn(Member node, Note.Kind kind) throws IOException {
+    if (peers.isSelf(node.id())) {
+      return importNotes(kind);
+    }
+    try {
+      return peers.post(node, NOTES_PATH, kind, RebuildReport.class, LONGEST_STEP);
+    } catch (IOException e) {
+      if (Transport.ErrorReply.isUnknownCall(e)) {
+        return RebuildReport.NOTHING;
+      }
+      throw e;
+    }
+  }
+
+  private RebuildReport importNotes(Note.Kind kind) throws IOException {
+    catalog.catchUp();
+    StoredNotes notes = source.notes();
+    return all(
+        notes.names(kind).stream(),
+        RUNS_AT_ONCE,
+        name ->
+            attempt(
+                name,
+                () -> {
+                  catalog.notes().restore(kind, name, notes.of(kind, name), peers.self().id());
+                  return RebuildReport.NOTHING;
+                }));
   }
 
   private RebuildReport takeStep(Step step) throws IOException {

@@ -114,6 +114,11 @@ record DiskRebuildSource(
   }
 
   @Override
+  public StoredNotes notes() {
+    return disk.notes();
+  }
+
+  @Override
   public void finishRebuild() throws IOException {
     for (String id : disk.replicas().catalogIds()) {
       if (!catalog.succeeds(id)) {

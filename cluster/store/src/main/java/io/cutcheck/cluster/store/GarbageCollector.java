@@ -148,7 +148,7 @@ final class GarbageCollector {
     manifests.read(run).ifPresent(stored::add);
     stored.addAll(setAside.manifests(run));
     catalog.catchUp();
-    return rule.knowledge(run, stored);
+    return rule.knowledge(run, stored).and(disk.notes().knowledgeOf(catalog.runs().read(run)));
   }
 
   /** Lets go of what was set aside, once it is deleted, back in the catalog, or past retention. */
@@ -163,6 +163,9 @@ final class GarbageCollector {
       }
     }
     disk.sweepUnacknowledged();
+    if (replicas.belongsTo(catalog)) {
+      disk.notes().sweep(catalog, retention);
+    }
   }
 
   private void sweepSetAside(String run, RetentionPolicy retention) throws IOException {

@@ -182,6 +182,18 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     store(shared);
   }
 
+  @Override
+  public void write(StoredNotes.Dated note, List<String> near)
+      throws IOException, InterruptedException {
+    new NoteReplicator(peers, disk.notes(), tasks).write(note, near);
+  }
+
+  /** Stores it on this node, and says so. */
+  boolean accept(StoredNotes.Dated note) throws IOException {
+    disk.notes().add(note);
+    return true;
+  }
+
   /** False if this node's files belong to another catalog. */
   private boolean store(SharedRecords shared) throws IOException {
     boolean ours = disk.replicas().belongsTo(catalog);

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.catalog.CatalogListener;
+import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -11,6 +12,7 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +32,9 @@ public final class ManifestUpdater implements CatalogListener {
     void write(RunManifest manifest) throws IOException, InterruptedException;
 
     void write(SharedRecords shared) throws IOException;
+
+    /** Returns once it would survive the catalog and any one machine. */
+    void write(StoredNotes.Dated note, List<String> near) throws IOException, InterruptedException;
 
     /** Returns once this change would survive the catalog and any one machine. */
     void replicate(SharedRecords change) throws IOException;
@@ -94,6 +99,19 @@ public final class ManifestUpdater implements CatalogListener {
   public void checksChanged(String run) {
     if (waiting.add(run)) {
       queue.add(run);
+    }
+  }
+
+  @Override
+  public void noted(Note note, List<String> near) throws Unavailable {
+    try {
+      destination.write(StoredNotes.Dated.now(note, catalog), near);
+    } catch (IOException | InterruptedException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw new Unavailable(
+          "can't store a note of this call on " + note.name() + ": " + e.getMessage(), e);
     }
   }
 

@@ -10,6 +10,7 @@ record NodeDisk(
     ManifestFolder manifests,
     SetAsideFolder setAside,
     UnacknowledgedFolder unacknowledged,
+    StoredNotes notes,
     Path sharedRecords) {
   static NodeDisk open(Path store, ScratchFolder scratch, Clock clock) throws IOException {
     var replicas = new LocalReplicas(store, scratch.activity(), clock);
@@ -21,6 +22,7 @@ record NodeDisk(
         manifests,
         new SetAsideFolder(store, replicas, scratch),
         unacknowledged,
+        new StoredNotes(new NoteFolder(store)),
         store.resolve("shared-records"));
   }
 

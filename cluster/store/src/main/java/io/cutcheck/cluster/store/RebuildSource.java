@@ -47,6 +47,8 @@ public interface RebuildSource {
 
   Optional<SharedRecords> sharedRecords() throws IOException;
 
+  StoredNotes notes();
+
   /** Declares that the files belong to the present catalog from now on. */
   void finishRebuild() throws IOException;
 }

@@ -49,6 +49,9 @@ record ReplicaEndpoints(
                 call.number("change", 0) == 0
                     ? manifests.refreshShared()
                     : manifests.addShared(call.json(SharedRecords.class, MOST_MANIFEST_BYTES))),
+        PeerEndpoint.post(
+            NoteReplicator.PATH,
+            call -> manifests.accept(call.json(StoredNotes.Dated.class, MOST_MANIFEST_BYTES))),
         PeerEndpoint.post(ManifestReplicator.RECALL_PATH, _ -> manifests.recallOwnSuites()),
         PeerEndpoint.post(
             ManifestReplicator.KNOWLEDGE_PATH + "{run}",

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -103,6 +104,11 @@ public final class ReplicatedStore implements RunStore {
           file,
           file.resolveSibling(file.getFileName() + ".foreign"),
           StandardCopyOption.REPLACE_EXISTING);
+    }
+    if ((vacant || disk.runCount() == 0)
+        && disk.isForeignTo(catalog)
+        && catalog.runs().count() > 0) {
+      folders.notes().forget(Note.Kind.REJECTION); // The others can't hit this cluster's runs.
     }
     if (vacant) {
       disk.mark(catalog.id());
@@ -239,6 +245,24 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public RunRecord preparePin(RunEntry run, boolean pinned)
+      throws IOException, InterruptedException {
+    StoredKnowledge known = knowledgeOf(run);
+    if (pinned && known.deleted()) {
+      try {
+        secure(run, run.record().trace(), false);
+      } catch (Unavailable e) {
+        throw new Unavailable(
+            run.name()
+                + " was deleted since the state that the catalog was restored to, and its logs"
+                + " can't be confirmed; upload them again",
+            e);
+      }
+    }
+    return known.withPin(run.record(), pinned, tasks.random());
+  }
+
+  @Override
   public Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException {
     try (HashedFile spool = scratch.spool(new ByteArrayInputStream(bytes), bytes.length)) {
       disk.keep(run.name(), spool);
@@ -271,9 +295,12 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public void delete(String name) throws IOException {
-    if (catalog.deleteRun(name).orElse(null) instanceof RunEntry run) {
-      LOG.info("{} is deleted", name);
-      collectGarbage(run);
+    Optional<RunEntry> deleted = catalog.deleteRun(name);
+    deleted.ifPresent(_ -> LOG.info("{} is deleted", name));
+    try {
+      catalog.notes().awaitDeletionsOf(name);
+    } finally {
+      deleted.ifPresent(this::collectGarbage); // A full disk needs that most.
     }
   }
 

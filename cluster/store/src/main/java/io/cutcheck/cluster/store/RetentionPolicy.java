@@ -52,7 +52,8 @@ public final class RetentionPolicy {
   private void advance() throws IOException {
     catalog.clock().advance(tick);
     long now = catalog.clock().now();
-    if (now != tombstonesSweptAt) {
+    boolean hasTicked = now != tombstonesSweptAt;
+    if (hasTicked) {
       tombstonesSweptAt = now;
       catalog.tombstones().expireSome(cutoff(now, 1));
       // Files of a late upload may be set aside for the retention time, and then some.
@@ -65,6 +66,9 @@ public final class RetentionPolicy {
         catalog.batches().expire(batch, cutoff(now, 1));
       }
       catalog.bindings().expire(cutoff(now, 1));
+    }
+    if (hasTicked) {
+      catalog.notes().awaitDeletions(); // Those whose calls have failed.
     }
   }
 

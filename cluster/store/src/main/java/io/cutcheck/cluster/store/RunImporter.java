@@ -43,7 +43,9 @@ public final class RunImporter {
       if (catalog.tombstones().contains(manifest)) {
         return done;
       }
-      if (run.exists() && manifest.deletedBefore().contains(run.record().nonce())) {
+      if (run.exists()
+          && manifest.deletedBefore().contains(run.record().nonce())
+          && catalog.tombstones().contains(name, run.record())) {
         catalog.runs().delete(run); // It came from a backup or a stale disk, and was deleted since.
         failures++;
         continue;

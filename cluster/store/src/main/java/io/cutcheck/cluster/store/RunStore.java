@@ -43,6 +43,13 @@ public interface RunStore extends StoredKnowledge.Source {
   RunRecord confirmTrace(RunEntry run, HashedFile uploaded)
       throws IOException, InterruptedException;
 
+  /**
+   * Makes sure that no deletion which the catalog has lost takes the logs of a run that is pinned.
+   *
+   * @return the record to acknowledge
+   */
+  RunRecord preparePin(RunEntry run, boolean pinned) throws IOException, InterruptedException;
+
   /** Stores a small file of a recorded run durably. */
   Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException;
 
@@ -91,7 +98,7 @@ public interface RunStore extends StoredKnowledge.Source {
   /** The calls that this store answers for the stores of other nodes. */
   List<PeerEndpoint> endpoints();
 
-  /** Deletes a run with its records, if there is one. */
+  /** Deletes a run with its records, if there is one, so that no rebuild brings it back. */
   void delete(String run) throws IOException;
 
   RebuildSource rebuildSource();

@@ -41,7 +41,7 @@ public final class SharedRecordsMerger {
       }
       if (!retention.isOver(missing.getOrDefault(batch, now), now)
           && !catalog.tombstones().containsBatch(batch)) {
-        kept.add(batch);
+        kept.add(batch); // The rejections of a later batch of a deleted one's name have notes.
       }
     }
     missingSince = missing;

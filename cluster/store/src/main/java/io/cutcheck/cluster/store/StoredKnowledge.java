@@ -10,13 +10,20 @@ import java.util.random.RandomGenerator;
  *
  * @param mayExceedCatalog whether one has more than the catalog, or could not be read
  * @param pinChanges the most changes of the pin that one may have counted
- * @param deleted whether one is of a later run of this name, which says that this run was deleted
+ * @param deleted whether a note, or the manifest of a later run of this name, says that this run
+ *     was deleted
  */
 public record StoredKnowledge(boolean mayExceedCatalog, int pinChanges, boolean deleted) {
   static final StoredKnowledge NONE = new StoredKnowledge(false, 0, false);
 
   /** How many changes of a pin a restore is taken to have lost, if nobody can say. */
   private static final int UNSEEN_CHANGES = 1000;
+
+  /** The record with its pin set or taken off, later than any change that a restore has lost. */
+  public RunRecord withPin(RunRecord run, boolean pinned, RandomGenerator random) {
+    RunRecord record = pinned ? acknowledgeable(run, random) : run;
+    return record.with(record.annotations().withPinned(pinned, pinChanges));
+  }
 
   /** A store, as far as it can be asked for that. */
   public interface Source {
@@ -31,14 +38,16 @@ public record StoredKnowledge(boolean mayExceedCatalog, int pinChanges, boolean 
   }
 
   /**
-   * The record under which the run is to be acknowledged again. A rebuild carries out the deletions
-   * that a restore has lost, so a run that one of those names begins anew.
+   * The record under which the run is to be acknowledged again. Its new token spares it from the
+   * deletions that a rebuild recalls. A catalog that has such a deletion may come back too, so a
+   * run that is known to be named by one also gets a new nonce.
    */
   public RunRecord acknowledgeable(RunRecord run, RandomGenerator random) {
-    return deleted ? run.withNonce(random.nextLong()) : run;
+    RunRecord record = run.acknowledged(random.nextLong());
+    return deleted ? record.withNonce(random.nextLong()) : record;
   }
 
-  StoredKnowledge and(StoredKnowledge other) {
+  public StoredKnowledge and(StoredKnowledge other) {
     return new StoredKnowledge(
         mayExceedCatalog || other.mayExceedCatalog,
         Math.max(pinChanges, other.pinChanges),

@@ -1,27 +1,18 @@
 package io.cutcheck.cluster.store;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Each shows a bug that is still open, and is expected to fail: it counts as skipped while its
@@ -51,33 +42,6 @@ class OpenBugsTest {
           run.delete();
           history.sleep(30);
           history.restore(owner);
-          return hasLogs(history, run);
-        });
-  }
-
-  @Test
-  void aDeletionThatTakesEffectLateSparesARunThatWasPinnedAfterARestore() {
-    expectedToFail(
-        "late-delete-hits-rebuilt-run",
-        Medium.BUCKET,
-        history -> {
-          RunClient run = history.upload("run");
-          long before = history.backUp();
-          var late = new ArrayList<Runnable>();
-          history
-              .bucket()
-              .setGateway(
-                  (verb, key, effect) -> {
-                    if (verb.equals("DELETE") && !key.contains("/manifest-")) {
-                      late.add(effect);
-                      throw new IOException("the request timed out");
-                    }
-                  });
-          run.delete();
-          history.sleep(10);
-          history.restore(before);
-          run.pin(true);
-          late.forEach(Runnable::run);
           return hasLogs(history, run);
         });
   }
@@ -140,64 +104,6 @@ class OpenBugsTest {
         });
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void aTagsChangedValueComesBack(Medium medium) {
-    expectedToFail(
-        "restore-forgets-unordered-changes",
-        medium,
-        history -> {
-          RunClient run = history.upload("run");
-          change(history, run, old -> old.with(old.annotations().withTags(Map.of("build", "1"))));
-          long before = history.backUp();
-          change(history, run, old -> old.with(old.annotations().withTags(Map.of("build", "2"))));
-          history.restore(before);
-          history.rebuild();
-          return run.entry().record().annotations().tags().equals(Map.of("build", "2"));
-        });
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aRunThatJoinedADeletedBatchAgainIsBackInIt(Medium medium) {
-    expectedToFail(
-        "restore-forgets-unordered-changes",
-        medium,
-        history -> {
-          RunClient run = history.upload("run");
-          change(history, run, old -> old.renewed(0, "other").without("night"));
-          long before = history.backUp();
-          run.uploadAgain();
-          history.restore(before);
-          history.rebuild();
-          return run.entry().record().batches().contains("night");
-        });
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aRenewalBetweenTwoRestoresHolds(Medium medium) {
-    expectedToFail(
-        "restore-forgets-unordered-changes",
-        medium,
-        Duration.ofSeconds(200),
-        history -> {
-          RunClient run = history.upload("run");
-          run.publish();
-          long young = history.backUp();
-          history.sleep(100);
-          run.uploadAgain();
-          history.sleep(180);
-          long old = history.backUp();
-          history.restore(young);
-          run.uploadAgain();
-          history.sleep(20);
-          history.restore(old);
-          history.sleep(150);
-          return run.entry().exists();
-        });
-  }
-
   private static void expectedToFail(String bug, Medium medium, Promise promise) {
     expectedToFail(bug, medium, Histories.FORTNIGHT, promise);
   }
@@ -233,12 +139,5 @@ class OpenBugsTest {
   private static RebuildReport rebuildOnLaterNode(Histories history)
       throws IOException, InterruptedException {
     return history.stores().rebuild(history.cluster().node("n3"), Optional.empty(), false);
-  }
-
-  private static void change(Histories history, RunClient run, UnaryOperator<RunRecord> change)
-      throws IOException {
-    Catalog catalog = history.catalog();
-    RunEntry entry = run.entry();
-    assertThat(catalog.change(entry).put(change.apply(entry.record())).commit()).isTrue();
   }
 }

@@ -18,9 +18,14 @@ import io.cutcheck.cluster.simulation.SimulatedNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +44,10 @@ final class RunClient {
   private String batch = "night";
   private byte[] logs;
   private byte[] report;
+  private boolean isPinned;
+  private final Map<String, String> tagged = new TreeMap<>();
+  private final Set<String> otherBatches = new TreeSet<>();
+  private final List<CheckId> queries = new ArrayList<>();
 
   RunClient(SimulatedCluster cluster, SimulatedStores stores, String name) {
     this.cluster = cluster;
@@ -82,6 +91,47 @@ final class RunClient {
     persist(uploadOf(logs));
   }
 
+  /** The same, into one more batch. */
+  void uploadAgainTo(String other) throws InterruptedException {
+    persist(uploadOf(logs, other, Map.of()));
+    otherBatches.add(other);
+  }
+
+  /** The same, with tags. */
+  void tag(Map<String, String> tags) throws InterruptedException {
+    persist(uploadOf(logs, batch, tags));
+    tagged.putAll(tags);
+  }
+
+  /** What the deletion of one of its batches does to it. */
+  void leave(String other) throws InterruptedException {
+    if (otherBatches.remove(other)) {
+      persist(
+          (node, _) -> {
+            RunEntry run = node.catalog().runs().read(name);
+            return node.catalog().change(run).put(run.record().without(other)).commit();
+          });
+    }
+  }
+
+  /** Asks a new ad-hoc query. */
+  void ask() throws InterruptedException {
+    CheckId id = CheckId.adHoc(name, "q" + cluster.random().nextInt(Integer.MAX_VALUE));
+    persist(
+        (node, _) -> {
+          Catalog catalog = node.catalog();
+          RunEntry run = catalog.runs().read(name);
+          var job =
+              CheckRecord.pending("question", new JobClaim(node.id(), JobOrigin.AD_HOC, 0, null));
+          if (catalog.checks().read(id).isEmpty() && !catalog.change(run).add(id, job).commit()) {
+            return false;
+          }
+          catalog.notes().awaitQuery(run, id, "question");
+          return true;
+        });
+    queries.add(id);
+  }
+
   /** One attempt, on any node. Returns whether it was acknowledged. */
   boolean tryUpload() throws InterruptedException {
     return tryUploadOn(stores.anyNode());
@@ -110,6 +160,10 @@ final class RunClient {
   }
 
   private Operation uploadOf(byte[] tar) {
+    return uploadOf(tar, batch, Map.of());
+  }
+
+  private Operation uploadOf(byte[] tar, String joined, Map<String, String> tags) {
     long nonce = cluster.random().nextLong();
     return (node, store) -> {
       Catalog catalog = node.catalog();
@@ -118,7 +172,10 @@ final class RunClient {
       try (HashedFile file = store.scratch().spool(new ByteArrayInputStream(tar), tar.length)) {
         if (run.exists()) {
           RunRecord confirmed = store.confirmTrace(run, file);
-          return catalog.change(run).put(confirmed.renewed(catalog.clock().now(), batch)).commit();
+          return catalog
+              .change(run)
+              .put(confirmed.uploadedAgain(catalog.clock().now(), joined, tags))
+              .commit();
         }
         var record =
             new RunRecord(
@@ -162,16 +219,9 @@ final class RunClient {
     persist(
         (node, store) -> {
           RunEntry run = node.catalog().runs().read(name);
-          return node.catalog()
-              .change(run)
-              .put(
-                  run.record()
-                      .with(
-                          run.record()
-                              .annotations()
-                              .withPinned(pinned, store.knowledgeOf(run).pinChanges())))
-              .commit();
+          return node.catalog().change(run).put(store.preparePin(run, pinned)).commit();
         });
+    isPinned = pinned;
   }
 
   void delete() throws InterruptedException {
@@ -182,6 +232,29 @@ final class RunClient {
         });
     logs = null;
     report = null;
+    isPinned = false;
+    tagged.clear();
+    otherBatches.clear();
+    queries.clear();
+  }
+
+  /** It is readable, and has exactly the pin, the tags, the batches and the queries that it got. */
+  void assertAsAcknowledged() throws IOException, InterruptedException {
+    assertReadable();
+    if (isStored()) {
+      RunRecord record = entry().record();
+      assertThat(record.annotations().pinned()).as("the pin of %s", name).isEqualTo(isPinned);
+      assertThat(record.annotations().tags()).as("the tags of %s", name).isEqualTo(tagged);
+      assertThat(record.batches().stream().filter(other -> !other.equals(batch)))
+          .as("the other batches of %s", name)
+          .containsExactlyInAnyOrderElementsOf(otherBatches);
+      assertThat(
+              cluster.nodes().getFirst().catalog().checks().of(name).stream()
+                  .map(CheckEntry::id)
+                  .filter(CheckId::isAdHoc))
+          .as("the queries of %s", name)
+          .containsExactlyInAnyOrderElementsOf(queries);
+    }
   }
 
   /** The catalog and the store have what was acknowledged. */

@@ -106,7 +106,7 @@ final class SimulatedStores implements AutoCloseable {
     stores.put(id, store);
     rebuilders.put(id, rebuilder);
     node.serve(store.endpoints());
-    node.serve(List.of(rebuilder.endpoint()));
+    node.serve(List.of(rebuilder.endpoint(), rebuilder.notesEndpoint()));
     node.tasks()
         .repeat(
             "bind",

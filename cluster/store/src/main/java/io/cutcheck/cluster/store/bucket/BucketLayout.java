@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
  * runs/RUN/manifest-TIME-RANDOM   a copy of the run's records
  * shared-records                  suites and rejected uploads
  * issues/HASH                     one version of a suite, or one change to an issue
+ * notes/KIND/NAME/…               a deletion, an ad-hoc query or a rejected upload
  * catalog                         the id of the catalog that all this belongs to
  * owners/NUMBER-NAME              each name that was ever written there, in order
  * marks/RANDOM                    tells this bucket from one of its name at another service

@@ -20,6 +20,7 @@ import io.cutcheck.cluster.store.RecordCodec;
 import io.cutcheck.cluster.store.RetentionPolicy;
 import io.cutcheck.cluster.store.SharedRecordsMerger;
 import io.cutcheck.cluster.store.StoredKnowledge;
+import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -57,6 +58,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final ManifestUpdater updater;
   private final SharedRecordsMerger merger;
   private final BucketSweeper sweeper;
+  private final StoredNotes notes;
   private final Duration sweepEvery;
   private final BlockingQueue<BackgroundTasks.Task> hints = new LinkedBlockingQueue<>(MOST_HINTS);
   private final Semaphore sweepsWanted = new Semaphore(1);
@@ -81,6 +83,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     updater = ManifestUpdater.listening(catalog, this, tasks);
     merger = new SharedRecordsMerger(catalog, retention);
     sweeper = new BucketSweeper(collector);
+    notes = new StoredNotes(new BucketNotes(layout));
     sweepEvery = Collections.min(List.of(SWEEP_EVERY, terms.ownRetention().dividedBy(4)));
   }
 
@@ -117,7 +120,9 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   /** A slow listing holds up no pin. */
   StoredKnowledge knowledgeOf(RunEntry run) throws IOException {
     var answer = new LinkedBlockingQueue<StoredKnowledge>();
-    tasks.once("reading manifests", () -> answer.add(collector.knowledgeOf(run)));
+    tasks.once(
+        "reading manifests",
+        () -> answer.add(collector.knowledgeOf(run).and(notes.knowledgeOf(run))));
     try {
       return Objects.requireNonNullElse(
           tasks.clock().await(LONGEST_LOOK, answer::poll), StoredKnowledge.unread(run));
@@ -168,6 +173,13 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     ownership.require();
     SharedRecords merged = merger.merge(shared, earlierShared());
     layout.bucket().put(BucketLayout.SHARED_RECORDS, RecordCodec.encode(merged));
+  }
+
+  @Override
+  public void write(StoredNotes.Dated note, List<String> near) throws IOException {
+    ownership.requireLastKnown();
+    notes.add(note);
+    ownership.require(); // So a successor's rebuild finds it.
   }
 
   /** One wrong answer must not pass for its absence, and a damaged one must not stay for good. */
@@ -225,5 +237,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     tasks.clock().<Boolean>await(sweepEvery, sweepsWanted::tryAcquire);
     sweepsWanted.drainPermits();
     sweeper.sweep();
+    ownership.require();
+    notes.sweep(catalog, retention);
   }
 }

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.RebuildSource;
 import io.cutcheck.cluster.store.RunImporter;
+import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,11 @@ record BucketRebuildSource(
       all = all.map(records -> records.withLastingOf(change.get())).or(() -> change);
     }
     return all;
+  }
+
+  @Override
+  public StoredNotes notes() {
+    return new StoredNotes(new BucketNotes(layout));
   }
 
   @Override

@@ -112,6 +112,19 @@ public final class BucketStore implements RunStore {
   }
 
   @Override
+  public RunRecord preparePin(RunEntry run, boolean pinned) throws IOException {
+    StoredKnowledge known = knowledgeOf(run);
+    if (pinned
+        && (!run.record().annotations().pinned() || known.deleted() || known.mayExceedCatalog())) {
+      // As for a repeated upload. An expiry leaves no note, so nothing tells that it is needless.
+      try (HashedFile copy = localCopy(run, run.record().trace())) {
+        storeTrace(run.name(), copy, Optional.empty());
+      }
+    }
+    return known.withPin(run.record(), pinned, layout.tasks().random());
+  }
+
+  @Override
   public Blob save(RunEntry run, byte[] bytes) throws IOException {
     ownership.requireLastKnown();
     Blob file = Sha256.of(bytes);
@@ -158,9 +171,12 @@ public final class BucketStore implements RunStore {
 
   @Override
   public void delete(String run) throws IOException {
-    if (catalog.deleteRun(run).isPresent()) {
-      LOG.info("{} is deleted", run);
-      maintenance.collectSoon(run);
+    Optional<RunEntry> deleted = catalog.deleteRun(run);
+    deleted.ifPresent(_ -> LOG.info("{} is deleted", run));
+    try {
+      catalog.notes().awaitDeletionsOf(run);
+    } finally {
+      deleted.ifPresent(this::collectGarbage); // A full bucket needs that most.
     }
   }
 

@@ -1,0 +1,33 @@
+package io.cutcheck.cluster.catalog;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The repeated uploads and the pins of a run. A catalog that goes back in time sets every count and
+ * clock back, so each of them has a random token, and one copy of a record is later than another if
+ * it has seen the other's tokens.
+ *
+ * @param origin stands for the first upload, and is null while that is the only one. Copies with
+ *     different origins are not ordered
+ * @param tokens the latest first
+ * @param tags for each tag that a repeated upload has set, the token of the last
+ * @param batches the same for each batch that one has joined
+ */
+@JsonInclude(JsonInclude.Include.NON_EMPTY)
+public record Acknowledgements(
+    Long origin, List<Long> tokens, Map<String, Long> tags, Map<String, Long> batches) {
+  static final Acknowledgements FIRST = new Acknowledgements(null, null, null, null);
+
+  /** A copy that is further behind counts as unknown, and is kept. */
+  private static final int MOST_TOKENS = 64;
+
+  public Acknowledgements {
+    tokens = tokens == null ? List.of() : tokens.stream().distinct().limit(MOST_TOKENS).toList();
+    tags = tags == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(tags));
+    batches = batches == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(batches));
+  }
+}

@@ -1,0 +1,45 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.NameRule;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A call that is in no manifest when it is answered. It is stored before the answer and never
+ * changed, so that a rebuild can make the call again.
+ *
+ * @param name of the run or the batch
+ * @param ids what the call was about. A deletion hits only what it has seen, so one that turns up
+ *     late harms nothing that was acknowledged since
+ * @param check a query's key
+ * @param question its text
+ * @param rejection an upload that a batch has refused
+ */
+public record Note(
+    Kind kind,
+    String name,
+    List<Long> ids,
+    String check,
+    String question,
+    SharedRecords rejection) {
+  /** Which call it was. */
+  public enum Kind {
+    /** Its ids are the run's {@linkplain RunRecord#identities identities}. */
+    RUN_DELETED,
+    /** Its ids are those of the rejections that went with the batch, or were mended. */
+    BATCH_CLEARED,
+    /** Its id is the run's nonce. */
+    QUERY,
+    REJECTION
+  }
+
+  public Note {
+    Objects.requireNonNull(kind);
+    NameRule.require(name);
+    ids = List.copyOf(ids);
+  }
+
+  static Note of(Kind kind, String name, List<Long> ids) {
+    return new Note(kind, name, ids, null, null, null);
+  }
+}

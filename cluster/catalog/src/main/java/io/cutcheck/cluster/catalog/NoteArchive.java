@@ -1,0 +1,148 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Hands {@link Note}s to the store, and makes their calls again in a catalog that lacks them. */
+public final class NoteArchive {
+  /**
+   * A note that is not stored yet. The deletion's own transaction writes it, since nothing else
+   * would tell a repeated call what is left to do.
+   *
+   * @param near the nodes that had the run
+   */
+  record Owed(Note note, List<String> near) {}
+
+  private final Catalog catalog;
+  private final Znodes znodes;
+
+  NoteArchive(Catalog catalog) {
+    this.catalog = catalog;
+    this.znodes = catalog.znodes();
+  }
+
+  /** The step of a transaction that deletes the run for a client. */
+  static ZnodeOp owe(Znodes znodes, RunEntry run) throws Unavailable {
+    RunRecord record = run.record();
+    String path = CatalogPaths.deleting(run.name() + "," + record.identity());
+    var owed =
+        new Owed(
+            Note.of(Note.Kind.RUN_DELETED, run.name(), record.identities()), record.replicas());
+    return znodes.read(path).isEmpty() ? znodes.create(path, owed) : znodes.set(path, owed, -1);
+  }
+
+  /** Returns once the deletions of this name would survive the catalog. */
+  public void awaitDeletionsOf(String run) throws Unavailable {
+    storeOwed(run + ",");
+  }
+
+  /** The same for all names. */
+  public void awaitDeletions() throws Unavailable {
+    storeOwed("");
+  }
+
+  private void storeOwed(String prefix) throws Unavailable {
+    for (String key : znodes.children(CatalogPaths.DELETING)) {
+      String path = CatalogPaths.deleting(key);
+      if (key.startsWith(prefix) && znodes.read(path).orElse(null) instanceof Znode found) {
+        Owed owed = found.as(Owed.class);
+        store(owed.note(), owed.near());
+        // That undoes nothing, so no call's guard has a say.
+        znodes.tree().commit(List.of(znodes.delete(path, -1)));
+      }
+    }
+  }
+
+  /**
+   * Returns once the query would survive the catalog. The manifest follows in the background, since
+   * writing it takes the longer the more queries the run has.
+   */
+  public void awaitQuery(RunEntry run, CheckId id, String question) throws Unavailable {
+    List<Long> nonce = List.of(run.record().nonce());
+    store(
+        new Note(Note.Kind.QUERY, run.name(), nonce, id.key(), question, null),
+        run.record().replicas());
+  }
+
+  private void store(Note note, List<String> near) throws Unavailable {
+    for (CatalogListener listener : catalog.listeners()) {
+      listener.noted(note, near);
+    }
+  }
+
+  /**
+   * Makes the calls again, as far as the catalog lacks them.
+   *
+   * @param notes all of this kind and name
+   * @param owner the node that gets the queries' jobs
+   */
+  public void restore(Note.Kind kind, String name, List<Note> notes, String owner)
+      throws IOException {
+    List<Long> ids = notes.stream().flatMap(note -> note.ids().stream()).toList();
+    switch (kind) {
+      case RUN_DELETED -> deleteRun(name, ids);
+      case BATCH_CLEARED -> clearBatch(name, ids);
+      case QUERY -> {
+        for (Note note : notes) {
+          ask(note, owner);
+        }
+      }
+      case REJECTION -> {
+        Set<Long> cleared = catalog.tombstones().clearedRejections(name);
+        for (Note note : notes) {
+          catalog.batches().restore(name, note.rejection(), cleared);
+        }
+      }
+    }
+  }
+
+  private void deleteRun(String name, List<Long> identities) throws Unavailable {
+    catalog.tombstones().recall(name, identities);
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(name);
+      if (!run.exists()
+          || !identities.contains(run.record().identity())
+          || catalog.runs().deleteAgain(run)) {
+        return;
+      }
+    }
+    throw Catalog.contended(name);
+  }
+
+  private void clearBatch(String batch, List<Long> ids) throws IOException {
+    catalog.tombstones().clearRejections(batch, ids);
+    catalog.batches().removeRejections(batch, new HashSet<>(ids));
+    if (catalog.batches().removeIfEmpty(batch)) {
+      // As a client's deletion, so that an upload which has read a binding yields to it.
+      catalog
+          .marks()
+          .guarded(
+              catalog.marks().arrival(0),
+              CallIntent.deleteBatch(batch),
+              () -> {
+                catalog.bindings().remove(batch);
+                return null;
+              });
+    }
+  }
+
+  private void ask(Note note, String owner) throws Unavailable {
+    CheckId id = CheckId.adHoc(note.name(), note.check());
+    var job = CheckRecord.pending(note.question(), new JobClaim(owner, JobOrigin.AD_HOC, 0, null));
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(note.name());
+      Optional<CheckEntry> check = catalog.checks().read(id);
+      if (!run.exists()
+          || !run.record().identities().containsAll(note.ids())
+          || check.isPresent()
+          || catalog.change(run).add(id, job).withoutNotice().commit()) {
+        return;
+      }
+    }
+    throw Catalog.contended(id);
+  }
+}

@@ -1,0 +1,140 @@
+package io.cutcheck.cluster.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Gives a run's record what a saved copy has and it lacks. Where both have a tag or a batch, their
+ * {@link Acknowledgements} say which is the later. If they can't, the record stays as it is.
+ */
+record RecordMerger(RunRecord known, RunRecord saved) {
+  /**
+   * Whether the copy knows of a call that the record does not. Even with the same logs it must stay
+   * then, or a deletion of the record alone would take both. Only an older version, which drops the
+   * tokens, leaves one run with two origins.
+   */
+  boolean lacksCalls() {
+    return hasLaterChanges()
+        || lacksAcknowledgement() && (isOrdered() || known.nonce() != saved.nonce());
+  }
+
+  /** Whether the copy has a later value of a tag, or has joined or left a batch since. */
+  private boolean hasLaterChanges() {
+    return !laterTags().isEmpty()
+        || !laterBatches().isEmpty()
+        || isOrdered()
+            && known.annotations().canRecallMoreBatches()
+            && !saved.annotations().leftBatches().stream().allMatch(known::hasJoined);
+  }
+
+  /** Whether the copy was acknowledged by a call of which the record knows nothing. */
+  boolean lacksAcknowledgement() {
+    return !known.identities().contains(saved.identity());
+  }
+
+  /** Whether it lacks one, and no tag or batch that the call has changed. */
+  boolean lacksOnlyAcknowledgement() {
+    return isOrdered()
+        && lacksAcknowledgement()
+        && !hasLaterChanges()
+        && saved.batches().stream().allMatch(known::hasJoined)
+        && known.annotations().tags().keySet().containsAll(saved.annotations().tags().keySet());
+  }
+
+  /** Retention starts anew at that time if the run joins a batch. */
+  RunRecord merged(long clock) {
+    RunRecord record = known;
+    List<String> later = laterBatches();
+    for (String batch : savedBatches()) {
+      boolean isIn = saved.batches().contains(batch);
+      if (later.contains(batch)
+          || !record.hasJoined(batch) && (isIn || record.annotations().canRecallMoreBatches())) {
+        record = isIn ? record.renewed(clock, batch) : record.without(batch);
+      }
+    }
+    return record
+        .with(record.annotations().restoredFrom(saved.annotations()).withTags(laterTags()))
+        .with(acknowledgements());
+  }
+
+  /** Those of both. */
+  Acknowledgements acknowledgements() {
+    if (!lacksAcknowledgement()) {
+      return known.acks();
+    }
+    var tokens = new ArrayList<Long>();
+    if (!saved.identities().contains(known.identity())) {
+      // Each has a call that the other has not seen, so a deletion of only one must not hit this.
+      tokens.addAll(
+          List.of(31 * known.identity() + saved.identity(), known.identity(), saved.identity()));
+    }
+    tokens.addAll(saved.identities());
+    tokens.addAll(known.identities());
+    if (known.acks() == null) {
+      return new Acknowledgements(~tokens.getFirst(), tokens, null, null);
+    }
+    return new Acknowledgements(
+        known.origin(), tokens, latest(Acknowledgements::tags), latest(Acknowledgements::batches));
+  }
+
+  private Map<String, Long> latest(Function<Acknowledgements, Map<String, Long>> setters) {
+    var all = new TreeMap<>(setters.apply(known.acks()));
+    if (isOrdered()) {
+      var later = new TreeMap<>(setters.apply(saved.acks()));
+      later.keySet().removeIf(key -> !isSetLater(setters, key));
+      all.putAll(later);
+    }
+    return all;
+  }
+
+  private Map<String, String> laterTags() {
+    var later = new TreeMap<>(saved.annotations().tags());
+    later.entrySet().removeAll(known.annotations().tags().entrySet());
+    later.keySet().removeIf(key -> !isSetLater(Acknowledgements::tags, key));
+    return later;
+  }
+
+  /** Those that both have joined, and that only the earlier of the two is in, or has left. */
+  private List<String> laterBatches() {
+    return savedBatches().stream()
+        .filter(known::hasJoined)
+        .filter(batch -> known.batches().contains(batch) != saved.batches().contains(batch))
+        .filter(batch -> isSetLater(Acknowledgements::batches, batch) || hasLeftSince(batch))
+        .toList();
+  }
+
+  /** Both know of the same joining, and only the copy of the batch's deletion. */
+  private boolean hasLeftSince(String batch) {
+    return isOrdered()
+        && known.batches().contains(batch)
+        && Objects.equals(known.acks().batches().get(batch), saved.acks().batches().get(batch));
+  }
+
+  private boolean isSetLater(Function<Acknowledgements, Map<String, Long>> setters, String key) {
+    if (!isOrdered()) {
+      return false;
+    }
+    Long theirs = setters.apply(saved.acks()).get(key);
+    Long ours = setters.apply(known.acks()).get(key);
+    return theirs != null
+        && !theirs.equals(ours)
+        && (ours == null
+            || saved.identities().contains(ours)
+            || saved.identities().contains(known.identity()));
+  }
+
+  private boolean isOrdered() {
+    return known.acks() != null && saved.acks() != null && known.origin() == saved.origin();
+  }
+
+  private List<String> savedBatches() {
+    return Stream.concat(saved.batches().stream(), saved.annotations().leftBatches().stream())
+        .distinct()
+        .toList();
+  }
+}

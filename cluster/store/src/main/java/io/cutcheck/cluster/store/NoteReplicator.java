@@ -1,0 +1,96 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Transport;
+import io.cutcheck.cluster.store.StoredNotes.Dated;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+
+/** Puts a note on three nodes, and waits for two that lie apart. A rebuild asks every node. */
+record NoteReplicator(Peers peers, StoredNotes own, BackgroundTasks tasks) {
+  static final String PATH = "/peer/notes";
+
+  private static final int COPIES = 3;
+  private static final int MOST_ASKED = 9;
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
+  private enum Outcome {
+    STORED,
+    /** It is of a version that keeps no notes. */
+    KEEPS_NONE,
+    FAILED
+  }
+
+  private record Answer(Member node, Outcome outcome) {}
+
+  /**
+   * @param near the nodes to prefer: a run's replicas are asked about it before a pin
+   */
+  void write(Dated note, List<String> near) throws IOException, InterruptedException {
+    List<Member> workers = peers.workers().isEmpty() ? peers.all() : peers.workers();
+    var able = new ArrayList<>(workers.isEmpty() ? List.of(peers.self()) : workers);
+    var untried =
+        new ArrayList<>(
+            Stream.concat(
+                    peers.live(near).stream().filter(able::contains),
+                    Peers.rank(note.note().name(), able).stream())
+                .distinct()
+                .toList());
+    var answers = new LinkedBlockingQueue<Answer>();
+    var open = new ArrayList<Member>();
+    var stored = new ArrayList<Member>();
+    int wanted = COPIES;
+    int failures = 0;
+    while (stored.size() < Math.min(2, able.size()) || !Spread.survivesOneLoss(stored, able)) {
+      while (!untried.isEmpty()
+          && (open.size() + stored.size() < wanted || open.isEmpty())
+          && open.size() + stored.size() + failures < MOST_ASKED) {
+        List<Member> chosen = Stream.concat(stored.stream(), open.stream()).toList();
+        Member node = Spread.farthest(chosen, peers.trustedFirst(untried));
+        untried.remove(node);
+        open.add(node);
+        tasks.once("a note", () -> answers.add(new Answer(node, send(node, note))));
+      }
+      boolean hasSpare = !untried.isEmpty() && wanted < MOST_ASKED;
+      Duration patience = hasSpare ? Peers.POLL_TIMEOUT : SILENCE;
+      Answer answer = open.isEmpty() ? null : tasks.clock().await(patience, answers::poll);
+      if (answer == null && (open.isEmpty() || !hasSpare)) {
+        throw new Unavailable(
+            "too few nodes, or only those of one machine or zone, have stored it");
+      }
+      if (answer == null) {
+        wanted++;
+        continue;
+      }
+      open.remove(answer.node());
+      switch (answer.outcome()) {
+        case STORED -> stored.add(answer.node());
+        case KEEPS_NONE -> able.remove(answer.node());
+        case FAILED -> failures++;
+      }
+    }
+    if (stored.isEmpty()) {
+      own.add(note); // All workers are older than this node.
+    }
+  }
+
+  private Outcome send(Member node, Dated note) {
+    try {
+      if (peers.isSelf(node.id())) {
+        own.add(note);
+      } else {
+        peers.post(node, PATH, note, Boolean.class, SILENCE);
+      }
+      return Outcome.STORED;
+    } catch (IOException e) {
+      return Transport.ErrorReply.isUnknownCall(e) ? Outcome.KEEPS_NONE : Outcome.FAILED;
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogJson;
+import io.cutcheck.cluster.catalog.Note;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The {@link Note}s on one disk or in the bucket, under the keys {@code
+ * KIND/NAME/CATALOG.CLOCK.HASH}. Each stays for the retention time, as a tombstone does. The key
+ * says since when, so that a sweep need not read it.
+ */
+public record StoredNotes(Shelf shelf) {
+  private static final int LISTINGS = 4;
+  private static final int HASH_DIGITS = 32;
+  private static final Pattern KEY =
+      Pattern.compile(
+          "([a-z_]+)/(%s)/([0-9a-f-]{36})\\.([0-9]{1,18})\\.[0-9a-f]{%d}"
+              .formatted(NameRule.RULE, HASH_DIGITS));
+
+  /** Where they lie. */
+  public interface Shelf {
+    /** Returns once it is durable. */
+    void put(String key, Note note) throws IOException;
+
+    /** Sorted. */
+    List<String> keys(String prefix) throws IOException;
+
+    /** Empty if it has gone. */
+    Optional<Note> read(String key) throws IOException;
+
+    void delete(String key) throws IOException;
+  }
+
+  /** A note, with the catalog and the reading of its clock from which its time counts. */
+  public record Dated(Note note, String catalog, long clock) {
+    public static Dated now(Note note, Catalog catalog) throws Unavailable {
+      return new Dated(note, catalog.id(), catalog.clock().now());
+    }
+
+    String key() {
+      String hash = Sha256.of(CatalogJson.toBytes(note)).hash().substring(0, HASH_DIGITS);
+      return prefix(note.kind()) + note.name() + "/" + catalog + "." + clock + "." + hash;
+    }
+  }
+
+  private record Listed(String key, String name, String catalog, long clock) {}
+
+  /** Whether a note may have this key. Whatever else somebody has put there is left alone. */
+  static boolean isKey(String key) {
+    return KEY.matcher(key).matches();
+  }
+
+  public void add(Dated dated) throws IOException {
+    String key = dated.key();
+    if (!isKey(key)) {
+      throw new Unavailable(key + " is not the key of a note");
+    }
+    shelf.put(key, dated.note());
+  }
+
+  /** The runs or batches that have a note of this kind. */
+  List<String> names(Note.Kind kind) throws IOException {
+    return list(prefix(kind)).stream().map(Listed::name).distinct().toList();
+  }
+
+  /** One that is listed and not found may have been dated anew, so they are listed again. */
+  List<Note> of(Note.Kind kind, String name) throws IOException {
+    for (int attempt = 0; attempt < LISTINGS; attempt++) {
+      List<Listed> listed = list(prefix(kind) + name + "/");
+      var notes = new ArrayList<Note>();
+      for (Listed entry : listed) {
+        shelf
+            .read(entry.key())
+            .filter(note -> note.kind() == kind && note.name().equals(name))
+            .ifPresent(notes::add);
+      }
+      if (notes.size() == listed.size()) {
+        return notes;
+      }
+    }
+    throw new Unavailable("the store lists notes on " + name + " that it does not have");
+  }
+
+  /** Whether the run was deleted in a history that the catalog has lost. */
+  public StoredKnowledge knowledgeOf(RunEntry run) throws IOException {
+    boolean deleted =
+        run.exists()
+            && of(Note.Kind.RUN_DELETED, run.name()).stream()
+                .anyMatch(note -> note.ids().contains(run.record().nonce()));
+    return new StoredKnowledge(false, 0, deleted);
+  }
+
+  /** Removes those whose time is up, and the queries of deleted runs. */
+  public void sweep(Catalog catalog, RetentionPolicy retention) throws IOException {
+    for (Note.Kind kind : Note.Kind.values()) {
+      List<Listed> listed = list(prefix(kind));
+      if (!listed.isEmpty()) {
+        catalog.catchUp();
+        sweep(listed, kind, catalog, retention);
+      }
+    }
+  }
+
+  private void sweep(
+      List<Listed> listed, Note.Kind kind, Catalog catalog, RetentionPolicy retention)
+      throws IOException {
+    String id = catalog.id();
+    long now = catalog.clock().now();
+    String run = null;
+    List<Long> deleted = List.of();
+    for (Listed entry : listed) {
+      if (kind == Note.Kind.QUERY && !entry.name().equals(run)) {
+        run = entry.name();
+        deleted = catalog.tombstones().nonces(run);
+      }
+      if (!entry.catalog().equals(id) || entry.clock() > now) {
+        // Another clock's reading says nothing, so its time starts anew.
+        if (shelf.read(entry.key()).orElse(null) instanceof Note note) {
+          add(new Dated(note, id, now));
+          shelf.delete(entry.key());
+        }
+      } else if (retention.isOver(entry.clock(), now)
+          || !deleted.isEmpty()
+              && shelf.read(entry.key()).map(Note::ids).filter(deleted::containsAll).isPresent()) {
+        shelf.delete(entry.key());
+      }
+    }
+  }
+
+  /** Removes all of one kind. */
+  void forget(Note.Kind kind) throws IOException {
+    for (Listed entry : list(prefix(kind))) {
+      shelf.delete(entry.key());
+    }
+  }
+
+  private List<Listed> list(String prefix) throws IOException {
+    return shelf.keys(prefix).stream()
+        .map(KEY::matcher)
+        .filter(Matcher::matches)
+        .map(
+            key ->
+                new Listed(key.group(), key.group(2), key.group(3), Long.parseLong(key.group(4))))
+        .toList();
+  }
+
+  private static String prefix(Note.Kind kind) {
+    return kind.name().toLowerCase(Locale.ROOT) + "/";
+  }
+}

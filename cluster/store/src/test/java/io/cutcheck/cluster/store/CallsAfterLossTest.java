@@ -1,0 +1,450 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.catalog.BatchTable;
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.Note;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Deletions, queries, rejections and changes of tags and batches outlive the catalog. */
+@Isolated
+class CallsAfterLossTest {
+  @ParameterizedTest
+  @EnumSource
+  void aDeletedRunStaysAwayThoughAReplicaOrTheBucketStillHasIt(Medium medium) {
+    for (boolean lost : List.of(true, false)) {
+      play(
+          medium,
+          history -> {
+            RunClient run = history.upload("run");
+            long before = history.backUp();
+            run.uploadAgain();
+            run.pin(true);
+            deleteInPart(history, run);
+            history.restore(lost ? 0 : before);
+            history.rebuild();
+
+            run.assertReadable();
+            history.sleep(700);
+            run.assertTidy();
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLaterUploadOfTheNameIsNotLostToItsDeletion(Medium medium) {
+    for (boolean lost : List.of(true, false)) {
+      for (int times = 1; times <= 3; times++) {
+        int deletions = times;
+        play(
+            medium,
+            history -> {
+              RunClient run = history.upload("run");
+              long before = history.backUp();
+              for (int i = 0; i < deletions; i++) {
+                deleteInPart(history, run);
+                run.upload();
+              }
+              history.restore(lost ? 0 : before);
+              history.rebuild();
+
+              run.assertReadable();
+            });
+      }
+    }
+  }
+
+  /** The record keeps its nonce, since nobody who knows of the deletion can be asked. */
+  @ParameterizedTest
+  @EnumSource
+  void aDeletionSparesARunThatWasAcknowledgedWithoutKnowingOfIt(Medium medium) {
+    for (boolean lostToo : List.of(true, false)) {
+      play(
+          medium,
+          history -> {
+            RunClient run = history.upload("run");
+            RunEntry entry = run.entry();
+            long before = history.backUp();
+            keepFiles(history);
+            history.catalog().deleteRun("run");
+            history.catalog().notes().awaitDeletions();
+            history.restore(before);
+            var again =
+                StoredKnowledge.NONE.withPin(entry.record(), true, history.cluster().random());
+            assertThat(history.catalog().change(run.entry()).put(again).commit()).isTrue();
+            if (lostToo) {
+              history.loseCatalog();
+            }
+            history.rebuild();
+
+            run.assertReadable();
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRunThatWasUploadedAgainOutlivesTheReturnOfTheCatalogThatDeletedIt(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          history.stores().of(history.cluster().node("n0")).delete("run");
+          history.sleep(30);
+          long after = history.backUp();
+          history.restore(before);
+          run.uploadAgain();
+          history.restore(after);
+          history.sleep(700);
+          history.rebuild();
+
+          run.assertReadable();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRepeatedDeletionStoresTheNoteThatTheFirstCouldNot(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          history.catalog().deleteRun("run");
+          run.delete();
+          history.restore(before);
+          history.rebuild();
+
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void aDeletionThatOnlyOneDiskKnowsOfIsNotAcknowledged() {
+    play(
+        Medium.DISKS,
+        history -> {
+          history.upload("run");
+          history.cluster().network().cut("n0", "n1");
+          history.cluster().network().cut("n0", "n2");
+
+          assertThatThrownBy(() -> history.stores().of(history.cluster().node("n0")).delete("run"))
+              .isInstanceOf(Unavailable.class);
+        });
+  }
+
+  @Test
+  void aDeletionThatTakesEffectLateSparesARunThatWasPinnedAfterARestore() {
+    for (boolean expires : List.of(true, false)) {
+      Histories.play(
+          Medium.BUCKET,
+          Duration.ofSeconds(200),
+          history -> {
+            RunClient run = history.upload("run");
+            run.pin(!expires);
+            long before = history.backUp();
+            var late = new ArrayList<Runnable>();
+            history
+                .bucket()
+                .setGateway(
+                    (verb, key, effect) -> {
+                      if (verb.equals("DELETE") && !key.contains("/manifest-")) {
+                        late.add(effect);
+                        throw new IOException("the request timed out");
+                      }
+                    });
+            if (!expires) {
+              history.stores().of(history.cluster().node("n0")).delete("run");
+            }
+            history.sleep(expires ? 600 : 10);
+            assertThat(late).isNotEmpty();
+            history.restore(before);
+            run.pin(true);
+            late.forEach(Runnable::run);
+            history.rebuild();
+
+            run.assertReadable();
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRunWhoseLogsALostDeletionHasDestroyedCannotBePinned(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          history.sleep(1);
+          long before = history.backUp();
+          run.delete();
+          history.sleep(30);
+          history.restore(before);
+          RunStore store = history.stores().of(history.cluster().node("n0"));
+
+          assertThatThrownBy(() -> store.preparePin(run.entry(), true))
+              .hasMessageContaining("upload");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aQuerySurvivesTheCatalogAndItsNodeFromTheMomentThatItReturns(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          run.ask();
+          loseCatalogAndNode(history);
+
+          run.assertAsAcknowledged();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoesEachOfManyRejections(Medium medium) {
+    play(
+        medium,
+        history -> {
+          history.upload("run");
+          for (int i = 0; i < 15; i++) {
+            reject(history, "broken" + i);
+          }
+          loseCatalogAndNode(history);
+
+          assertThat(rejected(history)).hasSize(15);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDeletedBatchHasOnlyWhatWasRejectedSince(Medium medium) {
+    for (boolean lost : List.of(true, false)) {
+      for (List<String> since : List.of(List.<String>of(), List.of("twice"))) {
+        play(
+            medium,
+            history -> {
+              history.upload("run");
+              history.catalog().bindings().bind("batch", "suite", "suite");
+              reject(history, "once");
+              reject(history, "twice");
+              history.sleep(70);
+              long before = history.backUp();
+              history.catalog().batches().delete("batch");
+              history.catalog().bindings().remove("batch");
+              for (String run : since) {
+                reject(history, run);
+              }
+              history.restore(lost ? 0 : before);
+              history.rebuild();
+
+              assertThat(rejected(history)).isEqualTo(since);
+              if (since.isEmpty()) {
+                assertThat(history.catalog().batches().names()).containsExactly("night");
+                assertThat(history.catalog().bindings().read("batch", "suite")).isEmpty();
+              }
+            });
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMendedRejectionDoesNotComeBack(Medium medium) {
+    play(
+        medium,
+        history -> {
+          history.upload("run");
+          reject(history, "broken");
+          reject(history, "run+again");
+          history.sleep(70);
+          BatchTable batches = history.catalog().batches();
+          batches.forgetRejections(
+              "batch", batches.rejectionVersions("batch", List.of("run+again")));
+          loseCatalogAndNode(history);
+
+          assertThat(rejected(history)).containsExactly("broken");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachTagComesBackWithItsLastValue(Medium medium) {
+    for (int seconds : List.of(0, 700)) {
+      play(
+          medium,
+          history -> {
+            RunClient run = history.upload("run");
+            run.tag(Map.of("build", "1", "host", "a"));
+            long before = history.backUp();
+            run.tag(Map.of("build", "2", "host", "b"));
+            run.tag(Map.of("host", "c"));
+            history.restore(before);
+            history.sleep(seconds);
+            run.tag(Map.of("host", "a"));
+            history.rebuild();
+
+            assertThat(run.entry().record().annotations().tags())
+                .isEqualTo(Map.of("build", "2", "host", "a"));
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRunIsInADeletedBatchOnlyIfItHasJoinedItAgain(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          run.uploadAgainTo("other");
+          for (boolean joins : List.of(false, true, false)) {
+            long before = history.backUp();
+            if (joins) {
+              run.uploadAgainTo("other");
+            } else {
+              run.leave("other");
+              history.catalog().batches().delete("other");
+            }
+            history.restore(before);
+            history.sleep(joins ? 700 : 0);
+            history.rebuild();
+
+            assertThat(run.entry().record().batches().contains("other")).isEqualTo(joins);
+            assertThat(history.catalog().batches().names().contains("other")).isEqualTo(joins);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRenewalBetweenTwoRestoresHolds(Medium medium) {
+    Histories.play(
+        medium,
+        Duration.ofSeconds(200),
+        history -> {
+          RunClient run = history.upload("run");
+          run.publish();
+          long young = history.backUp();
+          history.sleep(100);
+          run.uploadAgain();
+          history.sleep(180);
+          long old = history.backUp();
+          history.restore(young);
+          run.uploadAgain();
+          history.sleep(20);
+          history.restore(old);
+          history.sleep(150);
+
+          run.assertReadable();
+          history.sleep(600);
+          assertThat(run.entry().exists()).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void notesGoAfterTheRetentionTimeThoughTheCatalogIsReplacedAndNodesRestart(Medium medium) {
+    Histories.play(
+        medium,
+        Duration.ofSeconds(200),
+        history -> {
+          history.sleep(500);
+          history.upload("kept").ask();
+          history.upload("deleted").delete();
+          reject(history, "broken");
+          history.catalog().batches().delete("batch");
+          history.loseCatalog();
+          history.rebuild();
+          history.sleep(150);
+          assertThat(kindsOfNotes(history)).containsOnly(Note.Kind.values());
+
+          for (int i = 0; i < 5; i++) {
+            for (SimulatedNode node : history.cluster().nodes()) {
+              history.stores().start(node.id());
+            }
+            history.sleep(100);
+          }
+          assertThat(kindsOfNotes(history)).isEmpty();
+        });
+  }
+
+  private static void play(Medium medium, Histories.Scenario scenario) {
+    Histories.play(medium, Histories.FORTNIGHT, scenario);
+  }
+
+  /** A replica is down meanwhile, or the bucket deletes nothing. */
+  private static void deleteInPart(Histories history, RunClient run) throws Exception {
+    history.sleep(1);
+    history.cluster().node("n2").kill();
+    keepFiles(history);
+    run.delete();
+    history.sleep(30);
+    history.stores().bucket().ifPresent(bucket -> bucket.setGateway((_, _, _) -> {}));
+    history.stores().start("n2");
+  }
+
+  private static void keepFiles(Histories history) {
+    history
+        .stores()
+        .bucket()
+        .ifPresent(
+            bucket ->
+                bucket.setGateway(
+                    (verb, _, _) -> {
+                      if (verb.equals("DELETE")) {
+                        throw new IOException("the request timed out");
+                      }
+                    }));
+  }
+
+  private static void loseCatalogAndNode(Histories history) throws Exception {
+    history.cluster().zooKeeper().restore(0);
+    history.cluster().node("n0").kill();
+    history.stores().wipe("n0");
+    history.stores().start("n0");
+    history.sleep(3);
+    history.rebuild();
+  }
+
+  private static void reject(Histories history, String run) throws IOException {
+    var rejected = new Rejected(run, TextNode.valueOf("why"), history.catalog().clock().now());
+    history.catalog().batches().rejectAndCopy("batch", rejected);
+  }
+
+  private static List<String> rejected(Histories history) throws IOException {
+    return history.catalog().batches().rejected("batch", List.of()).stream()
+        .map(Rejected::run)
+        .toList();
+  }
+
+  private static List<Note.Kind> kindsOfNotes(Histories history) throws IOException {
+    var kinds = new ArrayList<Note.Kind>();
+    for (SimulatedNode node : history.cluster().nodes()) {
+      for (Note.Kind kind : Note.Kind.values()) {
+        if (!history.stores().of(node).rebuildSource().notes().names(kind).isEmpty()) {
+          kinds.add(kind);
+        }
+      }
+    }
+    return kinds;
+  }
+}

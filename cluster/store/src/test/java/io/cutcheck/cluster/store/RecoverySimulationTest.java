@@ -1,0 +1,111 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Clients make every kind of call while nodes, the network and the store fail. Then the catalog is
+ * lost, or goes back or forth to any state that it has had, and is rebuilt; and all that again.
+ */
+@Tag("long")
+@Isolated
+class RecoverySimulationTest {
+  private static final int ROUNDS = 3;
+
+  @ParameterizedTest
+  @EnumSource
+  void eachRebuildGivesBackExactlyWhatWasAcknowledged(Medium medium) {
+    SimulatedCluster.playMany(
+        30,
+        cluster -> {
+          int nodes = cluster.random().nextInt(3, 6);
+          try (var stores = new SimulatedStores(cluster, medium, nodes, Histories.FORTNIGHT)) {
+            var history = new Histories(cluster, stores);
+            List<RunClient> runs =
+                IntStream.range(0, 3)
+                    .mapToObj(i -> new RunClient(cluster, stores, "run" + i))
+                    .toList();
+            var backups = new ArrayList<>(List.of(0L));
+            for (int round = 0; round < ROUNDS; round++) {
+              playRound(history, runs, backups);
+            }
+            history.sleep(medium == Medium.DISKS ? 700 : 1250);
+            for (RunClient run : runs) {
+              run.assertAsAcknowledged();
+              run.assertTidy();
+            }
+          }
+        });
+  }
+
+  private static void playRound(Histories history, List<RunClient> runs, List<Long> backups)
+      throws Exception {
+    SimulatedCluster cluster = history.cluster();
+    var work = new ArrayList<Future<Void>>();
+    for (RunClient run : runs) {
+      work.add(
+          cluster
+              .clients()
+              .submit(
+                  () -> {
+                    for (int i = 0; i < 8; i++) {
+                      anyCall(cluster, run);
+                      pause(cluster, cluster.random().nextBoolean() ? 50 : 8000);
+                    }
+                    return null;
+                  }));
+    }
+    pause(cluster, 5000);
+    backups.add(history.backUp());
+    StoreSimulationTest.injectFault(cluster, history.stores(), runs, false);
+    backups.add(history.backUp());
+    // It misses the last calls, and returns only after the catalog has gone.
+    SimulatedNode absent = history.stores().anyNode();
+    absent.kill();
+    for (Future<Void> client : work) {
+      client.get();
+    }
+    history.sleep(5); // Verdicts reach the manifests in the background.
+    cluster.zooKeeper().restore(backups.get(cluster.random().nextInt(backups.size())));
+    history.stores().start(absent.id());
+    history.sleep(3);
+    pause(cluster, 90_000);
+
+    assertThat(history.stores().rebuild().problems()).isEmpty();
+
+    history.stores().awaitReady();
+    for (RunClient run : runs) {
+      run.assertAsAcknowledged();
+    }
+  }
+
+  private static void anyCall(SimulatedCluster cluster, RunClient run) throws InterruptedException {
+    switch (run.isStored() ? cluster.random().nextInt(8) : 0) {
+      case 0, 1 -> run.step();
+      case 2 -> run.delete();
+      case 3 -> run.pin(cluster.random().nextBoolean());
+      case 4 -> run.ask();
+      case 5 -> run.uploadAgainTo("other");
+      case 6 -> run.leave("other");
+      default ->
+          run.tag(Map.of("key" + cluster.random().nextInt(2), "" + cluster.random().nextInt(3)));
+    }
+  }
+
+  private static void pause(SimulatedCluster cluster, int mostMillis) throws InterruptedException {
+    cluster.clock().sleep(Duration.ofMillis(cluster.random().nextInt(mostMillis)));
+  }
+}
