@@ -17,7 +17,7 @@ the page say "Not checked". The two other rejections are recorded. If the batch 
 
 `BatchRefusals` also records an upload that got 409, and a rejected one under the name of a run that the batch has. They go by names that no run can have,
 so older nodes list them too. The first is removed when the same tar joins the batch, and the second when that name is next accepted.
-A rejection is copied outside the catalog before it is answered, unless the batch has ten that are not mended. Then, or if that fails, the copy is made in the background.
+Each rejection is stored as a [note](rebuild-forgets-acknowledged-calls.md) before it is answered.
 
 ## Test
 
@@ -28,13 +28,13 @@ A rejection is copied outside the catalog before it is answered, unless the batc
 `submit --fail-on-new` asks for a digest even if its runs all pass. So it now exits 1, 2 or 3 for the batch's other runs, as it did already beside a known
 failure: 3 if they are still running, or were asked another suite only. Jobs that share a batch should gate once, at the end.
 
-An upload to a batch reads one more znode; if the batch has rejections, two more, and its tar is hashed once more. Each of its first ten rejections waits for two disks or the bucket. Neither was timed. A night that is run again
+An upload to a batch reads one more znode; if the batch has rejections, two more, and its tar is hashed once more. Each rejection waits for two disks or the bucket. Neither was timed. A night that is run again
 under its old batch name, with other logs, keeps that batch from passing until it is deleted. An older node neither records nor removes the two new kinds.
 
 ## Review
 
 A later gate passed after a 409, and after a 422 under the name of one of the batch's runs. Both are mended as above; three tests failed first.
-A rejection just before the loss of the catalog was missing after the rebuild, which is mended for the first ten.
+A rejection just before the loss of the catalog was missing after the rebuild, which is mended.
 On a live cluster of one new node and two of 54240ace, the old nodes showed such an entry, their `digest --fail-on-new` exited 2, and they deleted it with its batch.
 An empty folder and a linked subfolder failed the later gate, as they should.
 

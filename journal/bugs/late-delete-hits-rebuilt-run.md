@@ -1,7 +1,5 @@
 # late-delete-hits-rebuilt-run
 
-Status: open
-
 ## How it showed
 
 A deletion that the store carried out late destroyed a run that had been rebuilt, acknowledged again and pinned.
@@ -13,17 +11,17 @@ Files were deleted before their manifests, so a rebuild adopted them, and a repe
 ## Fix
 
 Manifests are deleted first. A repeated upload puts its bytes under a new key, unless they differ from the stored tar. A restored catalog still lists such a run,
-and a pin alone does not save it.
+so a pin copies the logs to a new key too, and gets 503 if they are gone. On disks it has them confirmed if a [note](rebuild-forgets-acknowledged-calls.md) tells of a deletion.
 
 ## Test
 
-`WrongBucketTest.aDeletionThatTakesEffectLateHitsNoRunThatWasAcknowledgedSince`.
+`WrongBucketTest.aDeletionThatTakesEffectLateHitsNoRunThatWasAcknowledgedSince`; `CallsAfterLossTest.aDeletionThatTakesEffectLateSparesARunThatWasPinnedAfterARestore`
+and `aRunWhoseLogsALostDeletionHasDestroyedCannotBePinned`.
 
 ## Cost
 
-A repeated upload costs a put in place of a download, and its copy stays for as long as the run. Not measured.
+A repeated upload costs a put in place of a download, and its copy stays for as long as the run. In a bucket, a new pin costs a download and such a copy. Not measured.
 
 ## Review
 
-After a restore, a pin is acknowledged for logs whose deletion is on its way: `OpenBugsTest.aDeletionThatTakesEffectLateSparesARunThatWasPinnedAfterARestore`, expected to fail.
-No fix of that was attempted. The pin would have to copy the logs to a new key.
+After a restore, a pin was acknowledged for logs whose deletion or expiry was on its way. That is mended as above.

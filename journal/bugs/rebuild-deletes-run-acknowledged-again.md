@@ -19,4 +19,4 @@ A repeated upload looks whether a stored manifest says that the run was deleted.
 ## Cost
 
 A repeated upload reads the bucket's manifests, or the node's own, and asks the replicas if they had lost the logs; not measured. The answer to `/peer/knowledge/RUN` has `deleted`.
-Left, by reading: if the bucket takes over 2 s, or none of the nodes that are asked has the later run, the nonce stays.
+If nobody who knows of the deletion answers, the nonce stays, and the [token](rebuild-forgets-acknowledged-calls.md) of the repeated upload spares the run.

@@ -22,8 +22,7 @@ A manifest names its catalog. If it has a later reading than the record, or anot
 
 Runs live up to a retention time longer after a rebuild, and one that had expired but was not yet cleaned up comes back. Set-aside files of a node that often restarts
 stay until a rebuild. Manifests have the new key `catalog`. A rebuild from a bucket writes each run's manifest anew. Not measured.
-Left: a renewal is missed if two restores of one catalog make its reading the lower one.
 
 ## Review
 
-Tried in simulation: a pin that only other nodes know of, which lost the run ([lost-pin-on-other-replicas-expires](lost-pin-on-other-replicas-expires.md), fixed), and a renewal between two restores ([restore-forgets-unordered-changes](restore-forgets-unordered-changes.md), open).
+Tried in simulation: a pin that only other nodes know of, which lost the run ([lost-pin-on-other-replicas-expires](lost-pin-on-other-replicas-expires.md), fixed), and a renewal between two restores ([restore-forgets-unordered-changes](restore-forgets-unordered-changes.md), fixed).

@@ -1,26 +1,35 @@
 # rebuild-forgets-acknowledged-calls
 
-Status: open
-
 ## How it showed
 
-A rebuild dropped checks that had got 202, undid cancellations and resumptions, and brought deleted runs back.
+A rebuild dropped checks and ad-hoc queries that had been accepted, undid cancellations and resumptions, and brought deleted runs back.
 
 ## Cause
 
-Checks reached the manifests in the background, manifests could not order a cancellation and a resumption, and tombstones are only in the catalog.
+Checks reached the manifests in the background, manifests could not order a cancellation and a resumption, and tombstones were only in the catalog.
 
 ## Fix
 
-**In part.** Asking for a check and cancelling wait for the manifests. A check's record counts its `turns`, and the higher count wins.
+Asking for a check and cancelling wait for the manifests. A check's record counts its `turns`, and the higher count wins.
 
-**Still open:** deletions and ad-hoc queries; neither was attempted. A stored tombstone must not destroy a run that a restored catalog has acknowledged again under the
-same nonce, so it needs a count of acknowledgements in the record first. A manifest for each query would make a run's thousands of queries quadratic.
+The other calls wait for a **note**: a small record that never changes, on two nodes that lie apart (three are asked) or in the bucket. There are four kinds: a run's deletion,
+the clearing of a batch's rejections, an ad-hoc query, and a rejection. A rebuild makes the deletions again, then reads the manifests, and then adds what only notes have.
+
+- **A deletion hits only what it has seen.** No count or clock survives a restore, so each repeated upload and each pin adds a random token to the run's record, and each rejection has
+  a random id. A note names those. A later upload has another nonce or token, so no note can take it, whatever its logs are, and nobody has to be asked for that.
+- A manifest is dropped only for a record that has seen its token. Before, the same logs sufficed, so a restored run could swallow its successor and then be deleted. The simulation found that.
+- The deletion's transaction leaves the note under `/deleting` until it is stored. So a repeated call, also for a batch, and the coordinators find what a failed one has left.
+- A note goes after `--retention`, and a query's also with its run. Its key has the catalog and the clock from which that counts; under another catalog it is dated anew.
 
 ## Test
 
+`CallsAfterLossTest`, and `RecoverySimulationTest`, which mixes all calls with faults and with three lost or restored catalogs in a row; both on disks and in a bucket.
 `JobSubmitterTest.aCheckAndItsCancellationAreInTheManifestWhenTheyReturn`, `CatalogArchiveTest.theLaterOfACancellationAndAResumptionComesBack`.
 
 ## Cost
 
-A batch's check or cancellation writes a manifest for each unfinished run, 32 at once, before it answers; not measured. `turns` is new; once an older node has dropped it, that check's copies are not ordered.
+A batch's check or cancellation writes a manifest for each unfinished run before it answers. A deletion, a new ad-hoc query and a rejection wait for two synced files or one put,
+and get 503 without. A deletion takes one more transaction, and a batch's takes all that for each run. A record grows by 20 bytes for each token, up to 64.
+
+Older nodes store no notes, and drop `turns`, `acks` and `ids`; such copies are not ordered, and what is in doubt stays. So does a run that returns from a disk
+which was away for longer than `--retention`, or for more than 64 repeated uploads and pins.

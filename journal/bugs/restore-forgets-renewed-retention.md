@@ -11,7 +11,7 @@ Neither the rebuild nor clean-up looked at the clock of a run that the catalog h
 ## Fix
 
 See [rebuild-expires-fresh-runs](rebuild-expires-fresh-runs.md). It needs no rebuild. Before an expiry the bucket, or all live replicas, are asked whether a manifest knows more than the catalog
-(`StoredKnowledge`); no answer means that the run stays. Of the relatives, a tag's changed value and a run that joined a deleted batch again are still forgotten.
+(`StoredKnowledge`); no answer means that the run stays.
 
 ## Test
 
@@ -23,4 +23,4 @@ Two calls to peers (`/peer/knowledge/RUN`), or a listing and a read, for each ex
 
 ## Review
 
-The relatives were tried in simulation, on disks and in a bucket: [restore-forgets-unordered-changes](restore-forgets-unordered-changes.md), open.
+The relatives were tried in simulation, on disks and in a bucket: [restore-forgets-unordered-changes](restore-forgets-unordered-changes.md), fixed.

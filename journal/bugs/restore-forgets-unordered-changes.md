@@ -1,23 +1,22 @@
 # restore-forgets-unordered-changes
 
-Status: open
-
 ## How it showed
 
 After a restore and a rebuild, a tag had its earlier value, and a run was not in a deleted batch that it had joined again. A run that was acknowledged again between two restores expired early.
 
 ## Cause
 
-Nothing says which of two copies has the later tag or membership, and two histories of one catalog share its id, so their clocks are compared.
+Nothing said which of two copies has the later tag or membership, and two histories of one catalog share its id, so their clocks were compared.
 
 ## Fix
 
-None yet, and none was attempted. It takes a count of acknowledgements in the record, which older nodes would drop.
+The record has [a token for each repeated upload](rebuild-forgets-acknowledged-calls.md), and says which one has last set each tag and joined each batch. `RecordMerger` takes the value of the copy
+that has seen the other's, and also takes a run out of a batch that was deleted since. If neither has, the catalog's stays. A token that the catalog lacks renews the run, with or without a rebuild.
 
 ## Test
 
-`OpenBugsTest.aTagsChangedValueComesBack`, `aRunThatJoinedADeletedBatchAgainIsBackInIt` and `aRenewalBetweenTwoRestoresHolds`, expected to fail.
+`CallsAfterLossTest.eachTagComesBackWithItsLastValue`, `aRunIsInADeletedBatchOnlyIfItHasJoinedItAgain` and `aRenewalBetweenTwoRestoresHolds`; `RecoverySimulationTest`.
 
 ## Cost
 
-None.
+See there. The tags and batches of a run that an older version has stored or rewritten are ordered only from its next repeated upload or pin on.
