@@ -19,9 +19,9 @@ import picocli.CommandLine.Spec;
     name = "rebuild",
     description =
         "Restore what the catalog lacks from the stored files: runs, batches, suites and final"
-            + " verdicts. Start all nodes first. It only repeats acknowledged calls, and is safe to repeat. Exits with 4"
-            + " if something could not be restored. It refuses a bucket that another cluster is"
-            + " using.")
+            + " verdicts. Start all nodes first. It only repeats acknowledged calls, and is safe to"
+            + " repeat. Exits with 4 if something could not be restored. It refuses a bucket that"
+            + " another cluster is using.")
 final class RebuildCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ServerOptions servers;

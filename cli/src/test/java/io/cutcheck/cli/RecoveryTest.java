@@ -107,6 +107,46 @@ class RecoveryTest {
   }
 
   @Test
+  void deletionsQueriesAndTagsThatARestoreHasLostAreMadeAgain() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      byte[] tar = Sample.of(folder, "run", 1).bytes();
+      for (String run :
+          List.of("deleted", "member?batch=old", "kept?batch=old&tag=build=1", "kept?batch=new")) {
+        assertThat(api.persist("PUT", "/v1/runs/" + run, tar).status()).isIn(200, 201);
+      }
+      api.persist("PUT", "/v1/runs/broken?batch=old", "no tar".getBytes(UTF_8)).is(422);
+      node.kill();
+      Path old = node.copyDisk();
+      node.start();
+      cluster.awaitReady(0);
+      api.persist("DELETE", "/v1/runs/deleted", new byte[0]).is(204);
+      api.persist("DELETE", "/v1/batches/old", new byte[0]).is(200);
+      api.persist("PUT", "/v1/runs/kept?tag=build=2", tar).is(200);
+      api.persist("PUT", "/v1/runs/broken?batch=new", "no tar".getBytes(UTF_8)).is(422);
+      byte[] query = "{\"query\": \"possibly true\"}".getBytes(UTF_8);
+ Api.Answer asked = api.persist("POST", "/v1/runs/kept/queries", query);
+
+      node.kill();
+      Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
+      Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
+      node.start();
+      Eventually.holds(
+          "the rebuild",
+          () -> cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit() == 0);
+      cluster.awaitReady(0);
+
+      api.get("/v1/runs/deleted").is(404);
+      api.get("/v1/runs/member").is(404);
+      api.get("/v1/batches/old").is(404);
+      assertThat(api.get("/v1/runs/kept").is(200).json().at("/tags/build").asText()).isEqualTo("2");
+      assertThat(api.get("/v1/batches/new").is(200).json().path("rejected")).hasSize(1);
+      api.persist(asked.response().headers().firstValue("Location").orElseThrow()).is(200);
+    }
+  }
+
+  @Test
   void anEditAfterARestoreTakesNoLostVersionsNameAndStaysTheNewest() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
       Api api = cluster.api(0);

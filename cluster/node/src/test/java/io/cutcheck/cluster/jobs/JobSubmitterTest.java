@@ -60,6 +60,22 @@ class JobSubmitterTest {
     }
   }
 
+  @Test
+  void aQueryIsInANoteWhenItReturns(@TempDir Path folder) throws Exception {
+    try (var node = LoneStore.start(folder)) {
+      node.store().bind();
+      node.record(node.catalog().runs().read("run"), node.keep("run", "logs"));
+      var peers = LoneStore.peers(node.coordination());
+      var owners = new OwnerSelector(peers, node.store()::nodesFor, new Random());
+
+      new JobSubmitter(node.catalog(), owners, Long.MAX_VALUE, Clock.SYSTEM).ask("run", "its text");
+
+      try (var notes = Files.list(folder.resolve("store/notes"))) {
+        assertThat(Files.readString(notes.findFirst().orElseThrow())).contains("its text");
+      }
+    }
+  }
+
   private static boolean ask(JobSubmitter orders, String question) {
     try {
       return orders.ask("run", question).isPresent();

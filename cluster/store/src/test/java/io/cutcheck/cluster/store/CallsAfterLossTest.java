@@ -8,6 +8,8 @@ import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,58 @@ class CallsAfterLossTest {
             });
       }
     }
+  }
+
+  @Test
+  void logsWithoutAManifestDoNotComeBackIfTheirRunWasDeleted() {
+    play(
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          RunManifest manifest = history.catalog().archive().manifest("run").orElseThrow();
+          history.sleep(1);
+          history.cluster().node("n2").kill();
+          run.delete();
+          history.stores().diskOf(history.cluster().node("n2")).manifests().delete("run");
+          history.loseCatalog();
+          history.stores().start("n2");
+          history.sleep(3);
+          SimulatedNode node = history.cluster().node("n2");
+          var rebuilder =
+              new CatalogRebuilder(
+                  node.catalog(),
+                  node.peers(),
+                  history.stores().of(node).rebuildSource(),
+                  (_, _, _) -> Optional.of(manifest.record().withNonce(1)));
+          node.call(() -> rebuilder.rebuild(Optional.empty(), false));
+
+          run.assertReadable();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRestoredRunDoesNotSwallowALaterOneWithTheSameLogs(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          Blob logs = run.entry().record().trace();
+          long before = history.backUp();
+          run.delete();
+          history.restore(before);
+          history.rebuild();
+          long without = history.backUp();
+          for (run.upload(); !run.entry().record().trace().equals(logs); run.upload()) {
+            run.delete();
+            history.restore(without);
+          }
+          history.restore(before);
+          history.sleep(700);
+          history.rebuild();
+
+          run.assertReadable();
+        });
   }
 
   /** The record keeps its nonce, since nobody who knows of the deletion can be asked. */
