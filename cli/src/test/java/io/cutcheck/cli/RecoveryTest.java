@@ -126,7 +126,7 @@ class RecoveryTest {
       api.persist("PUT", "/v1/runs/kept?tag=build=2", tar).is(200);
       api.persist("PUT", "/v1/runs/broken?batch=new", "no tar".getBytes(UTF_8)).is(422);
       byte[] query = "{\"query\": \"possibly true\"}".getBytes(UTF_8);
- Api.Answer asked = api.persist("POST", "/v1/runs/kept/queries", query);
+      Api.Answer asked = api.persist("POST", "/v1/runs/kept/queries", query);
 
       node.kill();
       Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
