@@ -196,7 +196,8 @@ public final class Node implements AutoCloseable {
     new PeerRoutes(store, jobs).addTo(routes);
 
     new SearchRoutes(jobs.searches()).addTo(routes);
-    new DrainRoutes(catalog, peers, () -> Math.max(1, store.copies())).addTo(routes);
+    new DrainRoutes(catalog, peers, jobs.uploads().larger(), () -> Math.max(1, store.copies()))
+        .addTo(routes);
     var rebuilder =
         new CatalogRebuilder(catalog, peers, store.rebuildSource(), Node::describeTrace);
     new RecoveryRoutes(catalog, rebuilder, store.scratch()).addTo(routes);
@@ -255,6 +256,7 @@ public final class Node implements AutoCloseable {
       readiness.block(e.getMessage());
       throw e;
     }
+    jobs.uploads().larger().announce();
     openedInSession = session;
   }
 

@@ -67,6 +67,7 @@ public final class Catalog {
     layOut(CatalogPaths.DOOMED, List.of());
     layOut(CatalogPaths.DELETING, List.of());
     layOut(CatalogPaths.CHECKPOINTS, List.of());
+    layOut(CatalogPaths.LIMITS, List.of());
     layOut(CatalogPaths.ISSUES, List.of());
     layOut(CatalogPaths.PREDECESSORS, List.of());
     layOut(CatalogPaths.DRAINING, List.of());
@@ -187,6 +188,10 @@ public final class Catalog {
 
   public CheckpointIndex checkpoints() {
     return new CheckpointIndex(znodes);
+  }
+
+  public LimitsTable limits() {
+    return new LimitsTable(znodes);
   }
 
   public QueueTable queues() {

@@ -24,6 +24,7 @@ final class CatalogPaths {
   static final String ID = "/id";
   static final String DRAINING = "/draining";
   static final String TERMS = "/terms";
+  static final String LIMITS = "/limits";
   static final String STORE = "/store";
   static final String BUCKET_MARK = "/bucket-mark";
   static final String TOMBSTONES = "/deleted";

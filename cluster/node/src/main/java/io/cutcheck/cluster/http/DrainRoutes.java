@@ -8,6 +8,7 @@ import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.DrainStatus;
 import io.cutcheck.cluster.store.ForeignCatalog;
+import io.cutcheck.cluster.upload.LargerNodes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +19,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** {@code /v1/cluster/drain}: moving all runs off some nodes, so that those can go together. */
-public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
+public record DrainRoutes(Catalog catalog, Peers peers, LargerNodes larger, IntSupplier copies) {
   private static final int MOST_BYTES = 1 << 20;
   private static final String PATH = "/v1/cluster/drain";
 
@@ -36,7 +37,8 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
       throw new HttpProblem(400, "the body must be like {\"nodes\": [\"n4:7700\"]}");
     }
 
-    List<String> awaited = awaited();
+    var awaited = new TreeSet<>(awaited());
+    awaited.addAll(larger.awaited());
     update(
         call,
         before -> {
@@ -73,9 +75,14 @@ public record DrainRoutes(Catalog catalog, Peers peers, IntSupplier copies) {
         () -> {
           // Or a drained machine would be waited for again once its name is off the list.
           catalog.terms().forgetMachinesOf(catalog.draining().nodes());
+          catalog.limits().forget(absent(catalog.draining().nodes()));
           catalog.draining().update(change);
           return null;
         });
+  }
+
+  private Set<String> absent(Set<String> nodes) {
+    return nodes.stream().filter(node -> peers.find(node).isEmpty()).collect(Collectors.toSet());
   }
 
   private DrainStatus status(boolean atStart) throws IOException {

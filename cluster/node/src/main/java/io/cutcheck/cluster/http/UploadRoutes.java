@@ -66,7 +66,7 @@ public final class UploadRoutes {
     Map<String, String> tags = call.tags();
     String likely = asked == null ? null : lookup.likelySuite(asked, batch).storedName();
     if (call.length() > mostTarBytes) {
-      throw rejectedUnread(call, run, batch, tooLarge());
+      throw rejectedUnread(call, run, batch, tooLarge(call.length()));
     }
     var found = StateOnArrival.read(lookup.catalog(), run, likely, call.arrival());
     if (!uploads.tryAcquire()) {
@@ -92,10 +92,13 @@ public final class UploadRoutes {
         new BatchSuites(lookup.catalog()).beforeAsking(List.of(run), suite, batch);
       }
       var upload = new UploadRequest(run, suite, batch, tags, call.arrival().nonce(), state, null);
-      receipt = call.store(CallIntent.upload(run, batch), () -> router.accept(upload, received));
+      receipt =
+          call.store(
+              CallIntent.upload(run, batch),
+              () -> router.accept(upload, received, call::clientHasGone));
     } catch (TooLarge e) {
       call.drainUpTo(0);
-      throw rejectedUnread(call, run, batch, tooLarge());
+      throw rejectedUnread(call, run, batch, tooLarge(mostTarBytes + 1));
     } catch (RejectedRun e) {
       throw rejectedUnread(call, run, batch, e);
     } finally {
@@ -151,7 +154,8 @@ public final class UploadRoutes {
     return rejected(run, receipt);
   }
 
-  private RejectedRun tooLarge() {
+  private RejectedRun tooLarge(long leastBytes) throws Unavailable {
+    router.larger().requireNoneTakes(leastBytes);
     String message = "the tar is longer than " + mostTarBytes + " bytes";
     return new RejectedRun(List.of(new Problem(Problem.Code.TOO_LARGE, message, null, 0)));
   }

@@ -36,7 +36,6 @@ import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.UploadAdmission;
 import io.cutcheck.cluster.upload.UploadCompressor;
-import io.cutcheck.cluster.upload.UploadForwarder;
 import io.cutcheck.cluster.upload.UploadForwarder.Offer;
 import io.cutcheck.cluster.upload.UploadPipeline;
 import io.cutcheck.cluster.upload.UploadRecorder;
@@ -165,10 +164,10 @@ public record NodeServices(
   public List<PeerEndpoint> endpoints() {
     return List.of(
         PeerEndpoint.get(SuccessorBids.PATH, _ -> uploads.admission().backlogWithOneMoreRun()),
-        PeerEndpoint.get(UploadForwarder.MEMORY_PATH, _ -> uploads.memoryBytes()),
         PeerEndpoint.get("/peer/backlog", _ -> uploads.admission().backlog()),
         PeerEndpoint.post(
-            "/peer/uploads", call -> uploads.accept(call.json(Offer.class, MOST_BYTES))),
+            "/peer/uploads",
+            call -> uploads.accept(call.json(Offer.class, MOST_BYTES), call::clientHasGone)),
         PeerEndpoint.get(
             "/peer/uploads/{upload}", call -> uploads.forwarder().offered(call.name("upload"))),
         PeerEndpoint.post(

@@ -150,6 +150,7 @@ public final class UploadAdmission {
           if (reserve(estimate, _ -> queued() < REFUSE_FROM)) {
             return;
           }
+          WaitingClient.require();
           clock.sleep(POLL);
         }
       } finally {

@@ -2,17 +2,13 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
-import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.trace.TarCompression;
 import java.io.IOException;
-import java.time.Duration;
 
 /** Compresses an upload of plain logs before it is stored, since they take six times the space. */
 public record UploadCompressor(ScratchFolder scratch, Scheduler scheduler) {
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
-
   /** The file to store, which the caller closes as well as the tar. Computes under this permit. */
   HashedFile storedForm(HashedFile tar, Permit permit) throws IOException, InterruptedException {
     return TarCompression.isWorthwhile(tar.file()) ? compress(tar, permit) : scratch.duplicate(tar);
@@ -25,14 +21,13 @@ public record UploadCompressor(ScratchFolder scratch, Scheduler scheduler) {
     }
     try (Permit permit =
         scheduler.requestToAcknowledge(0, scheduler.cost(tar.blob().bytes() / 4))) {
-      permit.requireAdmission(LONGEST_WAIT);
       return compress(tar, permit);
     }
   }
 
   private HashedFile compress(HashedFile tar, Permit permit)
       throws IOException, InterruptedException {
-    return WorkerThread.call(
+    return WaitingClient.compute(
         permit,
         () ->
             scratch.write(

@@ -5,7 +5,6 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint.Download;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.peer.Transport.ErrorReply;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
@@ -13,8 +12,6 @@ import io.cutcheck.cluster.upload.PeerSelector.Bid;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,12 +41,6 @@ public final class UploadForwarder {
 
   private static final int ROUNDS = 2;
 
-  /** Asks a node how much memory a run may take there. */
-  public static final String MEMORY_PATH = "/peer/memory";
-
-  private static final int ASKED_FOR_MEMORY = 64;
-  private static final int OLDER_PEERS_TRIED = 4;
-  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(5);
 
@@ -95,7 +86,7 @@ public final class UploadForwarder {
    */
   Optional<UploadReceipt> pass(
       UploadRequest upload, ReceivedUpload received, long estimate, long cost, LongSupplier backlog)
-      throws InterruptedException {
+      throws Unavailable, InterruptedException {
     offered.put(uploadId(upload), received.file());
     try {
       for (int round = 0; round < ROUNDS && backlog.getAsLong() >= FORWARD_FROM; round++) {
@@ -118,6 +109,7 @@ public final class UploadForwarder {
         try {
           return Optional.of(send(offer, peer.get()));
         } catch (IOException e) {
+          WaitingClient.require();
           LOG.debug("{} was not taken: {}", upload.run(), e.getMessage());
         }
       }
@@ -127,38 +119,9 @@ public final class UploadForwarder {
     }
   }
 
-  /**
-   * The answer of the peer with the most memory, if that is more than this. Those of an earlier
-   * version don't say how much they have, so a few of them are tried too.
-   *
-   * @throws Unavailable if a peer that might take the upload can't do so now
-   */
-  Optional<UploadReceipt> passToLarger(
-      UploadRequest upload, ReceivedUpload received, long estimate, long memoryBytes)
+  /** The answer of this peer, however busy it is, unless it is full. */
+  UploadReceipt passTo(Member peer, UploadRequest upload, ReceivedUpload received, long estimate)
       throws IOException, InterruptedException {
-    var asked = new LinkedHashMap<Member, Future<Long>>();
-    for (Member peer : peers.sample(ASKED_FOR_MEMORY)) {
-      asked.put(peer, tasks.submit(() -> peers.get(peer, MEMORY_PATH, Long.class, MEMORY_TIMEOUT)));
-    }
-    Member largest = null;
-    long most = memoryBytes;
-    var older = new ArrayList<Member>();
-    Member silent = null;
-    for (var answer : asked.entrySet()) {
-      try {
-        if (answer.getValue().get() > most) {
-          most = answer.getValue().get();
-          largest = answer.getKey();
-        }
-      } catch (ExecutionException e) {
-        LOG.debug("{} does not say how much memory it has", answer.getKey().id(), e);
-        if (e.getCause() instanceof IOException failure && ErrorReply.isUnknownCall(failure)) {
-          older.add(answer.getKey());
-        } else {
-          silent = answer.getKey();
-        }
-      }
-    }
     var offer =
         new Offer(
             upload,
@@ -170,27 +133,14 @@ public final class UploadForwarder {
             false);
     offered.put(uploadId(upload), received.file());
     try {
-      UploadReceipt receipt = largest == null ? null : send(offer, largest);
-      if (receipt != null && !receipt.lacksMemory()) {
-        return Optional.of(receipt);
-      }
-      for (Member peer : older.stream().limit(OLDER_PEERS_TRIED).toList()) {
-        UploadReceipt theirs = send(offer, peer);
-        if (theirs.kind() != UploadReceipt.Kind.REJECTED) {
-          return Optional.of(theirs);
-        }
-      }
-      if (silent != null) {
-        throw new Unavailable(silent.id() + " might take this run, and does not answer");
-      }
-      return Optional.ofNullable(receipt);
+      return send(offer, peer);
     } finally {
       offered.remove(uploadId(upload));
     }
   }
 
   /**
-   * Stops waiting for a peer that falls silent. If that was only slow it carries on, and the
+   * Stops waiting for a peer that falls silent. If that was only slow it may carry on, and the
    * upload's nonce makes one upload of the two.
    */
   private UploadReceipt send(Offer offer, Member peer) throws IOException, InterruptedException {
@@ -207,6 +157,7 @@ public final class UploadForwarder {
             });
     try {
       while (!receipt.isDone() && !tasks.clock().await(LOOK_EVERY, ended::await)) {
+        WaitingClient.require();
         if (peers.isSilent(peer.id())) {
           throw new Unavailable(peer.id() + " is silent");
         }

@@ -26,6 +26,14 @@ public record UploadReceipt(Kind kind, JsonNode problems, List<String> warnings)
     REJECTED
   }
 
+  /** Whether a node with higher limits might take the run. */
+  boolean isTooLarge() {
+    return kind == Kind.REJECTED
+        && problems
+            .valueStream()
+            .allMatch(problem -> "too_large".equals(problem.path("code").asText()));
+  }
+
   /** Whether a node with more memory might take the run. */
   boolean lacksMemory() {
     return kind == Kind.REJECTED

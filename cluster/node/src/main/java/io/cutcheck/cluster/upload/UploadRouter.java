@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ public final class UploadRouter {
   private final UploadAdmission admission;
   private final UploadPipeline pipeline;
   private final UploadForwarder forwarder;
+  private final LargerNodes larger;
   private final ForwardingLoad forwardingLoad;
   private final MeterRegistry metrics;
   private final StageTimes stages;
@@ -59,6 +61,7 @@ public final class UploadRouter {
     this.pipeline = pipeline;
     this.forwardingLoad = admission.forwardingLoad();
     this.forwarder = new UploadForwarder(peers, forwardingLoad, tasks);
+    this.larger = new LargerNodes(catalog, peers, pipeline.validator().limits());
     this.metrics = metrics;
     this.stages = pipeline.stages();
   }
@@ -71,9 +74,8 @@ public final class UploadRouter {
     return admission;
   }
 
-  /** The most memory that a run may take on this node. */
-  public long memoryBytes() {
-    return pipeline.validator().memoryBytes();
+  public LargerNodes larger() {
+    return larger;
   }
 
   /** Whether any upload is on its way through this node. */
@@ -82,7 +84,8 @@ public final class UploadRouter {
   }
 
   /** Takes an upload from a client. */
-  public UploadReceipt accept(UploadRequest upload, ReceivedUpload received)
+  public UploadReceipt accept(
+      UploadRequest upload, ReceivedUpload received, BooleanSupplier clientHasGone)
       throws IOException, InterruptedException {
     CrashPoint.UPLOAD_RECEIVED.reach();
     String batch = upload.batch();
@@ -91,9 +94,7 @@ public final class UploadRouter {
     UploadReceipt receipt;
     open.incrementAndGet();
     try {
-      receipt = route(upload, received);
-    } catch (RejectedRun e) {
-      receipt = UploadReceipt.rejected(upload.run(), e);
+      receipt = WaitingClient.serve(clientHasGone, () -> answer(upload, received));
     } finally {
       open.decrementAndGet();
     }
@@ -115,6 +116,28 @@ public final class UploadRouter {
     refusals.rejected(run, batch, receipt);
   }
 
+  private UploadReceipt answer(UploadRequest upload, ReceivedUpload received)
+      throws IOException, InterruptedException {
+    try {
+      return route(upload, received);
+    } catch (RejectedRun e) {
+      UploadReceipt receipt = UploadReceipt.rejected(upload.run(), e);
+      return receipt.isTooLarge() ? larger.appeal(receipt, senderOf(upload, received)) : receipt;
+    }
+  }
+
+  private LargerNodes.Sender senderOf(UploadRequest upload, ReceivedUpload received) {
+    return peer -> {
+      long estimate;
+      try {
+        estimate = estimate(upload, received);
+      } catch (RejectedRun beyondThisNodesLimits) {
+        estimate = pipeline.validator().limits().memoryBytes();
+      }
+      return forwarder.passTo(peer, upload, received, estimate);
+    };
+  }
+
   private UploadReceipt route(UploadRequest upload, ReceivedUpload received)
       throws RejectedRun, IOException, InterruptedException {
     long receivedAt = stages.now();
@@ -134,21 +157,13 @@ public final class UploadRouter {
       // That peer may have lower limits, or an earlier version, so this node looks for itself.
       if (receipt.isPresent() && !peers.isWorker()) {
         // It may not, and asks a peer of its own version instead.
-        return forwarder.passToLarger(upload, received, estimate, 0).orElse(receipt.get());
+        return larger.askAny(receipt.get(), senderOf(upload, received));
       }
       admission.awaitRoom(estimate);
     }
     stages.end(Stage.ROUTING, receivedAt);
-    try {
-      // Validating removes its file, and a larger peer may still need the bytes.
-      return validateHere(upload, estimate, () -> store.scratch().duplicate(received.hashed()));
-    } catch (RejectedRun e) {
-      UploadReceipt rejection = UploadReceipt.rejected(upload.run(), e);
-      // A run is too large for the cluster only if it is for the node with the most memory.
-      return rejection.lacksMemory()
-          ? forwarder.passToLarger(upload, received, estimate, memoryBytes()).orElse(rejection)
-          : rejection;
-    }
+    // Validating removes its file, and a larger peer may still need the bytes.
+    return validateHere(upload, estimate, () -> store.scratch().duplicate(received.hashed()));
   }
 
   /**
@@ -184,7 +199,12 @@ public final class UploadRouter {
   }
 
   /** Takes an upload from a busier peer. It is not passed on again. */
-  public UploadReceipt accept(Offer offer) throws IOException, InterruptedException {
+  public UploadReceipt accept(Offer offer, BooleanSupplier peerHasGone)
+      throws IOException, InterruptedException {
+    return WaitingClient.serve(peerHasGone, () -> take(offer));
+  }
+
+  private UploadReceipt take(Offer offer) throws IOException, InterruptedException {
     if (offer.strained()) {
       store.avoid(offer.from());
     }

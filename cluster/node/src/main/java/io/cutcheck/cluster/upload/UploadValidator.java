@@ -7,7 +7,6 @@ import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
-import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
@@ -15,7 +14,6 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -23,8 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Parses uploaded logs, which may be hostile, within the memory that the scheduler has granted. */
 public final class UploadValidator {
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
-  private static final Duration POLL = Duration.ofMillis(200);
   static final long SLACK_BYTES = 32 << 20;
 
   /** A valid run in memory. Closing it gives the memory back. */
@@ -57,9 +53,9 @@ public final class UploadValidator {
     return speed;
   }
 
-  /** The most memory that a run may take here. */
-  long memoryBytes() {
-    return limits.memoryBytes();
+  /** How large a run may be here. */
+  Limits limits() {
+    return limits;
   }
 
   /** A quick guess at the memory that the trace will take. */
@@ -102,7 +98,7 @@ public final class UploadValidator {
     Trace trace = null;
     try {
       long requestedAt = stages.now();
-      awaitAdmission(permit);
+      WaitingClient.awaitAdmission(permit, this::requireRunning);
       long admittedAt = stages.end(Stage.WAITING_TO_VALIDATE, requestedAt);
       Trace read = readUnlessStopped(permit, logs, allowed);
       requireRunning(); // Its permit may have been cancelled just as it ended.
@@ -141,15 +137,6 @@ public final class UploadValidator {
   private void requireRunning() throws Unavailable {
     if (stopping) {
       throw new Unavailable("this node is stopping; send the upload again");
-    }
-  }
-
-  private void awaitAdmission(Permit permit) throws Unavailable, InterruptedException {
-    for (long polls = LONGEST_WAIT.dividedBy(POLL); !permit.awaitAdmission(POLL); polls--) {
-      requireRunning();
-      if (polls <= 1) {
-        throw new Unavailable("this node has been too busy for " + LONGEST_WAIT.toSeconds() + " s");
-      }
     }
   }
 
@@ -204,9 +191,8 @@ public final class UploadValidator {
 
   private static <T> T read(Permit permit, RunSource logs, TraceLoader.LogsReader<T> reader)
       throws RejectedRun, IOException, InterruptedException {
-    permit.requireAdmission(LONGEST_WAIT);
     Result<T> result =
-        WorkerThread.call(
+        WaitingClient.compute(
             permit,
             () -> {
               try {

@@ -30,6 +30,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -117,20 +118,29 @@ final class SimulatedNight implements AutoCloseable {
 
   /** Starts a cold process, on the node's old disk if it has one. */
   SimulatedWorker start(String id) throws IOException, InterruptedException {
-    SimulatedWorker worker = startUnready(id);
+    return start(id, machine);
+  }
+
+  SimulatedWorker start(String id, Machine other) throws IOException, InterruptedException {
+    SimulatedWorker worker = startUnready(id, other);
     worker.catchUp();
     return worker;
   }
 
   /** The same for a process that becomes a member, and gets no further. */
   SimulatedWorker startUnready(String id) throws IOException, InterruptedException {
+    return startUnready(id, machine);
+  }
+
+  private SimulatedWorker startUnready(String id, Machine other)
+      throws IOException, InterruptedException {
     SimulatedNode node = cluster.start(id, "");
     slowness.putIfAbsent(id, cluster.random().nextDouble(LEAST_SLOWNESS, MOST_SLOWNESS));
     var worker =
         new SimulatedWorker(
             node,
             new SimulatedProcessor(node, times, slowness.get(id)),
-            machine,
+            other,
             disks.getPath("/" + id),
             (long) (REPAIR_RATE * tar.length));
     workers.put(id, worker);
@@ -170,7 +180,12 @@ final class SimulatedNight implements AutoCloseable {
 
   /** The same at once, with that node's answer. */
   UploadReceipt answerOf(String id, String run) throws IOException, InterruptedException {
-    return worker(id).node().call(() -> worker(id).answer(run, null, tar, COPYING));
+    return answerOf(id, run, () -> false);
+  }
+
+  UploadReceipt answerOf(String id, String run, BooleanSupplier clientHasGone)
+      throws IOException, InterruptedException {
+    return worker(id).node().call(() -> worker(id).answer(run, null, tar, COPYING, clientHasGone));
   }
 
   /** Gives a node the check of a stored run. */

@@ -21,14 +21,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** One process of a node in the simulated cluster: all of it but the HTTP server. */
 final class SimulatedWorker {
   private static final StoreSettings STORE =
       new StoreSettings(3, Duration.ofDays(14), Duration.ofSeconds(10), 0);
 
-  record Machine(int cores, long memoryBytes) {
+  record Machine(int cores, long memoryBytes, Limits limits) {
     static final Machine USUAL = new Machine(1, 1L << 30);
+
+    Machine(int cores, long memoryBytes) {
+      this(cores, memoryBytes, Limits.DEFAULT);
+    }
   }
 
   private final SimulatedNode node;
@@ -54,7 +59,7 @@ final class SimulatedWorker {
                 machine.memoryBytes(),
                 0,
                 Long.MAX_VALUE,
-                Limits.DEFAULT,
+                machine.limits(),
                 CheckOptions.DEFAULT),
             new SearchSettings(Duration.ofSeconds(5), Optional.empty()),
             processor,
@@ -76,6 +81,7 @@ final class SimulatedWorker {
           node.catalog().open();
           node.catalog().queues().open(node.id());
           store.bind();
+          services.uploads().larger().announce();
           store.start();
           services.start(node.tasks());
           store.catchUp();
@@ -99,12 +105,13 @@ final class SimulatedWorker {
   /** For one of the node's own threads, as a client's PUT is. The suite may be null. */
   Void upload(String run, String suite, byte[] tar, Duration receiving)
       throws IOException, InterruptedException {
-    answer(run, suite, tar, receiving);
+    answer(run, suite, tar, receiving, () -> false);
     return null;
   }
 
   /** The same, with what the client is told. */
-  UploadReceipt answer(String run, String suite, byte[] tar, Duration receiving)
+  UploadReceipt answer(
+      String run, String suite, byte[] tar, Duration receiving, BooleanSupplier clientHasGone)
       throws IOException, InterruptedException {
     node.catalog().catchUp();
     CallArrival arrival = node.catalog().marks().arrival(node.tasks().random().nextLong());
@@ -115,7 +122,10 @@ final class SimulatedWorker {
         store.scratch().upload(new ByteArrayInputStream(tar), tar.length)) {
       return services
           .uploads()
-          .accept(new UploadRequest(run, suite, null, Map.of(), nonce, found, null), received);
+          .accept(
+              new UploadRequest(run, suite, null, Map.of(), nonce, found, null),
+              received,
+              clientHasGone);
     }
   }
 
