@@ -125,7 +125,9 @@ final class NodeCommand implements Callable<Integer> {
       names = "--allow-host",
       split = ",",
       paramLabel = "NAME",
-      description = "Further names by which clients reach a node that has no credentials.")
+      description =
+          "Further names by which clients reach a node that has no credentials. Write NAME:PORT for"
+              + " a proxy that is not at port 80 or 443.")
   private List<String> allowedHosts = List.of();
 
   @Option(

@@ -17,7 +17,7 @@ class ForeignHostTest {
 
   @BeforeAll
   static void up() throws Exception {
-    cluster = TestCluster.up(folder, 1, "--allow-host=ci.example.com");
+    cluster = TestCluster.up(folder, 1, "--allow-host=ci.example.com,proxy.example.com:8443");
   }
 
   @AfterAll
@@ -36,6 +36,23 @@ class ForeignHostTest {
     assertThat(statusLine("Host: localhost:1")).contains("200");
     assertThat(statusLine("Host: [::1]:1")).contains("200");
     assertThat(statusLine("Host: CI.example.com:80")).contains("200");
+  }
+
+  @Test
+  void soIsOneOnAnotherPortOfAnAllowedHost() throws Exception {
+    String direct = "Host: ci.example.com:" + cluster.url(0).getPort() + "\r\nOrigin: ";
+    String proxied = "Host: 127.0.0.1:" + cluster.url(0).getPort() + "\r\nOrigin: ";
+
+    assertThat(statusLine(direct + "http://ci.example.com:8080")).contains("403");
+    assertThat(statusLine(direct + "http://ci.example.com")).contains("403");
+    assertThat(statusLine(proxied + "http://ci.example.com:8080")).contains("403");
+    assertThat(statusLine(proxied + "https://proxy.example.com")).contains("403");
+    assertThat(statusLine(proxied + "https://ci.example.com\r\nSec-Fetch-Site: cross-site"))
+        .contains("403");
+
+    assertThat(statusLine(proxied + "https://ci.example.com")).contains("200");
+    assertThat(statusLine("Host: proxy.example.com\r\nOrigin: https://proxy.example.com:8443"))
+        .contains("200");
   }
 
   private static String statusLine(String headers) throws Exception {

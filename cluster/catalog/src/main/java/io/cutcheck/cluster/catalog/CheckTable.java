@@ -64,6 +64,14 @@ public final class CheckTable {
     return znodes.children(CatalogPaths.run(run)).stream().filter(NameRule::isValid).toList();
   }
 
+  public List<CheckId> checkpointsOf(String run) throws Unavailable {
+    return znodes.children(CatalogPaths.run(run)).stream()
+        .sorted()
+        .map(name -> new CheckId(run, name))
+        .filter(id -> !id.isSuite() && !id.isAdHoc())
+        .toList();
+  }
+
   /** For each suite that any of these runs was asked, those that were. */
   public Map<String, List<String>> runsBySuite(List<String> runs) throws Unavailable {
     Map<String, List<String>> bySuite = new TreeMap<>();

@@ -1,13 +1,16 @@
 package io.cutcheck.cluster.http;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SelectorManager;
@@ -21,6 +24,8 @@ import org.eclipse.jetty.server.ServerConnector;
  * A port that bounds the connections on which no token was shown. Each can hold a handshake, a
  * request's headers or a page for as long as it sends a byte now and then. When there are too many
  * the oldest is closed, so a newcomer always gets its chance to show a token, or to ask a probe.
+ *
+ * <p>Between two calls, a client's connection can hold as much. So only some are kept open.
  */
 final class GuardedConnector extends ServerConnector {
   /** No connection is closed before it has had this long. Newcomers wait in the system's queue. */
@@ -33,6 +38,9 @@ final class GuardedConnector extends ServerConnector {
 
   private final int mostStrangers;
   private final SequencedMap<Object, Stranger> strangers = new LinkedHashMap<>();
+
+  /** Clients' connections that stay open between calls. Guarded by the strangers' lock. */
+  private final Set<Object> kept = new HashSet<>();
 
   GuardedConnector(Server server, int mostStrangers, ConnectionFactory... protocols) {
     super(server, 1, 1, protocols);
@@ -56,21 +64,41 @@ final class GuardedConnector extends ServerConnector {
         });
   }
 
-  /** The request has shown a token, so its connection stays. */
+  /** The request is a peer's, so its connection stays. */
   static void trust(Request request) {
     if (request.getConnectionMetaData().getConnector() instanceof GuardedConnector connector) {
       connector.forget(socketOf(request).getTransport());
     }
   }
 
-  /** Its connection counts as a stranger's again. */
-  static void distrust(Request request) {
-    if (request.getConnectionMetaData().getConnector() instanceof GuardedConnector connector) {
-      EndPoint socket = socketOf(request);
+  /**
+   * The connection stays for this call, which is one of a bounded number. Unless it is among those
+   * that are kept, it ends with the answer, and is a stranger's again once the result is closed.
+   */
+  static Closeable trustForCall(Request request, HttpCall call) {
+    if (!(request.getConnectionMetaData().getConnector() instanceof GuardedConnector connector)) {
+      return () -> {};
+    }
+    EndPoint socket = socketOf(request);
+    if (connector.keep(socket)) {
+      return () -> {};
+    }
+    call.header("Connection", "close");
+    return () -> {
       connector.remember(socket.getTransport(), socket);
       if (!socket.isOpen()) {
         connector.forget(socket.getTransport());
       }
+    };
+  }
+
+  private boolean keep(EndPoint socket) {
+    synchronized (strangers) {
+      strangers.remove(socket.getTransport());
+      if (kept.size() < mostStrangers / 2 && socket.isOpen()) {
+        kept.add(socket.getTransport());
+      }
+      return kept.contains(socket.getTransport());
     }
   }
 
@@ -128,6 +156,7 @@ final class GuardedConnector extends ServerConnector {
   private void forget(Object channel) {
     synchronized (strangers) {
       strangers.remove(channel);
+      kept.remove(channel);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 
@@ -14,9 +15,11 @@ import org.eclipse.jetty.server.Request;
  * request names that domain, so only the node's own names are accepted. Addresses and names without
  * a dot can't be an attacker's domain.
  *
- * @param names the host names by which clients may reach this node
+ * @param ownName the host of this node's address
+ * @param names the others by which clients may reach it, each with the port of its proxy if that is
+ *     not the usual one
  */
-public record HostGuard(Set<String> names) {
+public record HostGuard(String ownName, Set<String> names) {
   private static final Pattern NOT_A_DOMAIN =
       Pattern.compile("[^.]+|[0-9.]+|\\[.*]|.+\\.localhost");
 
@@ -27,23 +30,41 @@ public record HostGuard(Set<String> names) {
   void check(Request request) {
     String host =
         Objects.toString(request.getHttpURI().getHost(), "localhost").toLowerCase(Locale.ROOT);
-    if (!names.contains(host) && !NOT_A_DOMAIN.matcher(host).matches()) {
+    if (!host.equalsIgnoreCase(ownName)
+        && names.stream().map(HostGuard::hostOf).noneMatch(host::equals)
+        && !NOT_A_DOMAIN.matcher(host).matches()) {
       throw new HttpProblem(
           403,
           "this node has no tokens, so it answers only to its own name; to use \"%.200s\", start it with --allow-host"
               .formatted(host));
     }
     String origin = request.getHeaders().get(HttpHeader.ORIGIN);
-    if (origin != null && !isOwn(origin, request.getHeaders().get(HttpHeader.HOST))) {
-      throw new HttpProblem(403, "this node has no tokens, so it refuses pages of other origins");
+    if (origin != null && !isOwn(origin, request.getHeaders())) {
+      throw new HttpProblem(
+          403,
+          "this node has no tokens, so it refuses pages of other origins; behind a proxy, start it"
+              + " with --allow-host NAME or NAME:PORT");
     }
   }
 
-  private boolean isOwn(String origin, String hostHeader) {
+  /** Another port of the same host is another server, such as a CI with its users' pages. */
+  private boolean isOwn(String origin, HttpFields headers) {
     String authority = origin.replaceFirst("^https?://", "").toLowerCase(Locale.ROOT);
-    String host = authority.replaceFirst(":[0-9]+$", "");
+    String called = Objects.toString(headers.get(HttpHeader.HOST), "").toLowerCase(Locale.ROOT);
+    if (authority.equals(called)) {
+      return true;
+    }
     // Behind a proxy, the page's origin is an allowed name, and the Host header may be another.
-    return authority.equalsIgnoreCase(hostHeader)
-        || names.contains(host) && !NOT_A_DOMAIN.matcher(host).matches();
+    String host = hostOf(authority);
+    boolean callsAnotherPort = host.equals(hostOf(called)) && !host.equals(called);
+    // Browsers say this only to loopback and over TLS.
+    String site = headers.get("Sec-Fetch-Site");
+    return names.contains(authority)
+        && !NOT_A_DOMAIN.matcher(host).matches()
+        && (site == null ? !callsAnotherPort : "same-origin".equals(site));
+  }
+
+  private static String hostOf(String authority) {
+    return authority.replaceFirst(":[0-9]+$", "");
   }
 }

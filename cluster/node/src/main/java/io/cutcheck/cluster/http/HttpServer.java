@@ -6,13 +6,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -31,8 +30,10 @@ public final class HttpServer implements AutoCloseable {
   private static final int MOST_CONNECTIONS = 16_384;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** Eight times what one can hold, with 8 KiB of the shortest headers. */
-  private static final int HEAP_A_STRANGER = 2 << 20;
+  /** Many times what one can hold. A handshake also takes time, so fewer are let in with TLS. */
+  private static final int HEAP_A_STRANGER = 256 << 10;
+
+  private static final int HEAP_A_STRANGER_WITH_TLS = 2 << 20;
 
   private final Server server;
 
@@ -49,20 +50,29 @@ public final class HttpServer implements AutoCloseable {
       Readiness readiness,
       MeterRegistry metrics)
       throws IOException {
+    this(place, otherNames, routes, readiness, metrics, Runtime.getRuntime().maxMemory());
+  }
+
+  HttpServer(
+      CoordinationOptions place,
+      List<String> otherNames,
+      Routes routes,
+      Readiness readiness,
+      MeterRegistry metrics,
+      long heapBytes)
+      throws IOException {
     var threads = new QueuedThreadPool(32, 4);
     threads.setName("http");
     threads.setDaemon(true);
     threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server = new Server(threads);
-    server.addConnector(connector(place));
+    server.addConnector(connector(place, heapBytes));
     var limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
     limit.setEndPointIdleTimeout(1000);
     server.addBean(limit);
-    var names = new HashSet<>(otherNames);
-    names.add(place.url().getHost());
+    var hosts = new HostGuard(place.url().getHost(), Set.copyOf(otherNames));
     server.setHandler(
-        new RequestDispatcher(
-            routes, place.credentials(), new HostGuard(names), readiness, metrics));
+        new RequestDispatcher(routes, place.credentials(), hosts, readiness, metrics));
     server.setErrorHandler(HttpServer::refuse);
     try {
       server.start();
@@ -72,13 +82,13 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  private ServerConnector connector(CoordinationOptions place) {
+  private ServerConnector connector(CoordinationOptions place, long heapBytes) {
     var settings = new HttpConfiguration();
     settings.setSendServerVersion(false);
     settings.setInputBufferSize(BUFFER_BYTES);
     // Jetty would keep a table of about 100 KB for each connection that has made two requests.
     settings.setHeaderCacheSize(0);
-    var http = new HttpConnectionFactory(settings);
+    var http = new FewHeadersFactory(settings);
     ServerConnector connector;
     if (place.credentials().isPresent()) {
       var tls = new SslContextFactory.Server();
@@ -87,9 +97,12 @@ public final class HttpServer implements AutoCloseable {
       settings.addCustomizer(new SecureRequestCustomizer(false));
       connector =
           new GuardedConnector(
-              server, mostStrangers(), new SslConnectionFactory(tls, http.getProtocol()), http);
+              server,
+              mostStrangers(heapBytes / HEAP_A_STRANGER_WITH_TLS),
+              new SslConnectionFactory(tls, http.getProtocol()),
+              http);
     } else {
-      connector = new ServerConnector(server, 1, 1, http);
+      connector = new GuardedConnector(server, mostStrangers(heapBytes / HEAP_A_STRANGER), http);
     }
     connector.setHost(place.listen().getHostAddress());
     connector.setPort(place.url().getPort());
@@ -98,8 +111,8 @@ public final class HttpServer implements AutoCloseable {
     return connector;
   }
 
-  private static int mostStrangers() {
-    return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_A_STRANGER, 64, MOST_CONNECTIONS / 4);
+  private static int mostStrangers(long fitting) {
+    return Math.clamp(fitting, 64, MOST_CONNECTIONS / 4);
   }
 
   /** What Jetty refuses by itself, such as a malformed request. */

@@ -25,8 +25,6 @@ final class RequestDispatcher extends Handler.Abstract {
   /** The others are kept for uploads, and for whoever may send them. */
   private static final int MOST_READERS_CALLS = 3072;
 
-  private static final int MOST_HEADERS = 100;
-
   /** Checks may use three quarters of the heap. */
   private static final long BYTES_A_ROLE = Runtime.getRuntime().maxMemory() / 16;
 
@@ -95,29 +93,27 @@ final class RequestDispatcher extends Handler.Abstract {
 
   private void serve(Request request, Route route, HttpCall call)
       throws IOException, InterruptedException {
-    if (request.getHeaders().size() > MOST_HEADERS) {
-      throw new HttpProblem(431, "a request may have " + MOST_HEADERS + " headers");
-    }
     if (route.role() == null) {
       // These answers are tiny, or the same bytes for everybody.
-      run(route, call);
+      route.handler().handle(call);
       return;
     }
     Role role = authorize(route, call);
-    GuardedConnector.trust(request);
+    if (role == Role.PEER) {
+      GuardedConnector.trust(request);
+    }
     try (CallerMemory.Share share = memoryOf(role).share()) {
       call.chargeTo(share);
-      if (role == Role.READ && isClientCall(route)) {
-        runForReader(route, call);
+      if (!isClientCall(route)) {
+        // Nothing counts these calls, so the connection of any but a peer stays a stranger's.
+        route.handler().handle(call);
+      } else if (role == Role.READ) {
+        runForReader(request, route, call);
       } else {
-        run(route, call);
+        run(request, route, call);
       }
     } finally {
       call.chargeTo(null);
-      if (role == Role.READ) {
-        // That token is handed out freely, and the next request on this connection may have none.
-        GuardedConnector.distrust(request);
-      }
     }
   }
 
@@ -151,26 +147,24 @@ final class RequestDispatcher extends Handler.Abstract {
     return route.pattern().startsWith("/v1/");
   }
 
-  private void runForReader(Route route, HttpCall call) throws IOException, InterruptedException {
+  private void runForReader(Request request, Route route, HttpCall call)
+      throws IOException, InterruptedException {
     if (!readersCalls.tryAcquire()) {
       throw new Unavailable("this node has too many calls open that only read");
     }
     try {
-      run(route, call);
+      run(request, route, call);
     } finally {
       readersCalls.release();
     }
   }
 
-  private void run(Route route, HttpCall call) throws IOException, InterruptedException {
-    if (!isClientCall(route)) {
-      route.handler().handle(call);
-      return;
-    }
+  private void run(Request request, Route route, HttpCall call)
+      throws IOException, InterruptedException {
     if (!clientCalls.tryAcquire()) {
       throw new Unavailable("this node has too many calls open");
     }
-    try {
+    try (var _ = GuardedConnector.trustForCall(request, call)) {
       readiness.require(WAIT_FOR_CATCH_UP);
       route.handler().handle(call);
     } catch (HttpProblem problem) {

@@ -9,7 +9,6 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.security.Role;
-import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -42,12 +41,12 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   private void put(HttpCall call) throws IOException {
     String name = call.name("suite");
     String text = call.text(SuiteTable.MAX_BYTES);
-    Suite suite = parse(text);
+    int queries = countQueries(text);
     var intent = CallIntent.storeSuite(SuiteVersion.bareName(name));
     var stored =
         call.change(intent, () -> lookup.versions().put(name, text))
             .orElseThrow(() -> conflict(name));
-    reply(call, name, stored, suite);
+    reply(call, name, stored, queries);
   }
 
   /** A version that is put by its name may not exist at all, and has no /versions of its own. */
@@ -64,22 +63,22 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   private void addVersion(HttpCall call) throws IOException {
     String name = editableName(call);
     String text = call.text(SuiteTable.MAX_BYTES);
-    Suite suite = parse(text);
+    int queries = countQueries(text);
     SuiteVersionTable.Stored stored =
         call.change(CallIntent.editSuite(name), () -> lookup.versions().add(name, text));
-    reply(call, stored.version().exactName(), stored, suite);
+    reply(call, stored.version().exactName(), stored, queries);
   }
 
   private void addDraft(HttpCall call) throws IOException {
     String name = editableName(call);
     String text = call.text(SuiteTable.MAX_BYTES);
-    Suite suite = parse(text);
+    int queries = countQueries(text);
     SuiteVersionTable.Stored stored =
         call.change(CallIntent.storeSuite(name), () -> lookup.versions().draft(name, text))
             .orElseThrow(
                 () ->
                     new HttpProblem(409, "another draft has this one's name; add a comment to it"));
-    reply(call, stored.version().exactName(), stored, suite);
+    reply(call, stored.version().exactName(), stored, queries);
   }
 
   private void listVersions(HttpCall call) throws IOException {
@@ -130,25 +129,20 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     return name;
   }
 
-  private Suite parse(String text) {
+  /** The parsed suite may be large, so it is not kept while the call waits for the catalog. */
+  private int countQueries(String text) {
     try {
-      return lookup.withinLimit(lookup.questions().parseNew(text));
+      return lookup.withinLimit(lookup.questions().parseNew(text)).questions().size();
     } catch (SuiteError e) {
       throw new HttpProblem(422, e.getMessage());
     }
   }
 
   private static void reply(
-      HttpCall call, String name, SuiteVersionTable.Stored stored, Suite suite) throws IOException {
+      HttpCall call, String name, SuiteVersionTable.Stored stored, int queries) throws IOException {
     call.header("Location", "/v1/suites/" + name)
         .reply(
             stored.created() ? 201 : 200,
-            Map.of(
-                "suite",
-                name,
-                "version",
-                stored.version().number(),
-                "queries",
-                suite.questions().size()));
+            Map.of("suite", name, "version", stored.version().number(), "queries", queries));
   }
 }

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.RunStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -32,6 +33,8 @@ final class CheckpointSpace {
   /** Where a new checkpoint goes in the index, and the entries that it replaces there. */
   record Place(Listed entry, List<Listed> replaced) {}
 
+  private record Usage(int count, long bytes, long limit) {}
+
   private final Catalog catalog;
   private final RunStore store;
   private final LongSupplier spaceBytes;
@@ -48,10 +51,66 @@ final class CheckpointSpace {
    * @throws Unavailable if there is no room for it
    */
   Place makeRoom(CheckId checkpoint, CheckId job, long bytes) throws Unavailable {
-    boolean adHoc = job.isAdHoc();
     List<Listed> all = catalog.checkpoints().oldestFirst();
     List<Listed> replaced =
         all.stream().filter(entry -> entry.checkpoint().equals(checkpoint)).toList();
+    Usage usage = shrink(all, job.isAdHoc(), replaced, bytes);
+    if (usage.bytes() + bytes > usage.limit() || usage.count() >= MOST_CHECKPOINTS) {
+      throw new Unavailable(
+          "%d checkpoints have %d of the %d bytes that --query-space and this disk allow, and it needs %d"
+              .formatted(usage.count(), usage.bytes(), usage.limit(), bytes));
+    }
+    long serial = all.isEmpty() ? 0 : all.getLast().serial() + 1;
+    return new Place(new Listed(checkpoint, job, bytes, serial), replaced);
+  }
+
+  /**
+   * Lists those of a run's checkpoints that are not, as the oldest, and drops what is then too
+   * much. They don't say whose they are, so this waits until all the run's jobs have ended.
+   *
+   * @return false if some are left for another time
+   */
+  boolean countUnlisted(String name) throws Unavailable {
+    if (unlisted(name).isEmpty()) {
+      return true;
+    }
+    List<CheckEntry> records = catalog.checks().of(name);
+    if (records.stream().anyMatch(check -> !check.record().finished())) {
+      return false;
+    }
+    // Ad-hoc queries sort first. If there is one, theirs is the space, so the night's stays free.
+    CheckId job =
+        records.stream()
+            .map(CheckEntry::id)
+            .filter(id -> id.isAdHoc() || id.isSuite())
+            .findFirst()
+            .orElse(CheckId.adHoc(name, "unknown"));
+    List<CheckId> unlisted = unlisted(name);
+    boolean all = true;
+    for (CheckEntry found : records) {
+      if (unlisted.contains(found.id())) {
+        RunEntry run = catalog.runs().read(name);
+        var entry = new Listed(found.id(), job, found.record().file().bytes(), -1);
+        // The update fails if the checkpoint was saved or listed since it was read.
+        all &=
+            run.exists() && catalog.change(run).update(found, found.record()).list(entry).commit();
+        shrink(catalog.checkpoints().oldestFirst(), job.isAdHoc(), List.of(), 0);
+      }
+    }
+    return all;
+  }
+
+  private List<CheckId> unlisted(String run) throws Unavailable {
+    var ids = new ArrayList<>(catalog.checks().checkpointsOf(run));
+    if (!ids.isEmpty()) {
+      catalog.checkpoints().oldestFirst().forEach(entry -> ids.remove(entry.checkpoint()));
+    }
+    return ids;
+  }
+
+  /** Drops what may go from one space, until so many more bytes fit in. */
+  private Usage shrink(List<Listed> all, boolean adHoc, List<Listed> replaced, long bytes)
+      throws Unavailable {
     List<Listed> others =
         all.stream()
             .filter(entry -> entry.job().isAdHoc() == adHoc && !replaced.contains(entry))
@@ -70,13 +129,7 @@ final class CheckpointSpace {
         count--;
       }
     }
-    if (used + bytes > limit || count >= MOST_CHECKPOINTS) {
-      throw new Unavailable(
-          "%d checkpoints have %d of the %d bytes that --query-space and this disk allow, and it needs %d"
-              .formatted(count, used, limit, bytes));
-    }
-    long serial = all.isEmpty() ? 0 : all.getLast().serial() + 1;
-    return new Place(new Listed(checkpoint, job, bytes, serial), replaced);
+    return new Usage(count, used, limit);
   }
 
   private boolean dropIfEnded(Listed entry) throws Unavailable {

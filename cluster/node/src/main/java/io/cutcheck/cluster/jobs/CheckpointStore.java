@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.RunStore;
 import java.io.IOException;
 import java.util.Optional;
@@ -67,6 +68,11 @@ public final class CheckpointStore {
       }
     }
     throw Catalog.contended(id);
+  }
+
+  /** See {@link CheckpointSpace#countUnlisted}. */
+  boolean countUnlisted(String run) throws Unavailable {
+    return space.countUnlisted(run);
   }
 
   /** Empty if there is none. If it can't be read, searching afresh gives the same answer. */

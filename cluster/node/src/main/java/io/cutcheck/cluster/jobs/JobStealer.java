@@ -56,6 +56,11 @@ public final class JobStealer {
    */
   private static final Duration IDLE_BEFORE_READING_AGAIN = Duration.ofSeconds(4);
 
+  /**
+   * A thief that has been busy for so long comes out of a burst, and that check is late already.
+   */
+  private static final Duration A_BURST = Duration.ofMinutes(1);
+
   private static final Duration LOOK_AT_LONE_JOBS_EVERY = Duration.ofSeconds(4);
 
   private static final int SAMPLED_QUEUES = 16;
@@ -88,6 +93,8 @@ public final class JobStealer {
   private final int cores;
   private boolean lookEverywhere = true;
   private long busyAtNanos;
+  private long idleAtNanos;
+  private boolean afterBurst;
   private long lookedAtLoneJobAtNanos;
   private CheckEntry loneJob;
 
@@ -112,6 +119,7 @@ public final class JobStealer {
     this.nodesFor = nodesFor;
     this.cores = cores;
     this.busyAtNanos = tasks.clock().nanoTime();
+    this.idleAtNanos = busyAtNanos;
     this.lookedAtLoneJobAtNanos = busyAtNanos;
   }
 
@@ -122,8 +130,10 @@ public final class JobStealer {
   private void stealIfIdle() throws Unavailable, InterruptedException {
     if (!peers.isWorker() || !idle.getAsBoolean()) {
       busyAtNanos = tasks.clock().nanoTime();
+      afterBurst = tasks.clock().hasElapsed(A_BURST, idleAtNanos);
       return;
     }
+    idleAtNanos = tasks.clock().nanoTime();
     // A node that has just joined, or has just found work, is likely to find more.
     List<Member> others = lookEverywhere ? peers.all() : peers.sample(SAMPLED_QUEUES);
     List<String> nodes = others.stream().map(Member::id).filter(id -> !peers.isSelf(id)).toList();
@@ -193,7 +203,9 @@ public final class JobStealer {
         movableAmong(
             queue.stream().limit(CANDIDATES_A_CORE * cores).map(Queued::id).toList(), victim);
     candidates = candidates.stream().filter(job -> hasRoomFor(job, false)).toList();
-    if (queue.size() <= 2 && !tasks.clock().hasElapsed(IDLE_BEFORE_READING_AGAIN, busyAtNanos)) {
+    if (queue.size() <= 2
+        && !afterBurst
+        && !tasks.clock().hasElapsed(IDLE_BEFORE_READING_AGAIN, busyAtNanos)) {
       candidates = candidates.stream().filter(job -> !job.wasJustUploaded()).toList();
     }
     List<RunTransaction> moves = claimUnstarted(candidates, queue.size() / 2);

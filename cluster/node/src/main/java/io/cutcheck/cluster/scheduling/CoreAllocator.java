@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.scheduling;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -13,13 +14,19 @@ import java.util.Set;
  * Decides which admitted work has the cores, by stride scheduling (Waldspurger and Weihl, 1995).
  * Each class has a pass: the time that it has used, divided by its weight. A core goes to the class
  * with the lowest. Within a class, uploads are validated before any is checked, each in order of
- * arrival, and other work takes turns.
+ * arrival, and other work takes turns. Uploads may keep coming, so a first check that is late has a
+ * part of their time.
  */
 final class CoreAllocator {
   /** How far behind the others a class's pass may fall, which bounds what it can save up. */
   private static final double IDLE_LAG = Scheduler.SLICE_NANOS;
 
   private static final double BUSY_LAG = 4 * IDLE_LAG;
+
+  private static final long LATE_AFTER_NANOS = Duration.ofMinutes(2).toNanos();
+
+  /** Of so many of the uploads' slices, late checks have one before any validation. */
+  private static final int LATE_CHECKS_ROUND = 4;
 
   private final int cores;
   private final List<Permit> permits;
@@ -42,7 +49,7 @@ final class CoreAllocator {
     return usedNanos[workClass.ordinal()];
   }
 
-  void decide() {
+  void decide(long now) {
     var lines = new EnumMap<WorkClass, List<Permit>>(WorkClass.class);
     for (Permit permit : permits) {
       if (permit.admitted && permit.wantsCore && permit.stop == null) {
@@ -52,7 +59,8 @@ final class CoreAllocator {
     lines.forEach(
         (workClass, line) ->
             line.sort(
-                Comparator.<Permit, Boolean>comparing(p -> !p.acknowledges)
+                Comparator.<Permit, Boolean>comparing(p -> !goesBeforeValidation(p, now))
+                    .thenComparing(p -> !p.acknowledges)
                     .thenComparing(p -> !(isProtectedWorksSlice(workClass) && p.isProtected()))
                     .thenComparing(p -> p.history, order(workClass))));
     Set<Permit> chosen = choose(lines);
@@ -64,6 +72,13 @@ final class CoreAllocator {
       }
     }
     limitLag(lines);
+  }
+
+  private boolean goesBeforeValidation(Permit permit, long now) {
+    return permit.workClass == WorkClass.UPLOAD
+        && !permit.acknowledges
+        && now - permit.history.requestedAtNanos() >= LATE_AFTER_NANOS
+        && usedNanos(WorkClass.UPLOAD) / Scheduler.SLICE_NANOS % LATE_CHECKS_ROUND == 0;
   }
 
   /** Others may be waiting for protected work to end, so it has half of its class's time. */

@@ -225,11 +225,13 @@ public final class Scheduler {
 
     boost.review(permits);
     admission.decide(now);
-    allocator.decide();
+    allocator.decide(now);
   }
 
   private void charge(long nanos, long now) {
     boost.refill(nanos);
+    readersAllowance.review(
+        nanos, permits.stream().anyMatch(p -> p.history.isReaders() && p.history.lostNanos() > 0));
     if (!admission.doReadersHoldUpOthers()) {
       readersAllowance.refill(nanos);
     } else if (permits.stream().anyMatch(p -> p.running && p.isProtected())) {

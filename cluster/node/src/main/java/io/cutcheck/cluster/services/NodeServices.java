@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.jobs.CheckpointCensus;
 import io.cutcheck.cluster.jobs.CheckpointStore;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobDispatcher;
@@ -57,6 +58,7 @@ public record NodeServices(
     JobExecutor executor,
     JobTakeover takeover,
     JobStealer stealer,
+    CheckpointCensus census,
     WarmUp warmUp,
     SearchService searches,
     ReportReader reports,
@@ -139,6 +141,7 @@ public record NodeServices(
             scheduler::hasRoomFor,
             store::nodesFor,
             settings.cores()),
+        new CheckpointCensus(catalog, peers, checkpoints, clock),
         warmUp,
         searches,
         new ReportReader(catalog, peers, publisher, suites, executor, proofs, clock),
@@ -157,6 +160,7 @@ public record NodeServices(
   public Closeable start(BackgroundTasks tasks) {
     takeover.start(tasks);
     stealer.start();
+    census.start(tasks);
     return dispatcher.start();
   }
 

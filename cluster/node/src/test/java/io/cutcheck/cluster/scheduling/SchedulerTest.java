@@ -2,7 +2,6 @@ package io.cutcheck.cluster.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.time.Duration;
@@ -10,9 +9,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The rules of admission and of sharing cores, in virtual time. A full-size run takes 30 of 100.
@@ -260,14 +262,33 @@ class SchedulerTest {
     SimulatedCluster.play(1429, SchedulerTest::workAmongArrivals);
   }
 
-  /** Expected to fail. */
   @Test
   void aFirstCheckEndsThoughValidationAloneFillsTheCore() {
-    try {
-      SimulatedCluster.play(1647, SchedulerTest::workAmongArrivals);
-    } catch (AssertionError shown) {
-      abort("an open bug: journal/bugs/overloaded-histories-miss-their-limits.md: " + shown);
-    }
+    SimulatedCluster.play(1647, SchedulerTest::workAmongArrivals);
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          uploadWithoutEnd(cluster, node, 2000, 1);
+          node.sleep(10_000);
+
+          assertThat(node.start(WorkClass.UPLOAD, FULL_SIZE, AN_UPLOAD).await())
+              .isLessThan(Duration.ofMinutes(3));
+        });
+  }
+
+  private static void uploadWithoutEnd(
+      SimulatedCluster cluster, TestNode node, long gapMillis, long memory) {
+    cluster
+        .clients()
+        .submit(
+            () -> {
+              while (true) {
+                node.sleep(gapMillis);
+                Permit permit = node.scheduler().requestToAcknowledge(memory, 1);
+                cluster.clients().once("an upload", () -> visit(node, permit));
+              }
+            });
   }
 
   private static void workAmongArrivals(SimulatedCluster cluster) {
@@ -380,6 +401,58 @@ class SchedulerTest {
                   cluster, node.scheduler(), WorkClass.AD_HOC, 90, Duration.ofMinutes(2), false)
               .await();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReadersQueryOfAnyLengthEndsBesideUploadsWhichKeepMostOfTheTime(boolean besideEndless) {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          if (besideEndless) {
+            askUntilDone(cluster, node, SimulatedWork.ENDLESS);
+          }
+          uploadWithoutEnd(cluster, node, 20_000, 50);
+          Duration needed = Duration.ofMinutes(7);
+          long start = cluster.clock().nanoTime();
+
+          Future<Void> query = askUntilDone(cluster, node, needed);
+          while (!query.isDone()) {
+            assertThat(cluster.clock().since(start)).isLessThan(needed.multipliedBy(50));
+            node.sleep(10_000);
+          }
+
+          query.get();
+          long uploads = cluster.clock().since(start).dividedBy(Duration.ofSeconds(20));
+          assertThat(node.scheduler().timeUsedBy(WorkClass.UPLOAD).toSeconds() / 3)
+              .as("uploads that were served")
+              .isGreaterThan(uploads * 7 / 10);
+        });
+  }
+
+  /** A query without checkpoints that takes nearly all memory, however often it has to begin. */
+  private static Future<Void> askUntilDone(
+      SimulatedCluster cluster, TestNode node, Duration needed) {
+    var history = new ServiceHistory(cluster.clock().nanoTime());
+    return cluster
+        .clients()
+        .submit(
+            () -> {
+              for (WorkClass kind = WorkClass.AD_HOC; ; kind = WorkClass.LONG) {
+                try (Permit permit = node.scheduler().request(kind, history, 90, 1)) {
+                  permit.awaitAdmission(SimulatedWork.ENDLESS);
+                  permit.beginQuestion(kind, TimeLimits.forQuestion(WorkClass.AD_HOC, 0, 0));
+                  while (permit.questionTime().compareTo(needed) < 0) {
+                    permit.reach();
+                    node.sleep(250);
+                  }
+                  return null;
+                } catch (CancellationException e) {
+                  node.sleep(1);
+                }
+              }
+            });
   }
 
   @Test

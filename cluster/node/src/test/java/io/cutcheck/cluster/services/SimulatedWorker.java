@@ -151,6 +151,10 @@ final class SimulatedWorker {
     return processor;
   }
 
+  ReplicatedStore store() {
+    return store;
+  }
+
   NodeServices services() {
     return services;
   }
