@@ -3,6 +3,7 @@ package io.cutcheck.cluster.http;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.http.Routes.Route;
+import io.cutcheck.cluster.jobs.SuiteLoans;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.security.Role;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -153,7 +154,7 @@ final class RequestDispatcher extends Handler.Abstract {
       throw new Unavailable("this node has too many calls open that only read");
     }
     try {
-      run(request, route, call);
+      SuiteLoans.during(() -> run(request, route, call));
     } finally {
       readersCalls.release();
     }

@@ -224,7 +224,8 @@ public final class JobDispatcher {
     }
     Suite suite = suites.of(check.get());
     boolean alone = RetryPolicy.runsAlone(claim) && workClass != WorkClass.LONG;
-    long memory = alone ? Permit.ALL_MEMORY : memoryFor(job, run.record(), suite);
+    long memory =
+        alone ? Permit.ALL_MEMORY : memoryFor(job, run.record(), suite) + suites.heapOf(job.id());
     long cost = scheduler.cost(run.record().memoryBytes());
     Permit permit = scheduler.request(workClass, job.history(), memory, cost);
     if (claim.moved()) {

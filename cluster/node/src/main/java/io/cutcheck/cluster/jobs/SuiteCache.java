@@ -4,10 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import io.cutcheck.query.SuiteReader;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -29,10 +32,21 @@ public final class SuiteCache {
   /** An older suite may be heavier. If it were not kept, each check would hold a copy. */
   private static final int MOST_WEIGHT = 9 << 18;
 
+  /** For the suites that readers' calls have. Heavy ones may not take the last quarter. */
+  private static final int LENT_WEIGHT = 2 * CACHED_WEIGHT;
+
+  private static final int HEAVY_FROM = CACHED_WEIGHT / 16;
+  private static final long BYTES_A_WEIGHT = 20;
+
   /** The name is a suite's, or else the text of an ad-hoc query, which no name can equal. */
   private record Key(long session, String name) {}
 
   private record Parsed(Suite suite, int weight) {}
+
+  private record Loan(Parsed parsed, int calls) {}
+
+  private final Map<Key, Loan> lent = new HashMap<>();
+  private long lentWeight;
 
   private final Catalog catalog;
   private final Cache<Key, Parsed> cache =
@@ -62,8 +76,17 @@ public final class SuiteCache {
 
   /** Empty only if no node has acknowledged a suite under this {@link SuiteVersion#storedName}. */
   public Optional<Suite> suite(String name) throws Unavailable {
+    return parsed(name).map(Parsed::suite);
+  }
+
+  /** The heap that a check's questions take, if they are a suite's. */
+  long heapOf(CheckId check) throws Unavailable {
+    return check.isSuite() ? BYTES_A_WEIGHT * parsed(check.name()).orElseThrow().weight() : 0;
+  }
+
+  private Optional<Parsed> parsed(String name) throws Unavailable {
     var key = new Key(catalog.session(), name);
-    Parsed parsed = cache.getIfPresent(key);
+    Parsed parsed = lentOut(key).orElseGet(() -> cache.getIfPresent(key));
     if (parsed == null) {
       catalog.catchUp();
       Optional<String> text = catalog.suites().read(name).filter(stored -> !stored.isEmpty());
@@ -72,12 +95,41 @@ public final class SuiteCache {
       }
       parsing.lock();
       try {
-        parsed = cache.get(key, _ -> parse(text.get()));
+        parsed = lentOut(key).orElseGet(() -> cache.get(key, _ -> parse(text.get())));
       } finally {
         parsing.unlock();
       }
     }
-    return Optional.of(parsed.suite());
+    return Optional.of(SuiteLoans.CURRENT.isBound() ? lend(key, parsed) : parsed);
+  }
+
+  private synchronized Optional<Parsed> lentOut(Key key) {
+    return Optional.ofNullable(lent.get(key)).map(Loan::parsed);
+  }
+
+  /** All calls share one copy. */
+  private synchronized Parsed lend(Key key, Parsed parsed) throws Unavailable {
+    Loan loan = lent.getOrDefault(key, new Loan(parsed, 0));
+    if (loan.calls() == 0) {
+      if (lentWeight + parsed.weight()
+          > (parsed.weight() < HEAVY_FROM ? LENT_WEIGHT : LENT_WEIGHT / 4 * 3)) {
+        throw new Unavailable("this node is reading the checks of too many large suites");
+      }
+      lentWeight += parsed.weight();
+    }
+    if (SuiteLoans.CURRENT.get().add(key, () -> giveBack(key))) {
+      lent.put(key, new Loan(loan.parsed(), loan.calls() + 1));
+    }
+    return loan.parsed();
+  }
+
+  private synchronized void giveBack(Key key) {
+    Loan loan = lent.remove(key);
+    if (loan.calls() > 1) {
+      lent.put(key, new Loan(loan.parsed(), loan.calls() - 1));
+    } else {
+      lentWeight -= loan.parsed().weight();
+    }
   }
 
   /** What a check asks. */

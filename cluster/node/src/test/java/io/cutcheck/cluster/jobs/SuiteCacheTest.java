@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -67,6 +69,41 @@ class SuiteCacheTest {
 
           assertThatThrownBy(() -> suites.parseNew(suite)).hasMessageContaining("don't chain");
           assertThat(suites.suite("old").orElseThrow().questions()).hasSize(1);
+        });
+  }
+
+  @Test
+  void readersShareTheSuitesThatTheyKeepAndMayKeepOnlyAFewHeavyOnes() {
+    String heavy =
+        "[define]\nd0 = '1'\n"
+            + lines(100, n -> "d%d = 'd%d'".formatted(n + 1, n))
+            + questions(3, "d100+".repeat(1500) + "1", "");
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          for (String name : List.of("a", "b", "c")) {
+            catalog.suites().put(name, heavy);
+          }
+          catalog.suites().put("light", questions(1, "1", ""));
+          var suites = new SuiteCache(catalog);
+
+          SuiteLoans.during(
+              () -> {
+                Suite a = suites.suite("a").orElseThrow();
+                Suite b = suites.suite("b").orElseThrow();
+                SuiteLoans.during(
+                    () -> {
+                      assertThatThrownBy(() -> suites.suite("c")).hasMessageContaining("too many");
+                      assertThat(suites.suite("a").orElseThrow() == a).isTrue();
+                      assertThat(suites.suite("b").orElseThrow() == b).isTrue();
+                      assertThat(suites.suite("light")).isPresent();
+                    });
+              });
+
+          SuiteLoans.during(() -> assertThat(suites.suite("c")).isPresent());
+          assertThat(suites.heapOf(new CheckId("run", "c"))).isGreaterThan(20 << 20);
         });
   }
 
