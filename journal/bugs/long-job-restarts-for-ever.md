@@ -30,14 +30,17 @@ Crashes and restarts are not counted.
 
 ## Cost
 
+"Every job ends" and "an acknowledgement waits for no check" can't both hold on a node with memory for only one of the two: work without checkpoints ends only if it keeps that memory for all of W,
+and an upload may arrive in any W. A lost job is worse than a slow acknowledgement, so the second promise has the exception, and only where no peer takes the upload.
+
 An upload that does not fit beside protected work is passed to a peer. If none takes it, it waits: for twice the time to the work's first checkpoint (10 s and its
 loading), or without checkpoints for up to twice what the work has lost, and after 90 s it gets 503. So on a lone node with memory for one check, a long query
-without checkpoints can hold uploads off for [three minutes](protected-query-holds-off-uploads.md), and a suite's question for as long as its budget allows. Protected work may keep more than the third of the memory that long work has. Speed was not measured.
+without checkpoints can hold uploads off for [three minutes at first](protected-query-holds-off-uploads.md), and a suite's question for as long as its budget allows. Protected work may keep more than the third of the memory that long work has. Speed was not measured.
 
 ## Review
 
 Two bugs were found and mended: [protected-query-holds-off-uploads](protected-query-holds-off-uploads.md) and [growing-line-finishes-nothing](growing-line-finishes-nothing.md).
 Seed 1429 of `SchedulerTest.workWithout…` failed: it was stopped at 30 of its 32 s. It passes with the second fix, and the build plays it.
 Of the seeds up to 3,999, three still take longer than the test's 20 minutes, the first being 1647. They end after 20, 23 and 73 minutes, within the bound on loss. Each is a first check on one core,
-which validating alone is offered 95 to 109% of. That goes first, since an acknowledgement waits for no check, so the test asks there for what is not promised. It was left as it is.
+which validating alone is offered 95 to 109% of. That is [mended](overloaded-histories-miss-their-limits.md).
 `EveryJobEndsTest` passed on 25 other seeds.

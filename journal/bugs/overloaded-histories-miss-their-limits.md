@@ -1,24 +1,29 @@
-# Under overload, a few simulated histories miss their tests' limits on time
-
-Status: open
+# Under overload, a few simulated histories missed their tests' limits on time
 
 ## How it showed
 
 On seeds beyond those that the build plays. No job was lost, and no answer was wrong.
 
-- `SchedulerTest.workWithoutCheckpointsEnds…`: three of seeds 0 to 3999, the first 1647, end after 20, 23 and 73 minutes, where 20 are allowed.
-- `SchedulingRulesTest.aStoppingNodeFinishes…`: seeds 0 to 112 pass, and on 113 a run waits 122.6 s, where 120 are allowed. Later seeds were not played.
+- `SchedulerTest.workWithoutCheckpointsEnds…`: three of seeds 0 to 3999, the first 1647, ended after 20, 23 and 73 minutes, where 20 are allowed.
+- `SchedulingRulesTest.aStoppingNodeFinishes…`: on seed 113, and after other changes on 268, a run waited 122 s, where 120 are allowed.
 
 ## Cause
 
-In the first, validating uploads alone takes 95 to 109% of the one core, and goes before any check. The second was not traced. It appeared when a stopping node
-came to end its begun validations, which are then done again on another busy node.
+In the first, validating uploads alone filled the one core, and went before any check. So a first check need never have ended.
+
+In the second, traced on seed 268, the three nodes that stayed were all slow, and busy without a break for 103 s. The first to be done waited 4 s for an upload of its own before it stole the last waiting check.
+It took that just as its owner became free, and had to fetch and read the run again.
 
 ## Fix
 
-Not attempted yet. The limits are as they were.
+A first check that has waited for two minutes gets every fourth slice of the uploads' time before any validation (`CoreAllocator`). A thief that has been busy for a minute steals at once (`JobStealer`).
+The tests' limits are as they were.
 
 ## Test
 
-`SchedulerTest.aFirstCheckEndsThoughValidationAloneFillsTheCore` and `SchedulingRulesTest.aRunWhoseValidationAStopHasEndedWaitsNoLongerThanOthers`, which are
-expected to fail.
+`SchedulerTest.aFirstCheckEndsThoughValidationAloneFillsTheCore`, and `SchedulingRulesTest.aRunWhoseValidationAStopHasEndedWaitsNoLongerThanOthers`.
+SWEEPS
+
+## Cost
+
+On a node whose checks are two minutes late, validating takes up to a third longer. After a burst a run may be read once more. Neither was measured on real nodes.

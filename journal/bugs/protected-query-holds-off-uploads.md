@@ -13,13 +13,16 @@ The limit on overtaking a line that stands did not ask whether that line could m
 ## Fix
 
 `ReadersAllowance`: ad-hoc queries and reads together may hold up other work for three minutes of core time, which come back in twelve. While the allowance is spent, none of them is protected.
+Each time that it is spent it grows by an eighth, so that a query of any length ends. At first it did not, and one that needed more than three minutes never ended beside steady uploads.
 Newcomers are stopped only for a line whose head fits beside the protected work.
 
 ## Test
 
-`SchedulerTest.aReadersEndlessQueryHoldsUpOtherWorkOnlyForMinutes` and `aLineThatWaitsForProtectedWorkStopsNoSearchThatFitsBesideIt`.
+`SchedulerTest.aReadersEndlessQueryHoldsUpOtherWorkOnlyForMinutes`, `aReadersQueryOfAnyLengthEndsBesideUploadsWhichKeepMostOfTheTime` and `aLineThatWaitsForProtectedWorkStopsNoSearchThatFitsBesideIt`.
 
 ## Cost
 
-A query or proof that needs more than three minutes without a checkpoint does not end while other work keeps needing its memory and no peer takes that work. Where the two don't fit together, one of them must wait.
+A query that has no checkpoints and does not fit beside an upload can end only if uploads wait for as long as it takes. Where they conflict the job goes first, so the stretches must be able to grow,
+and an endless query holds off uploads that no peer takes for a fifth of the time: 3 minutes at first, 10 after five hours. Cancelling it, or `--max-budget`, ends that.
+A stretch of W that is longer than three minutes loses less than 50 W: the nine W of the allowances before it, and what it does in the gaps of the four times as long between them.
 A suite's questions are not limited, since a read-only token can't store a suite. Speed was not measured.

@@ -10,8 +10,8 @@ A node lowers the limit on memory to its own, and `UploadRouter` returned a peer
 
 ## Fix
 
-A worker validates for itself whatever a peer has rejected, which also covers peers with other options or of an earlier version. If a run lacks only memory, the node asks up to 64 peers
-for theirs, and passes it to the one with most. If that one is busy the answer is 503. Up to four peers of an earlier version are tried too, and a member that does not say causes 503.
+A worker validates for itself whatever a peer has rejected, which also covers peers with other options or of an earlier version. A run that is too large goes to the nodes
+with [higher limits](absent-large-node-rejects-run.md). If those are busy the answer is 503. Up to four peers of an earlier version are tried too.
 
 ## Test
 
@@ -19,9 +19,9 @@ for theirs, and passes it to the one with most. If that one is busy the answer i
 
 ## Cost
 
-A bad upload that was passed on is validated twice, or three times. There is a new call between nodes, `GET /peer/memory`.
+A bad upload that was passed on is validated twice, or three times.
 
 ## Review
 
-Old and silent peers were left out, and a draining node still relayed an old peer's rejection. Those are mended (`UnequalPeersTest`). Still open: [absent-large-node-rejects-run](absent-large-node-rejects-run.md).
+Old and silent peers were left out, and a draining node still relayed an old peer's rejection. Those are mended (`UnequalPeersTest`). So is [absent-large-node-rejects-run](absent-large-node-rejects-run.md).
 A node with 130 MB was given a query on a run that did not fit it, and ran out of heap. The query was answered all the same.

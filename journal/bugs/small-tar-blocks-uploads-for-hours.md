@@ -11,7 +11,7 @@ The limit on bytes applied to the upload and to the final text, and not to the l
 ## Fix
 
 `TarArchive` counts headers, padding and compressed logs, links included, against `Limits.packingBytes` before any log is read: 128 MiB, or 16 times the file within `--max-log-bytes`.
-`LogInput` refuses 16 MiB of compressed data without text. So the work is bounded by the bytes that were sent. Validation still goes on when its client has gone.
+`LogInput` refuses 16 MiB of compressed data without text. So the work is bounded by the bytes that were sent. Validation [ends with its client](validation-outlasts-its-client.md).
 
 ## Test
 
@@ -23,4 +23,4 @@ Such runs are `too_large`, also for `check`; `--max-log-bytes` raises the bounds
 
 ## Review
 
-By reading: a node reads stored runs with `TraceLoader.ADMITTED`, under which the new bounds can't be reached. Still open: [validation-outlasts-its-client](validation-outlasts-its-client.md).
+By reading: a node reads stored runs with `TraceLoader.ADMITTED`, under which the new bounds can't be reached.

@@ -26,4 +26,4 @@ A lone node no longer works off its line of first checks as it stops; they wait 
 
 Later changes shifted the histories, and about one in fifty failed: an upload that was being validated at the signal had the core first, and the
 begun check took 15.8 s. The test's limit was raised for that case, and then put back. Instead the node now ends such a validation too, and answers 503.
-Nobody else has tried to break that, and [one later history](overloaded-histories-miss-their-limits.md) now misses another limit.
+Nobody else has tried to break that, and [one later history](overloaded-histories-miss-their-limits.md) missed another limit, which is mended.

@@ -1,20 +1,22 @@
-# An upload is validated to its end after its client has gone
-
-Status: open
+# An upload was validated to its end after its client had gone
 
 ## How it showed
 
-A client sent 4 MB that unpack to 4 GB, and left. The node kept a core on it for seconds. It takes the write token, and the time is bounded: see
-[small-tar-blocks-uploads-for-hours](small-tar-blocks-uploads-for-hours.md).
+A client sent 4 MB that unpack to 4 GB, and left. The node kept a core on it for seconds: see [small-tar-blocks-uploads-for-hours](small-tar-blocks-uploads-for-hours.md).
 
 ## Cause
 
-`UploadValidator` is not told of the connection, nor is a peer to which the upload was passed.
+`UploadValidator` was not told of the connection, nor was a peer to which the upload was passed.
 
 ## Fix
 
-Not attempted. Pass `HttpCall.clientHasGone` to the validator's `WorkerThread.call`, and cancel the call to a peer.
+Each wait of an upload for room, a core or a peer, and its validating, comparing and compressing, pass through `WaitingClient`, which looks at the connection five times a second.
+A node that has passed the upload on hangs up, and the peer notices that in the same way.
 
 ## Test
 
-`open-bugs/validation-outlasts-its-client/reproduce`, which is expected to fail.
+`VanishingClientsTest`.
+
+## Cost
+
+A client, or a proxy, that gives up before validation ends no longer finds the run stored when it tries again. A peer of an older version still goes on.
