@@ -22,7 +22,7 @@ The tests' limits are as they were.
 ## Test
 
 `SchedulerTest.aFirstCheckEndsThoughValidationAloneFillsTheCore`, and `SchedulingRulesTest.aRunWhoseValidationAStopHasEndedWaitsNoLongerThanOthers`.
-SWEEPS
+Of 400 further histories of the second, the longest wait was 110 s; before the fix it was 123 s, and three were over 115.
 
 ## Cost
 
