@@ -1,6 +1,4 @@
-# A `definitely` search takes heap in proportion to its frontier
-
-Status: open
+# A `definitely` search took heap in proportion to its frontier
 
 ## How it showed
 
@@ -8,12 +6,20 @@ With the budget that it suggested itself, a search on 128 processes ran out of a
 
 ## Cause
 
-`LevelStore` keeps two unpacked rows for every chunk of two levels, and `LevelSearch` has 128 units in flight whatever their size.
+`LevelStore` keeps two unpacked rows for every chunk of two levels, and kept a handle for every chunk of all. `LevelSearch` had 128 units in flight
+whatever their size.
 
 ## Fix
 
-Not attempted yet. Bound the units by bytes, and end as `incomplete` at a fixed size of the index, which the scheduler reserves.
+The search ends as `incomplete`, and suggests no budget, once that index passes 48 MiB. It is counted from the chunks and never from the heap, so
+it ends at the same place on every machine. The handles of finished levels are spilled with their cuts. No unit is sent while those in flight
+come to about 32 MiB. An ad-hoc `definitely` with a raised budget reserves 96 MiB more (`QuestionMemory`); a suite's check reserves nothing for it.
 
 ## Test
 
-`open-bugs/level-search-fills-heap/reproduce`, which is expected to fail.
+`SafePointsTest.aSearchOfSchedulesEndsBeforeItFillsTheHeap`.
+
+## Cost
+
+A search whose two levels have more than about 100,000 chunks of wide cuts, or 500,000 of narrow ones, is `incomplete` where a large heap might have decided it.
+Fewer large units are in flight at once, so such a search may use fewer nodes. Neither was timed.

@@ -6,7 +6,11 @@
 | overloaded tests delete each other's logs | real; see [junit-checks-one-annotation](junit-checks-one-annotation.md) |
 | the recipe for threads merges unnamed ones | real; it now goes by the thread's id |
 | "it did not happen" is wrong with `not before(…)` | real; see [margin-ignores-before](margin-ignores-before.md) |
-| the join has no limit on memory | not examined |
-| `messagesOfTipping` and `isSolitary` charge no meter | not examined |
-| a forged gap makes a false `definitely` "confirmed in part" | not examined |
-| nodes with and without `--no-certify` share an engine's name | not examined |
+| `DiskSpill`'s checksum does not cover a block's place | real; see [suspected-search](suspected-search.md) |
+| the join and writing out have no limit on memory | real; see [many-aggregates-fill-heap](many-aggregates-fill-heap.md). What `KeyLoop` keeps is charged by its `Accumulator` |
+| `messagesOfTipping` charges no meter | real; see [long-expression-outlasts-budget](long-expression-outlasts-budget.md) |
+| `isSolitary` charges no meter | true, but the facts that it is asked about are bounded. On 2,000 processes with two million duplicates the whole reason took 3.4 s |
+| a forged gap makes a false verdict "confirmed in part" | real; see [verify-passes-false-verdict-on-trust](verify-passes-false-verdict-on-trust.md) |
+| without `--suite`, `verify` passes an edit to a parameter's name | harmless: the claim is the `expanded` query, and the line says to give `--suite`, which refuses it |
+| nodes with and without `--no-certify` share an engine's name | harmless: nodes compare outcomes, which are the same (`EngineNameTest.certifyingChangesNothingThatNodesCompare`), and each verdict shows whether it was certified |
+| a report that two engines worked on keeps the first name | real; see [upgrade-lost-report-never-returns](upgrade-lost-report-never-returns.md) |

@@ -19,3 +19,8 @@ Any other is refused.
 ## Cost
 
 None.
+
+## Review
+
+A rejection of broken logs passed whatever it named, and `too_large` passed with a limit on processes or events that the run keeps. Both are refused now
+(`VerifyCommandTest.aRejectionMustNameATrueProblem`). Any run is too large under some limit, so other such rejections stay "not confirmed".

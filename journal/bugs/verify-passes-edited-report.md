@@ -20,3 +20,13 @@ decided or not, must be the suite's, and a verdict that says `invalid` of a quer
 ## Cost
 
 None.
+
+## Review
+
+Each key of 32 true verdicts with proofs, and of their report, was removed and changed in turn, and each status swapped: 2,825 edits, after these were mended:
+two verdicts of one name, a witness or certificate beside a status that has none, a false `invalid` without `--suite`, and dropped warnings
+(`VerifyCommandTest.nothingThatIsLeftOfAVerdictIsEditedAwayInSilence`, `aVerdictThatHasLostItsWarningIsRefused`).
+Without proofs, [a false verdict passed](verify-passes-false-verdict-on-trust.md).
+
+What still passes leaves every claim true: `run`, `engine`, the words of `method`, `coverage`, `certified` and `reason`, hints, and another true witness.
+A verdict that is replaced whole by an `incomplete` is "not confirmed", and exits 3 only with `--strict`: a report does not show its budget, so a true one looks the same.

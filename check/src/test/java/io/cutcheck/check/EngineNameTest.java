@@ -1,5 +1,6 @@
 package io.cutcheck.check;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.query.Question;
@@ -7,8 +8,13 @@ import io.cutcheck.query.Report;
 import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -20,6 +26,8 @@ import org.junit.jupiter.api.Test;
 class EngineNameTest {
   /** Add a line for a new name. Change one only if the corpus itself has changed. */
   private static final Map<String, Long> CHECKSUMS = Map.of("2.1", 3519590737L);
+
+  private static final Map<String, Long> CHECKSUMS_OF_SEARCHES = Map.of("2.1", 2394907503L);
 
   private static final int RUNS = 150;
   private static final int QUESTIONS_A_RUN = 8;
@@ -40,6 +48,46 @@ class EngineNameTest {
     assertThat(checksum.getValue())
         .as("verdicts have changed, which needs a new Report.ENGINE")
         .isEqualTo(CHECKSUMS.get(Report.ENGINE));
+  }
+
+  /** The small runs above never spend a budget. */
+  @Test
+  void budgetsRunOutWhereTheyDidForTheEngineWithThisName() throws Exception {
+    Map<String, String> logs = new HashMap<>();
+    var random = new Random(1);
+    for (int process = 0; process < 8; process++) {
+      logs.put(
+          "n" + process + ".jsonl",
+          random.ints(30, 0, 1_000_000).mapToObj("{\"set\":{\"x\":%d}}\n"::formatted).collect(joining()));
+    }
+    var checker = new Checker(Traces.read(RunSource.ofLogs("run", logs)));
+    for (String query :
+        List.of(
+            "possibly sum(p.x for p in procs) == 7000001",
+            "definitely sum(p.x for p in procs) // 500000 % 4 == 3",
+            "highest sum(p.x for p in procs) % 10000019")) {
+      for (long budget : List.of(0L, 100_000L, 10_000_000L)) {
+        Question question = Question.adHoc(query).withBudget(budget);
+        checksum.update(checker.check(question, CheckOptions.DEFAULT).withoutStats().toBytes());
+      }
+    }
+    assertThat(checksum.getValue())
+        .as("verdicts have changed, which needs a new Report.ENGINE")
+        .isEqualTo(CHECKSUMS_OF_SEARCHES.get(Report.ENGINE));
+  }
+
+  /** So nodes with and without that flag can share a name. */
+  @Test
+  void certifyingChangesNothingThatNodesCompare() {
+    for (long seed = 0; seed < RUNS; seed++) {
+      var checker = new Checker(RandomRuns.tiny(seed).trace());
+      var queries = new RandomQueries(seed);
+      for (String query : List.of(queries.next(), queries.peak())) {
+        Question question = Question.adHoc(query);
+        assertThat(checker.check(question, CheckOptions.DEFAULT.withCertify(false)).outcome())
+            .isEqualTo(checker.check(question, CheckOptions.DEFAULT).outcome());
+      }
+    }
   }
 
   private void add(Trace trace, Supplier<Question> questions) {

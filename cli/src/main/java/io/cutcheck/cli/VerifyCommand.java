@@ -1,6 +1,9 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
 import io.cutcheck.query.Suite;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Finding.Level;
 import io.cutcheck.verify.ReportVerifier;
@@ -30,7 +33,8 @@ import picocli.CommandLine.Spec;
       "  cutcheck verify logs/ report.json",
       "",
       "Exits 1 if a verdict is false, or if its evidence is wrong or missing,",
-      "and 3 if a witness is too costly to evaluate."
+      "and 3 if a witness is too costly to evaluate, or if a verdict can neither be",
+"confirmed nor decided again."
     })
 final class VerifyCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -78,7 +82,7 @@ final class VerifyCommand implements Callable<Integer> {
         suite == null
             ? Optional.empty()
             : Optional.of(SuiteFile.read(suite, suiteOptions.overrides()).suite());
-    new ReportVerifier(run, asked, budget)
+    new ReportVerifier(run, asked, budget, Optional.of(this::engineFor))
         .verify(
             Files.readAllBytes(report),
             (String name, Finding finding) -> {
@@ -93,9 +97,16 @@ final class VerifyCommand implements Callable<Integer> {
       return ExitCode.UNEXPECTED.number();
     }
     boolean whole = counts.keySet().stream().allMatch(Level.IN_FULL::equals);
-    return (strict && !whole || counts.containsKey(Level.UNDECIDED)
-            ? ExitCode.INCOMPLETE
-            : ExitCode.OK)
-        .number();
+    boolean inDoubt = counts.containsKey(Level.UNDECIDED) || counts.containsKey(Level.UNSUPPORTED);
+    return (strict && !whole || inDoubt ? ExitCode.INCOMPLETE : ExitCode.OK).number();
+  }
+
+  private ReportVerifier.Engine engineFor(Trace trace) {
+    var checker = new Checker(trace);
+    CheckOptions options = CheckOptions.DEFAULT.withCertify(false);
+    return (question, withProofs) -> {
+      long steps = Math.max(budget, Math.max(options.budget(), question.budget().orElse(0)));
+      return checker.decide(question.withBudget(steps), options.withProofs(withProofs));
+    };
   }
 }

@@ -6,11 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.query.Json;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.query.proof.Gap;
+import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import io.cutcheck.verify.run.LogAudit;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.run.RunDigest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -312,6 +320,87 @@ class VerifyCommandTest {
     String report = cutcheck("check", run, "--query", query, "--json", "--proofs").out();
     assertThat(verify(run, report, "--strict").exit()).isZero();
     assertThat(verify(run, report.replace("\"n1\":60000", "\"n1\":59999")).exit()).isNotZero();
+  }
+
+  @Test
+  void nothingThatIsLeftOfAVerdictIsEditedAwayInSilence() throws IOException {
+    Path run = runOfOneEvent();
+    String question = "[q]\nquery = 'possibly any(p.x > 0 or p.x > 7 for p in procs)'";
+    String suite = "--suite=" + Files.writeString(run.resolve("suite.toml"), question);
+    String report = report(run);
+    String verdict = report.replaceFirst("(?s).*\"verdicts\":\\[(.*)\\].*", "$1");
+    String bare = report.replaceFirst("\"witness\":\\{.*?\\}\\},", "");
+    String open = "{\"name\":\"q\",\"query\":\"possibly true\",\"status\":\"%s\"%s}";
+    assertThat(verify(run, report, suite, "--strict").exit()).isZero();
+    List<String> edited =
+        List.of(
+            report.replace("\"held\"", "\"cancelled\""),
+            bare.replace("\"held\"", "\"incomplete\""),
+            report.replace(verdict, verdict + "," + open.formatted("incomplete", "")),
+            report.replace(verdict, open.formatted("invalid", ",\"error\":{\"message\":\"\"}")),
+            report.replaceFirst("\"warnings\":\\[.*?\\],\"verdicts", "\"verdicts"));
+    assertThat(edited).allSatisfy(it -> assertThat(verify(run, it).exit()).isOne());
+  }
+
+  @Test
+  void aVerdictThatHasLostItsWarningIsRefused() throws IOException {
+    Path run = runOfOneEvent();
+    String question = "[q]\nquery = 'possibly any(label(p) == \"typo\" for p in procs)'";
+    String suite = "--suite=" + Files.writeString(run.resolve("suite.toml"), question);
+    String report = report(run);
+    assertThat(verify(run, report, suite, "--strict").exit()).isZero();
+    String edited = report.replaceFirst("(\"verdicts\".*)\"warnings\"", "$1\"other\"");
+    assertThat(verify(run, edited, suite).out()).contains("REFUSED: it lacks a warning");
+  }
+
+  @Test
+  void aRejectionMustNameATrueProblem() throws IOException {
+    Path run = runOfOneEvent();
+    String tooLarge =
+        "{\"rejected\":[{\"code\":\"too_large\",\"message\":\"the limit on processes is 1\"}]}";
+    assertThat(verify(run, tooLarge).exit()).isOne();
+    Files.writeString(run.resolve("n2.jsonl"), "{}");
+    assertThat(verify(run, tooLarge).exit()).isZero();
+    Files.writeString(run.resolve("n2.jsonl"), "{\"recv\":[\"m\"]}");
+    String honest = cutcheck("check", run, "--query", "possibly true", "--json").out();
+    assertThat(verify(run, honest).exit()).isZero();
+    assertThat(verify(run, honest.replace("unmatched_receive", "malformed")).exit()).isOne();
+    assertThat(verify(run, honest.replace("\"line\":1", "\"line\":2")).exit()).isOne();
+  }
+
+  @Test
+  @Tag("long")
+  void aHardWitnessIsConfirmedWithoutProofsAndAFalseOneOfDefinitelyDoesNotPass() throws IOException {
+    Path run = runOfOneEvent();
+    StringBuilder log = new StringBuilder();
+    String line = "{\"send\":[{\"id\":\"m%d\",\"to\":\"n1\",\"data\":{\"a\":%1$d,\"b\":%d}}]}\n";
+    for (int at = 1; at <= 60_000; at++) {
+      log.append(line.formatted(at, at == 60_000 ? 2 * at - 3 : 2 * at));
+    }
+    Files.writeString(run.resolve("n1.jsonl"), log);
+    String query = "possibly any(m.a < n.a and m.b > n.b for m in sent for n in sent)";
+    String withoutProofs = cutcheck("check", run, "--query", query, "--json").out();
+    assertThat(verify(run, withoutProofs, "--strict").exit()).isZero();
+    String falseWitness =
+        withoutProofs.replace("possibly", "definitely").replace("\"n1\":60000", "\"n1\":59999");
+    assertThat(verify(run, falseWitness).exit()).isNotZero();
+  }
+
+  @Test
+  @Tag("long")
+  void neitherAForgedGapNorTheLackOfAProofExcusesAFalseVerdict() throws Exception {
+    Path run = scratch.resolve("run");
+    cutcheck("generate", "--shape=hot", "--cuts=100000000", "--processes=8", "--needle", "--out", run);
+    String honest = report(run, "--only=exact_sum");
+    Report held = Report.parse(honest.getBytes(UTF_8));
+    Question question = Question.adHoc(held.verdicts().getFirst().query());
+    Verdict never = Verdict.of(question, new Outcome.NeverHeld("search", "all"), List.of());
+    String claim = question.query().text() + " within " + question.skew();
+    var gap = new Gap(RunDigest.of(new Run(Traces.read(RunSource.of(run))), claim), "");
+    for (Verdict forged : List.of(never, never.withDetail("proof", Proof.UNAIDED.admitting(gap)))) {
+      assertThat(verify(run, held.withVerdicts(List.of(forged)).toJson()).out())
+          .contains("REFUSED: the verdict is false");
+    }
   }
 
   @Test

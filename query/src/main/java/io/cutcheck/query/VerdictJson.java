@@ -128,6 +128,10 @@ final class VerdictJson {
   static Verdict read(JsonReader json) throws IOException {
     VerdictJson keys = new VerdictJson();
     json.object(key -> keys.readKey(key, json));
+    if (keys.witness != null && keys.status != Status.HELD && keys.value == null
+        || keys.schedule != null && keys.status != Status.AVOIDABLE) {
+      throw json.error("a verdict has the witness or schedule of another status");
+    }
     Outcome outcome =
         switch (json.required(keys.status, "status")) {
           case HELD -> new Outcome.Held(keys.method, json.required(keys.witness, "witness"));

@@ -10,6 +10,8 @@ public record Finding(Level level, String note) {
     IN_FULL("confirmed in full"),
     IN_PART("confirmed in part"),
     UNCONFIRMED("not confirmed"),
+    /** The checker could not settle it, and deciding it again did not either. That is no pass. */
+    UNSUPPORTED("neither confirmed nor decided again"),
     /** A witness could not be evaluated. It is all the evidence there is, so this is no pass. */
     UNDECIDED("witness not confirmed"),
     /** The verdict is false, or its evidence is wrong or missing. */
@@ -36,6 +38,10 @@ public record Finding(Level level, String note) {
 
   static Finding unconfirmed(String note) {
     return new Finding(Level.UNCONFIRMED, note);
+  }
+
+  static Finding unsupported(String note) {
+    return new Finding(Level.UNSUPPORTED, note);
   }
 
   static Finding undecided(String note) {

@@ -13,11 +13,18 @@ import java.util.Optional;
 /** Checks what a verdict says of a {@code highest} or {@code lowest}, as claims about cuts. */
 record PeakCheck(Verifier verifier, Question peak) {
   private static final String AT_LEAST = "at_least";
-  private static final List<String> BOUNDS = List.of(AT_LEAST, "at_most");
+  private static final String AT_MOST = "at_most";
+  private static final List<String> BOUNDS = List.of(AT_LEAST, AT_MOST);
 
   /** Whether it claims something of a peak, though it may be incomplete. */
   static boolean hasBounds(Verdict verdict) {
     return BOUNDS.stream().anyMatch(verdict.details()::containsKey);
+  }
+
+  /** Whether the value is within its bounds, which are integers. */
+  static boolean allows(Verdict verdict, long value) {
+    return verdict.text(AT_LEAST).map(Long::parseLong).orElse(value) <= value
+        && verdict.text(AT_MOST).map(Long::parseLong).orElse(value) >= value;
   }
 
   Finding of(Verdict verdict, Optional<Proof> proof, List<Binding> hints) {

@@ -1,7 +1,7 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.Fit;
 import io.cutcheck.query.Queries;
-import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
@@ -9,6 +9,7 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.trace.Trace;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,10 +24,15 @@ final class QueryValidator {
   private static final Pattern UNKNOWN_NAME =
       Pattern.compile("no (?:variable|map|field) (\".*?\") in this run");
 
+  private static final List<String> EVIDENCE =
+      List.of(Verifier.PROOF, Verifier.BINDINGS, "certified", "reason");
+
   private final Fitter fitter;
   private final Optional<Suite> suite;
+  private final boolean isOfThisEngine;
 
-  QueryValidator(Trace trace, Optional<Suite> suite) {
+  QueryValidator(Trace trace, Optional<Suite> suite, boolean isOfThisEngine) {
+    this.isOfThisEngine = isOfThisEngine;
     this.fitter = new Fitter(trace);
     this.suite = suite;
   }
@@ -40,22 +46,47 @@ final class QueryValidator {
         return difference.map(Finding::refused);
       }
     }
-    if (verdict.status() == Status.INVALID && asked.isPresent()) {
-      return fitter.fit(asked.get()).error().isPresent()
-          ? Optional.empty()
-          : Optional.of(Finding.refused("it is called invalid, but the query fits this run"));
+    boolean claimsNothing = !verdict.status().isDecided() && !PeakCheck.hasBounds(verdict);
+    if (claimsNothing && EVIDENCE.stream().anyMatch(verdict.details()::containsKey)) {
+      return refusal("it is " + verdict.status().word() + ", but has a decided verdict's evidence");
     }
-    if (!verdict.status().isDecided() && !PeakCheck.hasBounds(verdict)) {
+    Question question;
+    try {
+      question = questionOf(verdict);
+    } catch (QueryError error) {
+      return claimsNothing ? Optional.empty() : Optional.of(invalid(error));
+    }
+    if (claimsNothing && verdict.status() != Status.INVALID) {
       return Optional.empty();
     }
-    Query query;
-    try {
-      query = Queries.parse(verdict.expanded());
-    } catch (QueryError error) {
-      return Optional.of(invalid(error));
+    Fit fit = fitter.fit(question);
+    if (claimsNothing) {
+      return fit.error().isPresent()
+          ? Optional.empty()
+          : refusal("it is called invalid, but the query fits this run");
     }
-    Question question = asked.orElse(Question.of(verdict.name(), query)).withSkew(verdict.skew());
-    return fitter.fit(question).error().map(error -> excuse(error).orElse(invalid(error)));
+    if (fit.error().isPresent()) {
+      return fit.error().map(error -> excuse(error).orElse(invalid(error)));
+    }
+    // Which warnings are due depends on the engine, and on what the suite declares unset.
+    return isOfThisEngine && asked.isPresent() && verdict.warnings().isEmpty() && !fit.warnings().isEmpty()
+        ? refusal("it lacks a warning that its query earns on this run")
+        : Optional.empty();
+  }
+
+  /**
+   * The question as the suite has it, or else as far as the verdict shows it.
+   *
+   * @throws QueryError if the verdict's query is none
+   */
+  Question questionOf(Verdict verdict) {
+    return askedIn(suite, verdict)
+        .orElseGet(() -> Question.of(verdict.name(), Queries.parse(verdict.expanded())))
+        .withSkew(verdict.skew());
+  }
+
+  private static Optional<Finding> refusal(String why) {
+    return Optional.of(Finding.refused(why));
   }
 
   private static Optional<String> difference(Optional<Question> asked, Verdict verdict) {

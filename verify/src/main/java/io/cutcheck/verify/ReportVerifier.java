@@ -19,10 +19,15 @@ import io.cutcheck.verify.run.MisreadLogs;
 import io.cutcheck.verify.run.Run;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Checks a whole report against the raw logs.
@@ -30,14 +35,33 @@ import java.util.function.BiConsumer;
  * @param logs a folder of logs, or a tar of one
  * @param suite the suite that the report must answer, if it is known
  * @param budget the steps that one verdict may take
+ * @param engine decides a run's questions, for a {@link SecondOpinion}
  */
-public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
+public record ReportVerifier(
+    Path logs,
+    Optional<Suite> suite,
+    long budget,
+    Optional<Function<Trace, Engine>> engine) {
   /** The subject of a finding that is about no single verdict. */
   public static final String REPORT = "(report)";
 
   /** Whoever made the report may have raised the limits on a run's size. */
   private static final Limits HIGHEST_LIMITS =
       new Limits(1 << 30, Character.MAX_VALUE, 1 << 30, Long.MAX_VALUE, 32L << 30);
+
+  /** How the reader names the limits that a run can be held against. */
+  private static final Pattern LIMIT =
+      Pattern.compile("the limit on (processes|a run's events) is (\\d{1,18})$");
+
+  /** Whatever decides questions. Nothing is confirmed on its word. */
+  public interface Engine {
+    Verdict decide(Question question, boolean withProofs);
+  }
+
+  /** The checker alone. */
+  public ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
+    this(logs, suite, budget, Optional.empty());
+  }
 
   /**
    * Passes on each finding, with its verdict's name, as soon as it is made. There is always one.
@@ -56,30 +80,55 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
       LogAudit.confirm(trace, logs);
       switch (result) {
         case Report report -> verify(report, trace, findings);
-        case Rejection rejection -> findings.accept(REPORT, ofSoundLogs(rejection));
+        case Rejection rejection -> findings.accept(REPORT, ofSoundLogs(rejection, trace));
       }
     } catch (MisreadLogs misread) {
       findings.accept(REPORT, Finding.refused(misread.getMessage()));
     } catch (RejectedRun bad) {
-      String why = bad.getMessage();
       findings.accept(
           REPORT,
-          result instanceof Rejection
-              ? Finding.inPart(
-                  "the logs are no run (" + why + "); the problems listed are taken on trust")
-              : Finding.refused("it has verdicts, but the logs are no run: " + why));
+          result instanceof Rejection rejection
+              ? ofBrokenLogs(rejection, bad)
+              : Finding.refused("it has verdicts, but the logs are no run: " + bad.getMessage()));
     }
   }
 
   /** Only a rejection for size can have been true, under lower limits. */
-  private static Finding ofSoundLogs(Rejection rejection) {
-    return rejection.problems().stream().allMatch(it -> it.code() == Problem.Code.TOO_LARGE)
+  private static Finding ofSoundLogs(Rejection rejection, Trace trace) {
+    return rejection.problems().stream().allMatch(it -> mayBeTooLarge(it, trace))
         ? Finding.unconfirmed("with no limits on their size, the logs are a run")
         : Finding.refused("it rejects the logs, but they are a run");
   }
 
+  private static boolean mayBeTooLarge(Problem problem, Trace trace) {
+    Matcher limit = LIMIT.matcher(problem.message());
+    return problem.code() == Problem.Code.TOO_LARGE
+        && (!limit.find()
+            || Long.parseLong(limit.group(2))
+                < (limit.group(1).equals("processes")
+                    ? trace.processNames().size()
+                    : trace.events().count()));
+  }
+
+  /** A file's name depends on the packing, and a lower limit may have ended the reading sooner. */
+  private static Finding ofBrokenLogs(Rejection rejection, RejectedRun bad) {
+    boolean hasTrueProblem =
+        rejection.problems().stream()
+            .anyMatch(
+                listed ->
+                    listed.code() == Problem.Code.TOO_LARGE
+                        || bad.problems().stream()
+                            .anyMatch(it -> it.code() == listed.code() && it.line() == listed.line()));
+    return hasTrueProblem
+        ? Finding.inPart(
+            "the logs are no run (%s); the problems listed are taken on trust"
+                .formatted(bad.getMessage()))
+        : Finding.refused("the logs are no run, but for another reason: " + bad.getMessage());
+  }
+
   private void verify(Report report, Trace trace, BiConsumer<String, Finding> findings) {
-    var validator = new QueryValidator(trace, suite);
+    boolean isOfThisEngine = report.engine().equals(Report.ENGINE);
+    var validator = new QueryValidator(trace, suite, isOfThisEngine);
     Run run = Run.audited(trace);
     if (report.processes() != run.processes() || report.events() != run.events()) {
       findings.accept(
@@ -93,13 +142,25 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
       findings.accept(
           REPORT, Finding.refused("\"sealed\" is " + trace.sealed() + " of these logs"));
     }
+    if (isOfThisEngine && report.isFinal() && report.warnings().isEmpty() && !trace.sealed()) {
+      findings.accept(REPORT, Finding.refused("it lacks the warning that the run is not sealed"));
+    }
     Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, budget));
+    Function<Verdict, Finding> checker = it -> verifier.verify(it, report.proofs(), unsetOf(it));
+    Optional<SecondOpinion> second = engine.map(it -> new SecondOpinion(it.apply(trace), checker));
+    Set<String> answered = new HashSet<>();
     for (Verdict verdict : report.verdicts()) {
-      Optional<Finding> objection = validator.objection(verdict);
+      Optional<Finding> objection =
+          answered.add(verdict.name())
+              ? validator.objection(verdict)
+              : Optional.of(Finding.refused("the report has two verdicts of this name"));
       Finding finding =
-          objection
-              .filter(Finding::isRefused)
-              .orElseGet(() -> verifier.verify(verdict, report.proofs(), unsetOf(verdict)));
+          objection.filter(Finding::isRefused).orElseGet(() -> checker.apply(verdict));
+      if (finding.isOpen()
+          && second.isPresent()
+          && (verdict.status().isDecided() || PeakCheck.hasBounds(verdict))) {
+        finding = second.get().of(validator.questionOf(verdict), verdict, finding);
+      }
       if (finding.isRefused() && restsOnUnknownType(verdict, objection, run)) {
         finding =
             Finding.unconfirmed(
@@ -114,7 +175,6 @@ public record ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
           verdict.name(),
           finding.level() == Finding.Level.IN_FULL ? objection.orElse(finding) : finding);
     }
-    List<String> answered = report.verdicts().stream().map(Verdict::name).toList();
     for (Question question : suite.map(Suite::questions).orElse(List.of())) {
       if (!answered.contains(question.name())) {
         findings.accept(question.name(), Finding.refused("the report has no verdict on it"));

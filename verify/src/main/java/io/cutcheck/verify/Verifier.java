@@ -191,6 +191,14 @@ public final class Verifier {
             : freeSteps + steps / UNAIDED_SHARE;
     Meter meter = Meter.of(allowed, SafePoint.ON_INTERRUPT);
     Finding finding = check(question, outcome, proof, hints, meter);
+    if (finding.isOpen() && outcome instanceof Outcome.Held && needsProof(query, Status.HELD)) {
+      // A gap may excuse the proof of a "definitely", but never its witness.
+      Question atSomeCut = question.withQuery(query.asking(Modality.POSSIBLY, query.predicate()));
+      Finding witness = verify(atSomeCut, outcome, Optional.empty(), hints);
+      if (witness.level() != Finding.Level.IN_FULL) {
+        return witness;
+      }
+    }
     if (!finding.isOpen() || given.isEmpty() || !needsProof(query, outcome.status())) {
       return finding;
     }

@@ -54,6 +54,9 @@ final class EventLoop extends AggregateLoop {
     }
     byOutcome.values().forEach(this::addAlike);
     formulas.memory().release((long) WORDS_PER_OUTCOME * byOutcome.size());
+    // What is released must be gone, though this loop lives as long as the query's others.
+    result = null;
+    byOutcome = null;
   }
 
   private void addMessages(int group) {

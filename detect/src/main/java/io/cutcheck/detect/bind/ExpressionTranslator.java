@@ -2,6 +2,7 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
@@ -26,6 +27,8 @@ import java.util.function.Supplier;
 final class ExpressionTranslator {
   private static final long WORDS_PER_READ = 16;
   private static final long WORK_PER_EXPRESSION = 100;
+  private static final int USUAL_PARTS = 256;
+  private static final int WORK_PER_FURTHER_PART = 4;
 
   final Trace trace;
   final FormulaFactory formulas;
@@ -35,7 +38,12 @@ final class ExpressionTranslator {
   final BindingScope scope;
   final RunSchema schema;
   final ReadTranslator reads;
+
+  /** For the groups of messages, which are dropped once the query is written out. */
+  final MemoryLimit groupings = new MemoryLimit();
+
   private final Map<Object, Supplier<Term>> totals = new HashMap<>();
+  private int partsMade;
 
   ExpressionTranslator(RunValues values, Trace trace, FormulaFactory formulas) {
     this.flights = new InFlightSums(formulas.memory());
@@ -50,15 +58,26 @@ final class ExpressionTranslator {
 
   Supplier<Formula> formula(Expr expr) {
     formulas.meter().charge(WORK_PER_EXPRESSION);
-    return scope.hoisted(() -> shared(expr, translateFormula(expr)));
+    return metered(scope.hoisted(() -> shared(expr, translateFormula(expr))));
   }
 
   /** Booleans and strings are terms too, where they are compared or counted. */
   Supplier<Term> term(Expr expr) {
     if (expr instanceof Expr.Aggregate && FreeNames.uses(expr).findAny().isEmpty()) {
-      return once(expr);
+      return metered(once(expr));
     }
-    return scope.hoisted(() -> shared(expr, translateTerm(expr)));
+    return metered(scope.hoisted(() -> shared(expr, translateTerm(expr))));
+  }
+
+  /** A member's price pays for a query of the usual length. Each further part pays for itself. */
+  private <T> Supplier<T> metered(Supplier<T> part) {
+    if (++partsMade <= USUAL_PARTS) {
+      return part;
+    }
+    return () -> {
+      formulas.meter().charge(WORK_PER_FURTHER_PART);
+      return part.get();
+    };
   }
 
   /** Binds a total that reads no outer name once, however often the query repeats it. */
@@ -74,7 +93,7 @@ final class ExpressionTranslator {
   private <T> Supplier<T> shared(Expr expr, Supplier<T> plain) {
     List<Supplier<Term>> outerReads =
         expr instanceof Expr.Aggregate || expr instanceof Expr.Comparison
-            ? OuterReads.of(expr).stream().map(this::translateTerm).toList()
+            ? OuterReads.of(expr).stream().map(it -> metered(translateTerm(it))).toList()
             : List.of();
     if (outerReads.isEmpty()) {
       return plain;

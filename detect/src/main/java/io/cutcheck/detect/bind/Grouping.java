@@ -101,6 +101,11 @@ final class Grouping {
     }
   }
 
+  /** About how many 8-byte words it takes. */
+  long words() {
+    return 3L * members.length / 2 + 4L * groups();
+  }
+
   int size() {
     return members.length;
   }

@@ -95,6 +95,7 @@ final class MessageMembers {
               .map(it -> new Grouping(chosen, place -> it.of(chosen[place])))
               .reduce(Grouping::refinedBy)
               .orElseGet(() -> new Grouping(chosen, _ -> 0));
+      kept(groups);
     }
     return groups;
   }
@@ -120,7 +121,13 @@ final class MessageMembers {
         hash.add(value.getAsLong());
       }
     }
-    return indexes.computeIfAbsent(fixed, this::indexBy).membersWith(hash.value());
+    return indexes.computeIfAbsent(fixed, by -> kept(indexBy(by))).membersWith(hash.value());
+  }
+
+  private Grouping kept(Grouping grouping) {
+    translator.formulas.meter().poll(translator.trace.messages().count());
+    translator.groupings.keep(grouping.words());
+    return grouping;
   }
 
   private Grouping indexBy(List<MessageAttribute> attributes) {

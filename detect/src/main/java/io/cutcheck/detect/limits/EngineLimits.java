@@ -99,10 +99,18 @@ public final class EngineLimits {
   /** The edges that counting cuts under a bound on skew may make, which must fit the heap. */
   public static final long SKEW_EDGES = 32L << 20;
 
+  /** For the index of the two frontiers that a search of schedules has. Their cuts are on disk. */
+  public static final long FRONTIER_INDEX_BYTES = 48L << 20;
+
   public static final long PROJECTION_EDGES = 1L << 23;
   public static final int CUT_COUNT_WORDS = 1 << 21;
 
   private EngineLimits() {}
+
+  /** The changes of value that one join's columns may have, at 12 to 50 bytes each. */
+  public static long joinColumnSteps(int states) {
+    return (4 << 20) + 8L * states;
+  }
 
   /** How long a join may look for an earlier match after its first. */
   public static long stepsForEarlierMatch(int events) {

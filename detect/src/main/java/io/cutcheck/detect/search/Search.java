@@ -32,6 +32,8 @@ public final class Search {
   private static final String LEVELS_DONE =
       "of the way: every schedule was followed through its first %,d of the %,d events that"
           + " could make it true, by way of %,d cuts";
+  private static final String TOO_WIDE =
+      "; the next step has too many cuts to keep, whatever the budget, so narrow the query";
   private static final long LEAST_SUGGESTION = 1_000_000;
   private static final long LEAST_MOVES_TO_WALK = 128;
   private static final long ANNEALING_EFFORT = 8;
@@ -107,13 +109,16 @@ public final class Search {
                         levels.steps())),
                 List.of());
         case LevelSearch.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
-        case LevelSearch.OutOfBudget(int done, int all, long cuts) ->
-            incomplete(
+        case LevelSearch.Stopped(int done, int all, long cuts, boolean isTooWide) -> {
+          Decision.Incomplete open =
+              incomplete(
                 (double) done / all,
                 hasTicks(order)
                     ? text("of the way, in %,d steps", levels.steps())
                     : text(LEVELS_DONE, done, all, cuts),
                 given.steps());
+          yield isTooWide ? new Decision.Incomplete(METHOD, open.coverage() + TOO_WIDE, 0) : open;
+        }
       };
     }
   }
@@ -144,7 +149,7 @@ public final class Search {
   }
 
   /** Suggests twice what the share promises, but from 4 to 100 times the budget. */
-  private static Decision incomplete(double share, String rest, long budget) {
+  private static Decision.Incomplete incomplete(double share, String rest, long budget) {
     long suggestion = (long) (budget * Math.clamp(Math.ceil(2 / share), 4, 100));
     String amount =
         share < 0.001 ? "less than 0.1%" : text("about %.1f%%", Math.min(99.9, 100 * share));

@@ -14,9 +14,12 @@ import java.util.stream.Stream;
  * @param reads all that it sees of its free names: while each of these keeps its value, so does the
  *     expression
  * @param equalSides if it says that two values are equal, those two; else empty
+ * @param size its operators and operands
  */
 record CompiledExpr(
-    LongSupplier code, boolean isText, List<NameRead> reads, List<CompiledExpr> equalSides) {
+    LongSupplier code, boolean isText, List<NameRead> reads, List<CompiledExpr> equalSides, long size) {
+  /** The usual prices pay for an expression of this size. */
+  private static final long USUAL_SIZE = 128;
 
   /**
    * One thing that is read through a name.
@@ -32,7 +35,8 @@ record CompiledExpr(
   /** A value that depends on the names only through these parts. */
   static CompiledExpr of(LongSupplier code, List<CompiledExpr> parts) {
     List<NameRead> reads = parts.stream().flatMap(part -> part.reads.stream()).toList();
-    return new CompiledExpr(code, false, reads, List.of());
+    long size = 1 + parts.stream().mapToLong(CompiledExpr::size).sum();
+    return new CompiledExpr(code, false, reads, List.of(), size);
   }
 
   static CompiledExpr of(LongSupplier code, CompiledExpr... parts) {
@@ -45,12 +49,17 @@ record CompiledExpr(
 
   static CompiledExpr memberOf(LoopName name) {
     LongSupplier code = () -> name.member;
-    return new CompiledExpr(code, false, List.of(new NameRead(name, code, null)), List.of());
+    return new CompiledExpr(code, false, List.of(new NameRead(name, code, null)), List.of(), 1);
   }
 
   static CompiledExpr equality(CompiledExpr a, CompiledExpr b) {
     LongSupplier code = () -> a.value() == b.value() ? 1 : 0;
-    return new CompiledExpr(code, false, of(code, a, b).reads, List.of(a, b));
+    return new CompiledExpr(code, false, of(code, a, b).reads, List.of(a, b), 1 + a.size + b.size);
+  }
+
+  /** The steps that its length adds to each use of it. */
+  long stepsForLength() {
+    return Math.max(0, size - USUAL_SIZE);
   }
 
   long value() {
@@ -62,7 +71,7 @@ record CompiledExpr(
   }
 
   CompiledExpr asText(boolean text) {
-    return new CompiledExpr(code, text, reads, List.of());
+    return new CompiledExpr(code, text, reads, List.of(), size);
   }
 
   CompiledExpr negatedIf(boolean negated) {
@@ -76,7 +85,7 @@ record CompiledExpr(
         read,
         false,
         reads.stream().map(it -> new NameRead(it.name, read, null)).toList(),
-        List.of());
+        List.of(), size + 1);
   }
 
   /** Of a state: itself, where only this map will be read, and only at this key if one is given. */
@@ -88,7 +97,7 @@ record CompiledExpr(
         code,
         false,
         reads.stream().map(it -> new NameRead(it.name, version, key)).toList(),
-        List.of());
+        List.of(), size);
   }
 
   /** The same, as seen from outside the aggregate that binds these names. */
@@ -101,7 +110,7 @@ record CompiledExpr(
                     it.key != null && it.key.number.usesAny(names)
                         ? new NameRead(it.name, it.seen, null)
                         : it);
-    return new CompiledExpr(code, isText, outer.toList(), List.of());
+    return new CompiledExpr(code, isText, outer.toList(), List.of(), size);
   }
 
   boolean usesAny(Collection<LoopName> names) {

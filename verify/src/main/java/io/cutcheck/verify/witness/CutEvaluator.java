@@ -83,7 +83,9 @@ public final class CutEvaluator {
 
   /** A boolean is 0 or 1, and a string is its code. */
   public long value(Expr expr, List<BoundMember> around) {
-    return compiler(around).compile(expr).value();
+    CompiledExpr compiled = compiler(around).compile(expr);
+    meter.charge(compiled.stepsForLength());
+    return compiled.value();
   }
 
   /** The value of an expression that is used as a map's key, as that key's text. */

@@ -76,7 +76,7 @@ final class MemberSelector {
     this.meter = meter;
     IntStream.of(scan.processes).forEach(inDomain::set);
     reads = readsOfName(ahead);
-    stepsPerMember = 4 + 2L * reads.size();
+    stepsPerMember = 4 + Math.max(2L * reads.size(), ahead.stepsForLength() / 4);
     sourceNames = scan.source.reads().stream().map(NameRead::name).toList();
     List<LoopName> own = new ArrayList<>(sourceNames);
     own.add(name);

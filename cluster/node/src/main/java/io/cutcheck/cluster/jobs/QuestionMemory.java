@@ -1,7 +1,9 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.check.CheckOptions;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Modality;
 import io.cutcheck.query.Question;
 
 /**
@@ -12,10 +14,17 @@ public final class QuestionMemory {
   private static final long BYTES_A_CASE = 128;
   private static final long MOST_BYTES = Long.BYTES * EngineLimits.FORMULA_WORDS;
 
+  /** The index of a search of schedules, and as much for its units. */
+  private static final long FRONTIER_BYTES = 2 * EngineLimits.FRONTIER_INDEX_BYTES;
+
   private QuestionMemory() {}
 
   public static long of(Question question, int processes) {
-    return (long)
+    // The default budget does not pay for a frontier of that size.
+    boolean mayBeWide =
+        question.query().modality() == Modality.DEFINITELY
+            && question.budget().orElse(0) > CheckOptions.DEFAULT_BUDGET;
+    return (mayBeWide ? FRONTIER_BYTES : 0) + (long)
         Math.min(MOST_BYTES, BYTES_A_CASE * cases(question.query().predicate(), processes));
   }
 

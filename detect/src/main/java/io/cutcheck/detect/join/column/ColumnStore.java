@@ -6,6 +6,7 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.Shapes;
 import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.algebra.StringCodes;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
@@ -30,6 +31,8 @@ public final class ColumnStore {
 
   /** By the expression without its names, so that {@code p.term} and {@code q.term} share. */
   private final Map<Object, StepColumn> columns = new HashMap<>();
+
+  private long keptSteps;
 
   public ColumnStore(RunIndexes indexes, StringCodes codes, Meter meter) {
     this.trace = indexes.trace();
@@ -62,6 +65,12 @@ public final class ColumnStore {
     StepColumn column = columns.get(shape);
     if (column == null) {
       column = compute(scalar);
+      keptSteps += column.steps().size() + (origins[processes] >> 5);
+      if (keptSteps > EngineLimits.joinColumnSteps(origins[processes])) {
+        // The join ends here, as it does when its steps are spent.
+        meter.allowOnly(0);
+        meter.charge(1);
+      }
       columns.put(shape, column);
     }
     return column;

@@ -43,6 +43,10 @@ final class LevelExpander {
       return new Successors(in.getLong(), in.getLong(), PackedCuts.readAll(in, words));
     }
 
+    long bytes() {
+      return chunks.stream().mapToLong(chunk -> chunk.bytes().length).sum();
+    }
+
     byte[] toBytes() {
       WireWriter wire = new WireWriter().put(steps).put(cuts);
       chunks.forEach(chunk -> wire.put(chunk.bytes()));

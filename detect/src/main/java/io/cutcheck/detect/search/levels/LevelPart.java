@@ -23,6 +23,10 @@ record LevelPart(long[] from, long[] until, List<PackedCuts> chunks) {
     return beyond;
   }
 
+  long bytes() {
+    return chunks.stream().mapToLong(chunk -> chunk.bytes().length).sum();
+  }
+
   byte[] toBytes() {
     WireWriter wire = new WireWriter();
     Arrays.stream(from).forEach(wire::put);

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.search.levels;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.search.SearchProgress;
 import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.WorkerSession;
@@ -32,6 +33,7 @@ public final class LevelSearch implements Workers.Task {
   private static final long FORMAT = 1;
 
   private static final int MAX_UNITS_AT_ONCE = 128;
+  private static final long MAX_BYTES_AT_ONCE = 1 << 25;
   private static final long MAX_CHECKPOINT_BYTES = 1 << 25;
 
   private final Program program;
@@ -44,6 +46,7 @@ public final class LevelSearch implements Workers.Task {
   private int level;
   private long steps;
   private long cuts;
+  private long largestOutcome;
 
   public LevelSearch(Program program, long budget) {
     this.program = program;
@@ -60,8 +63,15 @@ public final class LevelSearch implements Workers.Task {
 
   public record Avoided(Supplier<Schedule> schedule) implements Result {}
 
-  /** So many levels were finished, of all, and so many false cuts were on them. */
-  public record OutOfBudget(int levels, int allLevels, long cuts) implements Result {}
+  /**
+   * So many levels were finished, of all, and so many false cuts were on them.
+   *
+   * @param isTooWide whether the next is beyond the limit on memory, and so beyond any budget
+   */
+  public record Stopped(int levels, int allLevels, long cuts, boolean isTooWide) implements Result {}
+
+  /** A part that is being expanded, and about how much of the heap it takes until that is used. */
+  private record Unit(Supplier<Successors> outcome, long bytes) {}
 
   @Override
   public byte[] run(byte[] unit) {
@@ -93,7 +103,7 @@ public final class LevelSearch implements Workers.Task {
       while (level < last && frontiers.bytes() > 0) {
         if (!expand(session)) {
           session.suspend(this::checkpoint);
-          return Optional.of(new OutOfBudget(level, last, cuts));
+          return Optional.of(new Stopped(level, last, cuts, isTooWide()));
         }
       }
       if (frontiers.bytes() == 0) {
@@ -119,33 +129,45 @@ public final class LevelSearch implements Workers.Task {
     }
   }
 
-  /** Goes on to the next level, if the budget pays for all of this one. */
+  /** Goes on to the next level, if the budget pays for all of this one, and it fits. */
   private boolean expand(WorkerSession session) {
     Iterator<LevelPart> parts = frontiers.parts();
-    Queue<Supplier<Successors>> running = new ArrayDeque<>();
+    Queue<Unit> running = new ArrayDeque<>();
+    long bytesOut = 0;
     long spent = steps;
     long seen = cuts;
     while (parts.hasNext() || !running.isEmpty()) {
       program.safePoint().reach();
       session.passed(this::progress, this::checkpoint);
-      while (parts.hasNext() && running.size() < MAX_UNITS_AT_ONCE) {
+      while (parts.hasNext() && running.size() < MAX_UNITS_AT_ONCE && bytesOut < MAX_BYTES_AT_ONCE) {
         LevelPart part = parts.next();
         boolean alone = running.isEmpty() && !parts.hasNext();
-        running.add(alone ? () -> expansion.run(part) : submit(session, part));
+        long bytes = part.bytes() + largestOutcome;
+        running.add(new Unit(alone ? () -> expansion.run(part) : submit(session, part), bytes));
+        bytesOut += bytes;
       }
-      Successors successors = running.remove().get();
+      bytesOut -= running.element().bytes();
+      Successors successors = running.remove().outcome().get();
+      largestOutcome = Math.max(largestOutcome, successors.bytes());
       if (successors.steps() > budget - spent) {
         return false;
       }
       spent += successors.steps();
       seen += successors.cuts();
       successors.chunks().forEach(frontiers::add);
+      if (isTooWide()) {
+        return false;
+      }
     }
     frontiers.advance();
     level++;
     steps = spent;
     cuts = seen;
     return true;
+  }
+
+  private boolean isTooWide() {
+    return frontiers.indexBytes() > EngineLimits.FRONTIER_INDEX_BYTES;
   }
 
   private Supplier<Successors> submit(WorkerSession session, LevelPart part) {

@@ -1,13 +1,15 @@
 package io.cutcheck.detect.search.levels;
 
 import io.cutcheck.detect.search.Spill;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -20,12 +22,15 @@ final class LevelStore {
   private static final long MOST_WORDS_OUT_OF_A_PART = 1 << 20;
   private static final long LEAST_WORDS_OUT_OF_A_PART = 1 << 17;
   private static final int PARTS_WANTED = 64;
+  private static final int BYTES_BESIDE_THE_ROWS = 80;
 
   private final int lanes;
   private final int words;
   private final Spill.Shelf shelf;
-  private final LongArrayList handles = new LongArrayList();
-  private final IntArrayList firstHandle = IntArrayList.of(0);
+
+  /** For each level, the handle of the block that lists its chunks. */
+  private final LongArrayList levels = new LongArrayList();
+
   private List<Shelved> newest = List.of();
   private List<Shelved> pending = new ArrayList<>();
 
@@ -47,15 +52,16 @@ final class LevelStore {
   /** Makes what was added the newest level. */
   void advance() {
     pending.sort(Comparator.comparing(Shelved::first, Arrays::compare));
-    pending.forEach(shelved -> handles.add(shelved.handle()));
-    firstHandle.add(handles.size());
+    ByteBuffer handles = ByteBuffer.allocate(Long.BYTES * pending.size());
+    pending.forEach(shelved -> handles.putLong(shelved.handle()));
+    levels.add(shelf.put(handles.array()));
     newest = pending;
     pending = new ArrayList<>();
   }
 
   /** The newest level, counted from the first that was added here. */
   int newest() {
-    return firstHandle.size() - 2;
+    return levels.size() - 1;
   }
 
   /** The size of the newest level. */
@@ -63,12 +69,15 @@ final class LevelStore {
     return newest.stream().mapToLong(Shelved::bytes).sum();
   }
 
+  /** The heap that it takes to know where the chunks of the last two levels are. */
+  long indexBytes() {
+    return (newest.size() + pending.size()) * (2L * Long.BYTES * words + BYTES_BESIDE_THE_ROWS);
+  }
+
   /** Fetched one by one, in the order of their first rows. */
   Stream<PackedCuts> chunks(int level) {
-    return handles
-        .subList(firstHandle.getInt(level), firstHandle.getInt(level + 1))
-        .longStream()
-        .mapToObj(this::chunk);
+    LongBuffer handles = ByteBuffer.wrap(shelf.get(levels.getLong(level))).asLongBuffer();
+    return IntStream.range(0, handles.limit()).mapToObj(at -> chunk(handles.get(at)));
   }
 
   /** The newest level, fetched part by part. The ranges of the parts tile all rows. */
