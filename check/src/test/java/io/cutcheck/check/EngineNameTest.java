@@ -58,7 +58,10 @@ class EngineNameTest {
     for (int process = 0; process < 8; process++) {
       logs.put(
           "n" + process + ".jsonl",
-          random.ints(30, 0, 1_000_000).mapToObj("{\"set\":{\"x\":%d}}\n"::formatted).collect(joining()));
+          random
+              .ints(30, 0, 1_000_000)
+              .mapToObj("{\"set\":{\"x\":%d}}\n"::formatted)
+              .collect(joining()));
     }
     var checker = new Checker(Traces.read(RunSource.ofLogs("run", logs)));
     for (String query :

@@ -96,12 +96,17 @@ class SafePointsTest {
     }
   }
 
-  /** Evaluating this for each message takes billions of steps, which a budget of 0 does not pay for. */
+  /**
+   * Evaluating this for each message takes billions of steps, which a budget of 0 does not pay for.
+   */
   @Test
   void aLongExpressionCostsStepsForEachMember() throws Exception {
     String body = "max(m.a, " + many(40_000, ",", "#") + ") > 0";
     var question = Question.adHoc("possibly ended and count(" + body + " for m in sent) > 50");
-    assertThat(new Checker(ring(2, 20_000)).check(question.withBudget(0), CheckOptions.DEFAULT).status())
+    assertThat(
+            new Checker(ring(2, 20_000))
+                .check(question.withBudget(0), CheckOptions.DEFAULT)
+                .status())
         .isEqualTo(Status.INCOMPLETE);
   }
 

@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
       "",
       "Exits 1 if a verdict is false, or if its evidence is wrong or missing,",
       "and 3 if a witness is too costly to evaluate, or if a verdict can neither be",
-"confirmed nor decided again."
+      "confirmed nor decided again."
     })
 final class VerifyCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

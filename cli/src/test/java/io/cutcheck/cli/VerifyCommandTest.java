@@ -370,7 +370,8 @@ class VerifyCommandTest {
 
   @Test
   @Tag("long")
-  void aHardWitnessIsConfirmedWithoutProofsAndAFalseOneOfDefinitelyDoesNotPass() throws IOException {
+  void aHardWitnessIsConfirmedWithoutProofsAndAFalseOneOfDefinitelyDoesNotPass()
+      throws IOException {
     Path run = runOfOneEvent();
     StringBuilder log = new StringBuilder();
     String line = "{\"send\":[{\"id\":\"m%d\",\"to\":\"n1\",\"data\":{\"a\":%1$d,\"b\":%d}}]}\n";
@@ -390,7 +391,8 @@ class VerifyCommandTest {
   @Tag("long")
   void neitherAForgedGapNorTheLackOfAProofExcusesAFalseVerdict() throws Exception {
     Path run = scratch.resolve("run");
-    cutcheck("generate", "--shape=hot", "--cuts=100000000", "--processes=8", "--needle", "--out", run);
+    cutcheck(
+        "generate", "--shape=hot", "--cuts=100000000", "--processes=8", "--needle", "--out", run);
     String honest = report(run, "--only=exact_sum");
     Report held = Report.parse(honest.getBytes(UTF_8));
     Question question = Question.adHoc(held.verdicts().getFirst().query());

@@ -69,7 +69,10 @@ final class QueryValidator {
       return fit.error().map(error -> excuse(error).orElse(invalid(error)));
     }
     // Which warnings are due depends on the engine, and on what the suite declares unset.
-    return isOfThisEngine && asked.isPresent() && verdict.warnings().isEmpty() && !fit.warnings().isEmpty()
+    return isOfThisEngine
+            && asked.isPresent()
+            && verdict.warnings().isEmpty()
+            && !fit.warnings().isEmpty()
         ? refusal("it lacks a warning that its query earns on this run")
         : Optional.empty();
   }

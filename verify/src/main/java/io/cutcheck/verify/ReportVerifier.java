@@ -38,10 +38,7 @@ import java.util.regex.Pattern;
  * @param engine decides a run's questions, for a {@link SecondOpinion}
  */
 public record ReportVerifier(
-    Path logs,
-    Optional<Suite> suite,
-    long budget,
-    Optional<Function<Trace, Engine>> engine) {
+    Path logs, Optional<Suite> suite, long budget, Optional<Function<Trace, Engine>> engine) {
   /** The subject of a finding that is about no single verdict. */
   public static final String REPORT = "(report)";
 
@@ -118,7 +115,8 @@ public record ReportVerifier(
                 listed ->
                     listed.code() == Problem.Code.TOO_LARGE
                         || bad.problems().stream()
-                            .anyMatch(it -> it.code() == listed.code() && it.line() == listed.line()));
+                            .anyMatch(
+                                it -> it.code() == listed.code() && it.line() == listed.line()));
     return hasTrueProblem
         ? Finding.inPart(
             "the logs are no run (%s); the problems listed are taken on trust"

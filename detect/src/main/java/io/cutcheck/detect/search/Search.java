@@ -112,11 +112,11 @@ public final class Search {
         case LevelSearch.Stopped(int done, int all, long cuts, boolean isTooWide) -> {
           Decision.Incomplete open =
               incomplete(
-                (double) done / all,
-                hasTicks(order)
-                    ? text("of the way, in %,d steps", levels.steps())
-                    : text(LEVELS_DONE, done, all, cuts),
-                given.steps());
+                  (double) done / all,
+                  hasTicks(order)
+                      ? text("of the way, in %,d steps", levels.steps())
+                      : text(LEVELS_DONE, done, all, cuts),
+                  given.steps());
           yield isTooWide ? new Decision.Incomplete(METHOD, open.coverage() + TOO_WIDE, 0) : open;
         }
       };

@@ -17,7 +17,11 @@ import java.util.stream.Stream;
  * @param size its operators and operands
  */
 record CompiledExpr(
-    LongSupplier code, boolean isText, List<NameRead> reads, List<CompiledExpr> equalSides, long size) {
+    LongSupplier code,
+    boolean isText,
+    List<NameRead> reads,
+    List<CompiledExpr> equalSides,
+    long size) {
   /** The usual prices pay for an expression of this size. */
   private static final long USUAL_SIZE = 128;
 
@@ -85,7 +89,8 @@ record CompiledExpr(
         read,
         false,
         reads.stream().map(it -> new NameRead(it.name, read, null)).toList(),
-        List.of(), size + 1);
+        List.of(),
+        size + 1);
   }
 
   /** Of a state: itself, where only this map will be read, and only at this key if one is given. */
@@ -97,7 +102,8 @@ record CompiledExpr(
         code,
         false,
         reads.stream().map(it -> new NameRead(it.name, version, key)).toList(),
-        List.of(), size);
+        List.of(),
+        size);
   }
 
   /** The same, as seen from outside the aggregate that binds these names. */

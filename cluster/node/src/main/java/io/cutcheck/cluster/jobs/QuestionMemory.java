@@ -24,8 +24,9 @@ public final class QuestionMemory {
     boolean mayBeWide =
         question.query().modality() == Modality.DEFINITELY
             && question.budget().orElse(0) > CheckOptions.DEFAULT_BUDGET;
-    return (mayBeWide ? FRONTIER_BYTES : 0) + (long)
-        Math.min(MOST_BYTES, BYTES_A_CASE * cases(question.query().predicate(), processes));
+    return (mayBeWide ? FRONTIER_BYTES : 0)
+        + (long)
+            Math.min(MOST_BYTES, BYTES_A_CASE * cases(question.query().predicate(), processes));
   }
 
   /** How many ways there are to bind its names of processes. */

@@ -68,7 +68,8 @@ public final class LevelSearch implements Workers.Task {
    *
    * @param isTooWide whether the next is beyond the limit on memory, and so beyond any budget
    */
-  public record Stopped(int levels, int allLevels, long cuts, boolean isTooWide) implements Result {}
+  public record Stopped(int levels, int allLevels, long cuts, boolean isTooWide)
+      implements Result {}
 
   /** A part that is being expanded, and about how much of the heap it takes until that is used. */
   private record Unit(Supplier<Successors> outcome, long bytes) {}
@@ -139,7 +140,9 @@ public final class LevelSearch implements Workers.Task {
     while (parts.hasNext() || !running.isEmpty()) {
       program.safePoint().reach();
       session.passed(this::progress, this::checkpoint);
-      while (parts.hasNext() && running.size() < MAX_UNITS_AT_ONCE && bytesOut < MAX_BYTES_AT_ONCE) {
+      while (parts.hasNext()
+          && running.size() < MAX_UNITS_AT_ONCE
+          && bytesOut < MAX_BYTES_AT_ONCE) {
         LevelPart part = parts.next();
         boolean alone = running.isEmpty() && !parts.hasNext();
         long bytes = part.bytes() + largestOutcome;
