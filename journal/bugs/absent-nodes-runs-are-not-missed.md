@@ -1,7 +1,5 @@
 # absent-nodes-runs-are-not-missed
 
-Status: open
-
 ## How it showed
 
 On disks, after the catalog was lost, a node that held no runs was ready with the empty catalog, and a rebuild reported no failure while all holders of a run were down.
@@ -9,17 +7,25 @@ After a restore, a drain released nodes that were down and had the only copies o
 
 ## Cause
 
-Only a node's own disk says that the catalog lacks something.
+Only a node's own disk said that the catalog lacks something, and nothing remembered which nodes there had been.
 
 ## Fix
 
-None yet, and none was attempted. To a blank node a lost catalog looks like a new one. Nodes that the manifests name could be waited for, but that would also hold up the rebuild or drain
-that follows their destruction. The files stay, and a rebuild adopts them once their nodes are back.
+The `Roster` names the nodes that may hold runs. The catalog has it, each disk has a copy (`RosterCopy`), and the two are merged in each session.
+
+- A disk of another catalog records a loss, which closes every node until a rebuild. It does so for good if the nodes are the same as it knew, by name and address. Otherwise it may be
+  a stray: it then closes only a cluster that has never stored a run, and only while it is a member.
+- A rebuild fails if the holders that are down could be a majority of a run's copies, and are not just one machine of several. `--force` takes them off the roster.
+- A drain waits for such nodes, unless they had said, while draining, that the catalog knows all they have. For a single one, it asks all the others.
+- `AbsentHolders` takes a node off the roster once no record names it, and it or all the others have said the same in the present session.
+
+Blank nodes still serve while no disk that remembers has joined. Nothing can tell them from a new cluster.
 
 ## Test
 
-`OpenBugsTest.aNodeThatHoldsNoRunsAwaitsTheRebuildToo`, `aRebuildNoticesThatNodesAreDown` and `aDrainDoesNotReleaseNodesThatAreDownWithRunsThatARestoreHasLost`, expected to fail.
+`AbsentNodesTest`. Three of its cases were expected failures before.
 
 ## Cost
 
-None.
+A znode and a file, which every node reads and writes when a node joins or is released. A coordinator has each new member compare its manifests with the catalog once, and reads all records
+while a holder is absent. None of that was measured. With two machines down, even a sound cluster's rebuild exits with 4 until their runs are repaired. Older nodes keep no copy, and don't close.

@@ -1,7 +1,5 @@
 # bucket-copy-passes-for-the-store
 
-Status: open
-
 ## How it showed
 
 All objects were copied to another service, and one node got that endpoint. It acknowledged a run that the cluster's bucket never got.
@@ -12,12 +10,18 @@ A copy has the mark by which a node knows its bucket: see [other-endpoint-passes
 
 ## Fix
 
-None yet, and none was attempted. A move to another service is such a copy too, so nodes would have to show each other, by a fresh object, that they reach the same bucket.
+`BucketProof`: a new process puts a random number, and a node that is in service reads it back. If those can't be reached, it must see their count go up. If none is in service, it must not be outvoted by
+the other members, and replaces the mark, so that no node at another bucket acknowledges anything afterwards.
+
+`BucketCounter`: the catalog records which count the bucket had at the latest acknowledgement. A copy with a lower one is refused, even if its node starts first.
+
+A copy that was made within two seconds before the cluster's last write has that count, and passes if all nodes are stopped. The sweep then reports the runs that it lacks, and the original still has them.
 
 ## Test
 
-`OpenBugsTest.aCopyOfTheBucketAtAnotherServiceIsRefused`, expected to fail.
+`CopiesTest`. Its first case was an expected failure before.
 
 ## Cost
 
-None.
+New: `proofs/`, `counts/`, `/peer/bucket-proof` and the znode `/bucket-count`. Every 2 s a listing, a put, a deletion and two writes to the catalog; one more read of the catalog for each manifest. Not measured.
+A node that finds only silent members waits for 10 s. Older nodes give no proof.

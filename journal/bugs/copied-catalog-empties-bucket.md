@@ -1,27 +1,26 @@
 # copied-catalog-empties-bucket
 
-Status: open
-
 ## How it showed
 
-A cluster that was started from a copy of the catalog expired a run that the owner had pinned since.
+A cluster that was started from a copy of the catalog expired a run that the owner had pinned since. Once that was mended, a `DELETE` that was sent to the copy still destroyed the run.
 
 ## Cause
 
-Expiry did not look at the manifests.
+Expiry did not look at the manifests, and the bucket knew a cluster by its catalog's id alone.
 
 ## Fix
 
-See [restore-forgets-renewed-retention](restore-forgets-renewed-retention.md). The copy is still not refused, and a `DELETE` that is sent to it is carried out.
+For expiry, see [restore-forgets-renewed-retention](restore-forgets-renewed-retention.md).
+
+The owner raises a count in the catalog and in the bucket every 2 s, and with each pin (`BucketCounter`). A catalog whose count is lower than the bucket's is *behind*. It watches for 5 s, and is not ready, and can't be rebuilt, while the count
+moves. If it stands still, the catalog serves as a restored one, but deletes no run's objects until a rebuild, or for a retention time.
+
+A copy of a stopped cluster that starts before the original is the owner, and the original is refused. Their states are the same, so nothing can tell them apart.
 
 ## Test
 
-`RetentionAfterLossTest.aRunWhosePinWasLostDoesNotExpireWhileItAwaitsTheRebuild`: to the bucket, a copy is a restored catalog.
+`CopiesTest`, of which `aDeletionInACopyOfTheCatalogSparesTheOwnersRun` was an expected failure before, and `RetentionAfterLossTest.aRunWhosePinWasLostDoesNotExpireWhileItAwaitsTheRebuild`.
 
 ## Cost
 
-The same.
-
-## Review
-
-A `DELETE` in the copy still destroys the owner's pinned run: `OpenBugsTest.aDeletionInACopyOfTheCatalogSparesTheOwnersRun`, expected to fail. No fix of that was attempted.
+See [bucket-copy-passes-for-the-store](bucket-copy-passes-for-the-store.md). A restore takes 5 s longer, and frees no space until the rebuild. One more listing before a run's objects are deleted, and a listing and a put for each pin; not measured.

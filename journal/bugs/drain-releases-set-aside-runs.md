@@ -18,8 +18,8 @@ When a drain begins, and before it says `may_go`, each draining member compares 
 
 ## Cost
 
-A new call, `/peer/unrecorded`, which reads the node's manifests; not measured. While a member does not answer, `may_go` is false; one that has left is not waited for. A node of an older version is not asked.
+A new call, `/peer/unrecorded`, which reads the node's manifests; not measured. While a member does not answer, `may_go` is false. A node of an older version is not asked.
 
 ## Review
 
-Nodes that are down were tried in simulation, and are released: [absent-nodes-runs-are-not-missed](absent-nodes-runs-are-not-missed.md), open.
+Nodes that are down were tried in simulation, and were released: [absent-nodes-runs-are-not-missed](absent-nodes-runs-are-not-missed.md), fixed.

@@ -18,8 +18,10 @@ The report counts `failures`, as opposed to clashes. After one, no later step is
 
 ## Cost
 
-The cluster stays closed until a rebuild succeeds or is forced. New: `failures`, `--force` and `?force=true`. A node that is down during the rebuild is not missed, and one that holds no run still serves.
+The cluster stays closed until a rebuild succeeds or is forced. New: `failures`, `--force` and `?force=true`.
 
 ## Review
 
-Tried in simulation: logs that no disk can read ([rebuild-skips-unreadable-logs](rebuild-skips-unreadable-logs.md), fixed), and a blank node and holders that are down ([absent-nodes-runs-are-not-missed](absent-nodes-runs-are-not-missed.md), open).
+Tried in simulation: logs that no disk can read ([rebuild-skips-unreadable-logs](rebuild-skips-unreadable-logs.md), fixed), and a blank node and holders that are down ([absent-nodes-runs-are-not-missed](absent-nodes-runs-are-not-missed.md), fixed).
+
+A rebuild whose catalog was replaced in its middle also went on to its end. It now fails when its node has a new session (`aRebuildFailsIfTheCatalogIsReplacedInItsMiddle`).

@@ -19,8 +19,8 @@ leads no rebuild. A catalog of an older version that has runs claims no unused b
 
 ## Cost
 
-New: `marks/` and the znode `/bucket-mark`. Two more reads of the catalog for each manifest; not measured. A full copy of the bucket at another service has the mark, and passes.
+New: `marks/` and the znode `/bucket-mark`. Two more reads of the catalog for each manifest; not measured.
 
 ## Review
 
-A full copy was tried in simulation, and loses an acknowledged run: [bucket-copy-passes-for-the-store](bucket-copy-passes-for-the-store.md), open.
+A full copy was tried in simulation, and lost an acknowledged run: [bucket-copy-passes-for-the-store](bucket-copy-passes-for-the-store.md), fixed.

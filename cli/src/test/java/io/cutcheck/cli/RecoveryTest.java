@@ -40,12 +40,17 @@ class RecoveryTest {
       cluster.awaitReady(0);
       Sample late = Sample.of(folder, "late", 2).upload(api);
       late.assertIntact(api);
+      api.put("/v1/runs/late?batch=night", late.bytes()).is(200);
 
       node.kill();
       Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
       Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
       node.start();
       cluster.awaitReady(0);
+      assertThat(api.get("/v1/batches/night").is(503).text()).contains("cluster rebuild");
+      assertThat(api.get("/v1/runs/late/logs").is(503).text()).contains("cluster rebuild");
+      assertThat(api.get("/v1/runs/late").is(404).text()).contains("cluster rebuild");
+      api.put("/v1/runs/late", early.bytes()).is(503);
       Eventually.holds("clean-up to pass", () -> late.filesIn(node.data()).isEmpty());
 
       assertThat(api.get("/v1/cluster").json().path("set_aside").asInt()).isOne();
@@ -53,6 +58,7 @@ class RecoveryTest {
           .startsWith("1 runs added");
       early.assertIntact(api);
       late.assertIntact(api);
+      api.get("/v1/batches/night").is(200);
       assertThat(api.get("/metrics").text()).contains("cutcheck_store_set_aside 0");
     }
   }

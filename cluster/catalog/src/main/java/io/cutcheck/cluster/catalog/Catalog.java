@@ -114,10 +114,14 @@ public final class Catalog {
     return znodes.read(CatalogPaths.BUCKET_MARK).map(znode -> znode.as(String.class));
   }
 
-  /** Records it, unless there is one and it is not to be replaced. */
-  public void markBucket(String mark, boolean replace) throws Unavailable {
-    if (!znodes.commit(znodes.create(CatalogPaths.BUCKET_MARK, mark)) && replace) {
-      znodes.commit(znodes.set(CatalogPaths.BUCKET_MARK, mark, -1));
+  /** Records it, unless another than the expected one has been recorded. */
+  public void markBucket(String mark, Optional<String> expected) throws Unavailable {
+    Optional<Znode> old = znodes.read(CatalogPaths.BUCKET_MARK);
+    if (old.map(znode -> znode.as(String.class)).equals(expected)) {
+      znodes.commit(
+          old.isEmpty()
+              ? znodes.create(CatalogPaths.BUCKET_MARK, mark)
+              : znodes.set(CatalogPaths.BUCKET_MARK, mark, old.get().version()));
     }
   }
 
@@ -138,6 +142,10 @@ public final class Catalog {
   /** Records that this catalog was rebuilt from the files of the one with that id. */
   public void addPredecessor(String id) throws Unavailable {
     znodes.commit(znodes.create(CatalogPaths.PREDECESSORS + "/" + id, null));
+  }
+
+  public boolean wasRebuilt() throws Unavailable {
+    return !znodes.children(CatalogPaths.PREDECESSORS).isEmpty();
   }
 
   /** Whether files that were stored under the catalog with that id belong to this one. */
@@ -224,6 +232,18 @@ public final class Catalog {
 
   public DrainTable draining() {
     return new DrainTable(znodes);
+  }
+
+  public BucketCountTable bucketCount() {
+    return new BucketCountTable(znodes);
+  }
+
+  public MissingRuns missing() {
+    return new MissingRuns(this);
+  }
+
+  public RosterTable roster() {
+    return new RosterTable(znodes);
   }
 
   public TermsTable terms() {

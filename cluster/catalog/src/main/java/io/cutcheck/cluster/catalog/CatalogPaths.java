@@ -25,8 +25,11 @@ final class CatalogPaths {
   static final String DRAINING = "/draining";
   static final String TERMS = "/terms";
   static final String LIMITS = "/limits";
+  static final String ROSTER = "/roster";
+  static final String MISSING = "/missing";
   static final String STORE = "/store";
   static final String BUCKET_MARK = "/bucket-mark";
+  static final String BUCKET_COUNT = "/bucket-count";
   static final String TOMBSTONES = "/deleted";
   static final String ANNOTATIONS = "/annotations";
   static final String MARKS = "/marks";

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * is one.
  */
 public final class TombstoneTable {
-  private static final int MOST_NONCES = 100;
+  static final int MOST_NONCES = 100;
   private static final String BATCH = "batch,";
 
   /** What {@link Note}s name lies under keys of its own, which older nodes don't read. */

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import io.cutcheck.cluster.catalog.ZnodeOp.Type;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
@@ -68,5 +70,23 @@ record Znodes(ZnodeTree tree) {
 
   private static byte[] json(Object value) {
     return value == null ? new byte[0] : CatalogJson.toBytes(value);
+  }
+
+  /**
+   * Changes a record that need not exist yet, and returns the result. Writes nothing unless the
+   * change makes a difference.
+   */
+  <T> T update(String path, Function<Optional<Znode>, T> parse, UnaryOperator<T> change)
+      throws Unavailable {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      Optional<Znode> old = read(path);
+      T before = parse.apply(old);
+      T after = change.apply(before);
+      if (after.equals(before)
+          || commit(old.isEmpty() ? create(path, after) : set(path, after, old.get().version()))) {
+        return after;
+      }
+    }
+    throw Catalog.contended(path);
   }
 }

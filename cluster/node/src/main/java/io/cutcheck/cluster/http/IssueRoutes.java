@@ -35,6 +35,7 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
 
   private void list(HttpCall call) throws IOException, InterruptedException {
     IssueTracker tracker = track(call);
+    lookup.catalog().missing().requireWholeBatches();
     List<Issue> all = tracker.issues();
     call.reply(
         200,

@@ -28,7 +28,20 @@ public record ResourceLookup(
     catalog.catchUp();
     RunEntry run = catalog.runs().read(name);
     if (!run.exists()) {
+      catalog.missing().requireNotLost(name);
       throw HttpProblem.notFound("run " + name);
+    }
+    return run;
+  }
+
+  /** For a call that asks only for the catalog's record. If that was lost, its 404 says so. */
+  public RunEntry record(HttpCall call) throws Unavailable {
+    String name = call.name("run");
+    catalog.catchUp();
+    RunEntry run = catalog.runs().read(name);
+    if (!run.exists()) {
+      String loss = catalog.missing().lossOf(name).map(why -> ": " + why).orElse("");
+      throw HttpProblem.notFound("run " + name + loss);
     }
     return run;
   }
@@ -43,6 +56,7 @@ public record ResourceLookup(
   public Batch batch(HttpCall call) throws Unavailable {
     String name = call.name("batch");
     catalog.catchUp();
+    catalog.missing().requireWholeBatch(name);
     return catalog.batches().read(name).orElseThrow(() -> HttpProblem.notFound("batch " + name));
   }
 

@@ -101,7 +101,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
   }
 
   private void describe(HttpCall call) throws IOException {
-    RunEntry run = lookup.run(call);
+    RunEntry run = lookup.record(call);
     ObjectNode answer = outline(run);
     var checks = answer.putArray("checks");
     var queries = answer.putArray("running_queries");

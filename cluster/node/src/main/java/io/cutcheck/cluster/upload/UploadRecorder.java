@@ -76,6 +76,7 @@ public record UploadRecorder(
             ? Optional.of(run)
             : Optional.empty();
       }
+      catalog.missing().requireNoOtherLogs(upload.run(), tar.blob().hash());
       List<String> replicas =
           store.storeTrace(upload.run(), tar, Optional.ofNullable(upload.hasBytes()));
       CrashPoint.UPLOAD_REPLICATED.reach();

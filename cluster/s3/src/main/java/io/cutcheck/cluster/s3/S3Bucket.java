@@ -1,5 +1,19 @@
 package io.cutcheck.cluster.s3;
 
+import java.io.Closeable;
+import java.io.InputStream;
+import java.security.DigestInputStream;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.StorageClass;
+import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Sha256;
@@ -37,6 +51,21 @@ public final class S3Bucket implements Bucket {
   private static final Duration PUT_TIME = Duration.ofSeconds(15);
 
   private static final long LEAST_BYTES_A_SECOND = 1 << 20;
+
+  /** For an answer's head, and for all of a listing's page. */
+  private static final Consumer<AwsRequestOverrideConfiguration.Builder> PROMPTLY =
+      call -> call.apiCallAttemptTimeout(Duration.ofSeconds(60));
+
+  /** The MD5 of an answer's body, its ETag, and whether its encryption lets that be an MD5. */
+  private record Digested(String md5, String tag, boolean plain) {
+    boolean contradicts(String listedTag) {
+      return plain && Stream.of(tag, listedTag).anyMatch(t -> t.matches("[0-9a-f]{32}") && !t.equals(md5));
+    }
+  }
+
+  private interface AnswerReader<T> {
+    T read(GetObjectResponse head, InputStream body) throws IOException;
+  }
 
   private interface Request<T> {
     T send() throws IOException;
@@ -90,15 +119,92 @@ public final class S3Bucket implements Bucket {
 
   @Override
   public <T> Optional<T> get(String key, ObjectReader<T> reader) throws IOException {
+    return download(key, (_, in) -> reader.read(in));
+  }
+
+  /**
+   * Reads an object whose hash nobody has recorded. Its ETag vouches for the bytes if it is their
+   * MD5, as for most objects that were put in one piece. Any other object is read twice.
+   *
+   * @param listedTag the ETag that a listing has given it, or else empty
+   */
+  <T extends Closeable> Optional<T> getChecked(String key, String listedTag, ObjectReader<T> reader)
+      throws IOException {
+    var taken = new AtomicReference<T>();
+    boolean sound = false;
+    try {
+      Optional<Digested> first = digested(key, in -> taken.getAndSet(reader.read(in)));
+      sound =
+          first.isEmpty()
+              || first.get().md5().equals(listedTag)
+              || !first.get().contradicts(listedTag) && first.equals(digested(key, _ -> null));
+      if (!sound) {
+        throw new Unavailable(
+            "%s/%s fails its checksum, or has changed while it was read".formatted(folder, key));
+      }
+      return Optional.ofNullable(taken.get());
+    } finally {
+      if (!sound && taken.get() != null) {
+        taken.get().close();
+      }
+    }
+  }
+
+  private Optional<Digested> digested(String key, ObjectReader<?> reader) throws IOException {
+    return download(
+        key,
+        (head, in) -> {
+          var all = new DigestInputStream(in, md5());
+          reader.read(all);
+          all.transferTo(OutputStream.nullOutputStream());
+          boolean plain =
+              head.sseCustomerAlgorithm() == null
+                  && head.storageClass() != StorageClass.EXPRESS_ONEZONE
+                  && (head.serverSideEncryptionAsString() == null
+                      || head.serverSideEncryption() == ServerSideEncryption.AES256);
+          String md5 = HexFormat.of().formatHex(all.getMessageDigest().digest());
+          return new Digested(md5, bare(head.eTag()), plain);
+        });
+  }
+
+  /** The object's ETag as a listing has it. Empty if it has none, or listing is not allowed. */
+  String listedTag(String key) throws IOException {
+    var tag = new AtomicReference<>("");
+    try {
+      readPages(
+          listing(key).maxKeys(1).build(),
+          page -> {
+            page.contents().stream()
+                .filter(object -> relative(object.key()).equals(key))
+                .forEach(object -> tag.set(bare(object.eTag())));
+            return false;
+          });
+    } catch (Unavailable e) {
+      if (!(e.getCause() instanceof S3Exception refusal && refusal.statusCode() == 403)) {
+        throw e;
+      }
+    }
+    return tag.get();
+  }
+
+  private static String bare(String etag) {
+    return etag == null ? "" : etag.replace("\"", "").toLowerCase(Locale.ROOT);
+  }
+
+  private <T> Optional<T> download(String key, AnswerReader<T> reader) throws IOException {
     return call(
         "read",
         key,
         () -> {
           try (var in =
-              client.getObject(get -> get.bucket(folder.bucket()).key(folder.prefix() + key))) {
+              client.getObject(
+                  get ->
+                      get.bucket(folder.bucket())
+                          .key(folder.prefix() + key)
+                          .overrideConfiguration(PROMPTLY))) {
             T result = null;
             try {
-              result = reader.read(in);
+              result = reader.read(in.response(), new SteadyStream(in, System::nanoTime));
               return Optional.ofNullable(result);
             } finally {
               if (result == null) {
@@ -183,16 +289,21 @@ public final class S3Bucket implements Bucket {
         page.commonPrefixes().stream().map(common -> common.prefix()));
   }
 
-  /** The paths of the wanted objects in this folder, at any depth. At most so many. */
-  List<String> paths(Predicate<String> wanted, int most) throws IOException {
-    var paths = new ArrayList<String>();
+  /**
+   * The paths of the wanted objects in this folder, at any depth, with their ETags. It stops soon
+   * after so many.
+   */
+  SortedMap<String, String> paths(Predicate<String> wanted, int most) throws IOException {
+    var paths = new TreeMap<String, String>();
     readPages(
         listing("").build(),
         page -> {
-          keys(page).map(this::relative).filter(wanted).forEach(paths::add);
+          page.contents().stream()
+              .filter(object -> wanted.test(relative(object.key())))
+              .forEach(object -> paths.put(relative(object.key()), bare(object.eTag())));
           return paths.size() < most;
         });
-    return paths.stream().limit(most).toList();
+    return paths;
   }
 
   @Override
@@ -202,11 +313,11 @@ public final class S3Bucket implements Bucket {
         key,
         () ->
             client.deleteObject(
-                delete -> delete.bucket(folder.bucket()).key(folder.prefix() + key)));
+                delete -> delete.bucket(folder.bucket()).key(folder.prefix() + key).overrideConfiguration(PROMPTLY)));
   }
 
   private ListObjectsV2Request.Builder listing(String prefix) {
-    return ListObjectsV2Request.builder().bucket(folder.bucket()).prefix(folder.prefix() + prefix);
+    return ListObjectsV2Request.builder().bucket(folder.bucket()).prefix(folder.prefix() + prefix).overrideConfiguration(PROMPTLY);
   }
 
   private String relative(String key) {

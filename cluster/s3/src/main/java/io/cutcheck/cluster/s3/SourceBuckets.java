@@ -56,10 +56,12 @@ public final class SourceBuckets {
   /** See {@link S3Bucket#entries}. */
   public List<String> entries(S3Location folder) throws IOException {
     requireAllowed(folder);
-    List<String> entries = service.orElseThrow().open(folder).entries(MOST_ENTRIES + 1);
+    S3Bucket bucket = service.orElseThrow().open(folder);
+    List<String> entries = bucket.entries(MOST_ENTRIES + 1);
     if (entries.size() > MOST_ENTRIES) {
       throw new Unavailable(folder + " has more than " + MOST_ENTRIES + " entries");
     }
+    requireSame(bucket, entries, bucket.entries(MOST_ENTRIES + 1));
     return entries;
   }
 
@@ -67,20 +69,19 @@ public final class SourceBuckets {
   public Optional<ReceivedUpload> fetch(S3Location run, long mostBytes)
       throws IOException, RejectedRun {
     requireAllowed(run);
-    Optional<ReceivedUpload> tar =
-        run.key().isEmpty()
-            ? Optional.empty()
-            : service
-                .orElseThrow()
-                .open(run.parent())
-                .get(run.name(), in -> scratch.upload(in, mostBytes));
+    Optional<ReceivedUpload> tar = Optional.empty();
+    if (!run.key().isEmpty()) {
+      S3Bucket parent = service.orElseThrow().open(run.parent());
+      String tag = parent.listedTag(run.name());
+      tar = parent.getChecked(run.name(), tag, in -> scratch.upload(in, mostBytes));
+    }
     return tar.isPresent() ? tar : fetchFolder(run, mostBytes);
   }
 
   private Optional<ReceivedUpload> fetchFolder(S3Location run, long mostBytes)
       throws IOException, RejectedRun {
     S3Bucket bucket = service.orElseThrow().open(run);
-    List<String> paths = bucket.paths(RunSource::matters, MOST_ENTRIES + 1);
+    Map<String, String> paths = bucket.paths(RunSource::matters, MOST_ENTRIES + 1);
     if (paths.size() > MOST_ENTRIES) {
       String message = "more than " + MOST_ENTRIES + " files";
       throw new RejectedRun(List.of(new Problem(Problem.Code.TOO_LARGE, message, null, 0)));
@@ -91,10 +92,11 @@ public final class SourceBuckets {
     Path folder = Files.createDirectory(scratch.newPath());
     // A key can be any text, so it is never used as a path on this machine.
     var files = new HashMap<String, Path>();
-    paths.forEach(path -> files.put(path, folder.resolve(Integer.toString(files.size()))));
+    paths.forEach((path, _) -> files.put(path, folder.resolve(Integer.toString(files.size()))));
     Path tar = scratch.newPath();
     try {
-      downloadAll(bucket, files, mostBytes);
+      downloadAll(bucket, paths, files, mostBytes);
+      requireSame(bucket, paths, bucket.paths(RunSource::matters, MOST_ENTRIES + 1));
       try (var out = new BufferedOutputStream(Files.newOutputStream(tar))) {
         Traces.writeTar(RunSource.ofPaths(run.name(), files), out);
       }
@@ -110,14 +112,14 @@ public final class SourceBuckets {
     }
   }
 
-  private void downloadAll(S3Bucket bucket, Map<String, Path> files, long mostBytes)
+  private void downloadAll(S3Bucket bucket, Map<String, String> tags, Map<String, Path> files, long mostBytes)
       throws IOException {
     var bytesLeft = new AtomicLong(mostBytes);
     Function<String, Path> download =
         name -> {
           try (HashedFile log =
               bucket
-                  .get(name, in -> scratch.spool(in, bytesLeft.get()))
+                  .getChecked(name, tags.get(name), in -> scratch.spool(in, bytesLeft.get()))
                   .orElseThrow(
                       () ->
                           new Unavailable(
@@ -132,6 +134,14 @@ public final class SourceBuckets {
       files.keySet().stream().gather(Gatherers.mapConcurrent(DOWNLOADS_AT_ONCE, download)).toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    }
+  }
+
+  /** A listing has no checksum, and one that lacks a log or a run could hide a failure. */
+  private static void requireSame(S3Bucket bucket, Object listing, Object again)
+      throws Unavailable {
+    if (!listing.equals(again)) {
+      throw new Unavailable("two listings of " + bucket.location() + " differ");
     }
   }
 

@@ -55,6 +55,11 @@ public final class SimulatedZooKeeper {
     List.copyOf(sessions).forEach(SimulatedSession::expire);
   }
 
+  /** Takes the other's present state, before any node has started. */
+  public void copy(SimulatedZooKeeper original) {
+    tree.copy(original.tree);
+  }
+
   VersionedTree tree() {
     return tree;
   }

@@ -92,6 +92,12 @@ public final class VersionedTree {
     return latest;
   }
 
+  void copy(VersionedTree original) {
+    revisions.clear();
+    revisions.putAll(original.revisions);
+    latest = original.latest;
+  }
+
   /** Forgets everything after that transaction. */
   public void rollBack(long transaction) {
     if (saved.containsKey(transaction)) {

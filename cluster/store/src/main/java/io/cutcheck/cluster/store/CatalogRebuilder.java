@@ -76,6 +76,7 @@ public final class CatalogRebuilder {
   public RebuildReport rebuild(Optional<CatalogBackup> backup, boolean force)
       throws IOException, InterruptedException {
     catalog.open();
+    long session = catalog.session();
     source.beginRebuild(force);
     List<Member> nodes = source.isShared() ? List.of(peers.self()) : peers.all();
     RebuildReport report =
@@ -87,16 +88,30 @@ public final class CatalogRebuilder {
             .plus(notesOnEach(nodes, Note.Kind.QUERY))
             // Once more, for the batches that their last runs have left since.
             .plus(notesOnEach(nodes, Note.Kind.BATCH_CLEARED));
+    report = report.plus(missing(nodes, force));
     if (backup.isPresent() && (force || report.failures() == 0)) {
       report = report.plus(fromBackup(backup.get()));
     }
     for (Step step : List.of(Step.LOGS_ALONE, Step.RENEW_MANIFESTS, Step.FINISH)) {
+      catalog.catchUp();
+      if (catalog.session() != session) {
+        return RebuildReport.failure(peers.self().id(), "it has lost its ZooKeeper session, and the catalog may have been replaced").plus(report);
+      }
       if (!force && report.failures() > 0) {
         return RebuildReport.problem(UNFINISHED).plus(report);
       }
       report = report.plus(onEach(nodes, step));
     }
     return report;
+  }
+
+  private RebuildReport missing(List<Member> asked, boolean force) throws IOException {
+    List<String> missed = source.missedNodes(asked.stream().map(Member::id).toList(), force);
+    return missed.isEmpty() || force
+        ? RebuildReport.NOTHING
+        : RebuildReport.failure(
+            "reading the disks of " + String.join(", ", missed),
+            "those nodes are down, and may have the only copies of some runs. Start them first");
   }
 
   private RebuildReport fromBackup(CatalogBackup backup) throws IOException {
@@ -170,9 +185,13 @@ public final class CatalogRebuilder {
 
   private RebuildReport takeStep(Step step) throws IOException {
     catalog.catchUp();
+    if (step == Step.MANIFESTS_IN_USE) {
+      source.joinRebuild();
+    }
     if (step == Step.FINISH) {
       RebuildReport report = restoreShared(); // Once more, for batches that have appeared since.
       source.finishRebuild();
+      catalog.missing().giveUp();
       return report;
     }
     // Reading logs takes memory, so those go one at a time.

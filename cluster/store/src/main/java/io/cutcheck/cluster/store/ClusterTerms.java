@@ -89,6 +89,15 @@ public final class ClusterTerms {
         : FOR_EVER;
   }
 
+  boolean hasAskedAll() {
+    return unasked().isEmpty();
+  }
+
+  /** False while that is not known. */
+  boolean isOfAnOlderVersion(Member node) {
+    return answers.get(node) instanceof Terms terms && terms.areOfAnOlderVersion();
+  }
+
   List<Machine> machines() {
     return recorded.machines();
   }

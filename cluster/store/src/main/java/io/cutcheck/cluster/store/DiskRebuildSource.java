@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
@@ -24,7 +25,8 @@ record DiskRebuildSource(
     Replicator replicator,
     RepairQueue repairs,
     GarbageCollector collector,
-    RetentionPolicy retention)
+    RetentionPolicy retention,
+    RosterCopy roster)
     implements RebuildSource {
   @Override
   public boolean isShared() {
@@ -34,6 +36,25 @@ record DiskRebuildSource(
   @Override
   public void beginRebuild(boolean force) {
     // A data folder is locked, so nobody else uses these files.
+  }
+
+  @Override
+  public void joinRebuild() throws IOException {
+    roster.contribute();
+  }
+
+  @Override
+  public List<String> missedNodes(List<String> asked, boolean force) throws IOException {
+    catalog.catchUp();
+    Roster all = catalog.roster().read();
+    List<String> absent = all.holders(node -> !asked.contains(node));
+    if (!all.mayHaveOnlyCopies(absent, replicator.wanted())) {
+      return List.of();
+    }
+    if (force) {
+      catalog.roster().update(now -> now.releasing(absent));
+    }
+    return absent;
   }
 
   @Override
@@ -126,6 +147,7 @@ record DiskRebuildSource(
       }
     }
     disk.replicas().bindTo(catalog);
+    roster.finishRebuild();
     collector.sweepSetAside(retention);
   }
 }

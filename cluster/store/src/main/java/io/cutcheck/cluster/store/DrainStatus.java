@@ -1,38 +1,28 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.peer.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Gatherers;
 
 /**
  * How far a drain has come.
  *
  * @param nodes for each draining node, how many runs still count on it as a replica
  * @param mayGo whether there are some, and all of them may be destroyed together
+ * @param away the nodes that are waited for, since they are down and may have the only copies of
+ *     runs that a restore has lost
  */
-public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo) {
-  static final String UNRECORDED_PATH = "/peer/unrecorded";
-  private static final int RUNS_AT_ONCE = 5000;
-  private static final int NODES_AT_ONCE = 32;
+public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo, List<String> away) {
+  private static final int USUAL_COPIES = 3;
   private static final Duration FIRST_LOOK = Duration.ofSeconds(1);
-  private static final Duration LONGEST_SCAN = Duration.ofSeconds(50);
-
-  /** What a node says of acknowledged runs that it holds and the catalog lacks. */
-  private enum Unrecorded {
-    NONE,
-    SOME,
-    UNKNOWN
-  }
 
   /**
    * Reads every run's record. A node is taken off a record only when another has its files. No
@@ -42,15 +32,14 @@ public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo) {
    */
   public static DrainStatus read(Catalog catalog, Peers peers) throws IOException {
     SortedMap<String, Integer> nodes = count(catalog);
-    return new DrainStatus(
-        nodes, isMoved(nodes) && holdNothingElse(peers, nodes.keySet(), LONGEST_SCAN));
+    return isMoved(nodes)
+        ? afterAsking(catalog, peers, nodes, Unrecorded.LONGEST_SCAN)
+        : new DrainStatus(nodes, false, List.of());
   }
 
   /** The same, but the nodes are asked at once and briefly, since they may be away at the end. */
   public static DrainStatus atStart(Catalog catalog, Peers peers) throws IOException {
-    SortedMap<String, Integer> nodes = count(catalog);
-    return new DrainStatus(
-        nodes, holdNothingElse(peers, nodes.keySet(), FIRST_LOOK) && isMoved(nodes));
+    return afterAsking(catalog, peers, count(catalog), FIRST_LOOK);
   }
 
   private static boolean isMoved(SortedMap<String, Integer> nodes) {
@@ -59,44 +48,48 @@ public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo) {
 
   private static SortedMap<String, Integer> count(Catalog catalog) throws Unavailable {
     catalog.catchUp();
-    var nodes = new TreeMap<String, Integer>();
-    catalog.draining().nodes().forEach(node -> nodes.put(node, 0));
-    List<String> names = nodes.isEmpty() ? List.of() : catalog.runs().names();
-    for (List<String> some : names.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
-      catalog.runs().readAll(some).stream()
-          .filter(RunEntry::exists)
-          .flatMap(run -> run.record().replicas().stream())
-          .forEach(node -> nodes.computeIfPresent(node, (_, runs) -> runs + 1));
-    }
-    return nodes;
+    return AbsentHolders.countRuns(catalog, catalog.draining().nodes());
   }
 
-  /** Asks those that are members. False if one does not answer. */
-  private static boolean holdNothingElse(Peers peers, Set<String> nodes, Duration patience)
-      throws ForeignCatalog {
-    List<Member> members = peers.live(List.copyOf(nodes));
-    List<Unrecorded> answers =
-        members.stream()
-            .gather(Gatherers.mapConcurrent(NODES_AT_ONCE, node -> ask(peers, node, patience)))
-            .toList();
-    if (answers.contains(Unrecorded.SOME)) {
-      throw new ForeignCatalog(
-          members.get(answers.indexOf(Unrecorded.SOME)).id()
-              + " holds acknowledged runs that the catalog lacks, as after a restore, and may have"
-              + " the only copies. Run \"cutcheck cluster rebuild --server URL\", and then drain"
-              + " again");
+  /** For one that is down and has not given its word, all who may share its runs are asked. */
+  private static DrainStatus afterAsking(
+      Catalog catalog, Peers peers, SortedMap<String, Integer> nodes, Duration patience)
+      throws IOException {
+    List<Member> all = peers.all();
+    List<String> ids = all.stream().map(Member::id).toList();
+    Roster roster = catalog.roster().read();
+    List<String> unheard =
+        roster.holders(node -> !ids.contains(node) && roster.is(node, Roster.Standing.HOLDS));
+    boolean missed = unheard.stream().anyMatch(nodes::containsKey);
+    List<Member> asked =
+        all.stream().filter(node -> missed || nodes.containsKey(node.id())).toList();
+    Map<Member, Unrecorded> answers = Unrecorded.ask(peers, asked, patience);
+    var vouching = new ArrayList<String>();
+    for (Member node : asked) {
+      if (answers.get(node) == Unrecorded.SOME) {
+        throw new ForeignCatalog(
+            node.id()
+                + " holds acknowledged runs that the catalog lacks, as after a restore, and the"
+                + " draining nodes may have the only copies. Run \"cutcheck cluster rebuild --server"
+                + " URL\", and then drain again");
+      }
+      if (answers.get(node) == Unrecorded.NONE && nodes.containsKey(node.id())) {
+        vouching.add(node.id());
+      }
     }
-    return !answers.contains(Unrecorded.UNKNOWN);
+    List<String> away =
+        missed && roster.mayHaveOnlyCopies(unheard, copies(catalog)) ? unheard : List.of();
+    boolean mayGo = isMoved(nodes) && away.isEmpty() && !answers.containsValue(Unrecorded.UNKNOWN);
+    catalog
+        .roster()
+        .update(now -> mayGo ? now.releasing(nodes.keySet()) : now.vouchedBy(vouching));
+    return new DrainStatus(nodes, mayGo, away);
   }
 
-  private static Unrecorded ask(Peers peers, Member node, Duration patience) {
-    try {
-      return peers.post(node, UNRECORDED_PATH, "", Boolean.class, patience)
-          ? Unrecorded.SOME
-          : Unrecorded.NONE;
-    } catch (IOException e) {
-      // A node that lacks the call uses a bucket, or is of an older version.
-      return Transport.ErrorReply.isUnknownCall(e) ? Unrecorded.NONE : Unrecorded.UNKNOWN;
-    }
+  private static int copies(Catalog catalog) throws Unavailable {
+    return catalog.terms().read().copies().stream()
+        .mapToInt(promise -> (int) promise.value())
+        .max()
+        .orElse(USUAL_COPIES);
   }
 }

@@ -141,6 +141,23 @@ final class GarbageCollector {
     return false;
   }
 
+  /** This node's manifests that are set aside, or at a glance not the catalog's. */
+  List<RunManifest> manifestsThatDiffer() throws IOException {
+    String id = catalog.id();
+    var stored = new ArrayList<RunManifest>();
+    for (RunEntry run : catalog.runs().readAll(replicas.runs())) {
+      try {
+        manifests.read(run.name()).filter(local -> !local.isCurrent(run, id)).ifPresent(stored::add);
+      } catch (IOException e) {
+        LOG.warn("can't read the manifest of {}: {}", run.name(), e.toString());
+      }
+    }
+    for (String run : setAside.runs()) {
+      stored.addAll(setAside.manifests(run));
+    }
+    return stored;
+  }
+
   /** What this node's manifests of the run know, in use or set aside. */
   StoredKnowledge knowledgeOf(String run) throws IOException {
     var stored = new ArrayList<RunManifest>();

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import java.io.Closeable;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
@@ -10,7 +11,7 @@ import java.nio.file.Path;
 /**
  * A scratch file with its SHA-256. Closing it deletes it; a copy that the store has taken stays.
  */
-public record HashedFile(Path file, Blob blob) implements AutoCloseable {
+public record HashedFile(Path file, Blob blob) implements Closeable {
   /** Whether the file still has the bytes that were hashed. */
   public boolean isSound() throws IOException {
     return Sha256.of(file).equals(blob);

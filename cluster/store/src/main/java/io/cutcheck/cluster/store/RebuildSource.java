@@ -19,6 +19,18 @@ public interface RebuildSource {
    */
   void beginRebuild(boolean force) throws IOException, InterruptedException;
 
+  /** Tells the catalog which nodes this one knows of. Called on each, before its first step. */
+  default void joinRebuild() throws IOException {}
+
+  /**
+   * The other nodes than these, if they may have the only copies of a run.
+   *
+   * @param force whether they are gone for good, and no later rebuild is to miss them
+   */
+  default List<String> missedNodes(List<String> asked, boolean force) throws IOException {
+    return List.of();
+  }
+
   /** The name of every run that has a file here, whether in use or set aside. */
   List<String> runs() throws IOException;
 

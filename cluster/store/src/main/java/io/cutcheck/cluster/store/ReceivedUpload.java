@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import java.io.Closeable;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.nio.file.Path;
  * A client's tar in the scratch folder, not hashed yet: that is left to the node which keeps it.
  * Until then a checksum, taken as the bytes came in, guards them. Closing it removes the file.
  */
-public record ReceivedUpload(Path file, long bytes, long checksum) implements AutoCloseable {
+public record ReceivedUpload(Path file, long bytes, long checksum) implements Closeable {
   /** The same file, with its hash. */
   public HashedFile hashed() throws IOException {
     try (InputStream in = Files.newInputStream(file)) {

@@ -56,7 +56,7 @@ record ReplicaEndpoints(
         PeerEndpoint.post(
             ManifestReplicator.KNOWLEDGE_PATH + "{run}",
             call -> manifests.ownKnowledgeOf(call.name("run"))),
-        PeerEndpoint.post(DrainStatus.UNRECORDED_PATH, _ -> collector.holdsUnrecorded()),
+        PeerEndpoint.post(Unrecorded.PATH, _ -> collector.holdsUnrecorded()),
         PeerEndpoint.post(FileCountAudit.PATH, this::countFiles),
         PeerEndpoint.post("/peer/review/{run}", this::review),
         PeerEndpoint.post("/peer/scrub/{run}", this::scrub));

@@ -56,6 +56,7 @@ public final class ReplicatedStore implements RunStore {
   private final Replicator replicator;
   private final ReplicaRepair repair;
   private final RetentionPolicy retention;
+  private final RosterCopy roster;
 
   /**
    * From a start without runs until the first {@link #bind}. Peers may bring copies meanwhile, and
@@ -79,6 +80,7 @@ public final class ReplicatedStore implements RunStore {
     folders = NodeDisk.open(data.resolve("store"), scratch, clock);
     disk = folders.replicas();
     vacant = disk.runCount() == 0;
+    roster = new RosterCopy(catalog, peers, folders, tasks);
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     retention = new RetentionPolicy(catalog, terms);
     manifests = new ManifestReplicator(catalog, peers, folders, collector, retention, tasks);
@@ -114,13 +116,16 @@ public final class ReplicatedStore implements RunStore {
       disk.mark(catalog.id());
       vacant = false;
     }
+    roster.follow();
     disk.bindTo(catalog);
+    roster.requireNoLoss();
+    catalog.missing().note(collector.manifestsThatDiffer(), settings.retention());
     terms.promise();
   }
 
   @Override
   public boolean isBound() {
-    return true; // Only this process writes to the data folder.
+    return !roster.awaitsRebuild();
   }
 
   @Override
@@ -130,8 +135,14 @@ public final class ReplicatedStore implements RunStore {
             catalog, peers, folders, manifests, repairs, repair, collector, retention, settings,
             terms, tasks)
         .start();
-    new DrainWatcher(catalog, peers, repairs::joined).start(tasks);
+    new DrainWatcher(catalog, peers, this::drainChanged).start(tasks);
+    new AbsentHolders(catalog, peers, terms, tasks).start();
     retention.startClock(peers, tasks);
+  }
+
+  private void drainChanged(String node) {
+    repairs.joined(node);
+    roster.noteDrain();
   }
 
   /**
@@ -218,6 +229,7 @@ public final class ReplicatedStore implements RunStore {
     terms.refresh();
     folders.expectFirstUpload(run);
     disk.keep(run, trace);
+    roster.noteRun();
     CrashPoint.UPLOAD_KEPT.reach();
     return replicator.place(run, trace.blob(), hasBytes, draining);
   }
@@ -400,7 +412,7 @@ public final class ReplicatedStore implements RunStore {
   @Override
   public RebuildSource rebuildSource() {
     return new DiskRebuildSource(
-        catalog, peers, folders, replicator, repairs, collector, retention);
+        catalog, peers, folders, replicator, repairs, collector, retention, roster);
   }
 
   /** This node's own copies. */

@@ -59,6 +59,7 @@ public final class RetentionPolicy {
       // Files of a late upload may be set aside for the retention time, and then some.
       catalog.marks().expireSome(now, cutoff(now, 2));
       catalog.runs().clearDoomed();
+      catalog.missing().expire(cutoff(now, 1));
     }
     if (now - batchesSweptAt >= 10 * tick.toMillis()) {
       batchesSweptAt = now;

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.MarkTable;
 import io.cutcheck.cluster.common.Unavailable;
@@ -83,6 +84,32 @@ class IncompleteRebuildTest {
             Files.delete(copy);
             Files.move(copy.resolveSibling("away"), copy);
           }
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void aRebuildFailsIfTheCatalogIsReplacedInItsMiddle() {
+    Histories.play(
+        Medium.BUCKET,
+        Histories.FORTNIGHT,
+        history -> {
+          long before = history.backUp();
+          RunClient run = history.upload("run");
+          history.restore(before);
+          history.stores().awaitReady();
+          history.sleep(10);
+          var restored = new AtomicBoolean();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if ("issues/".equals(key) && "LIST".equals(verb) && !restored.getAndSet(true)) {
+                      history.restore(before);
+                    }
+                  });
+          assertThat(history.stores().rebuild().problems()).anyMatch(p -> p.contains("session"));
           history.rebuild();
           run.assertReadable();
         });

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
@@ -22,6 +24,8 @@ import java.util.function.UnaryOperator;
  * bytes.
  */
 final class SimulatedBucket {
+  private static final int RIGHT_IN_BETWEEN = 8;
+
   private record Stored(byte[] bytes, Instant modified) {}
 
   /** Sees each request first. It may delay it, fail it, or keep its effect for later. */
@@ -31,7 +35,10 @@ final class SimulatedBucket {
 
   private final SimulatedCluster cluster;
   private final NavigableMap<String, Stored> objects = new TreeMap<>();
+  private final Map<String, NavigableMap<String, Stored>> lastListed = new HashMap<>();
+  private final Map<String, Integer> rightAnswers = new HashMap<>();
   private boolean faulty;
+  private boolean misleading;
   private Gateway gateway = (_, _, _) -> {};
   private UnaryOperator<String> listedInstead = prefix -> prefix;
 
@@ -48,6 +55,11 @@ final class SimulatedBucket {
 
   void setFaulty(boolean faulty) {
     this.faulty = faulty;
+  }
+
+  /** Some requests are slow or take effect twice, and some answers are old or find nothing. */
+  void setMisleading(boolean misleading) {
+    this.misleading = misleading;
   }
 
   void setGateway(Gateway gateway) {
@@ -94,7 +106,7 @@ final class SimulatedBucket {
       public <T> Optional<T> get(String key, ObjectReader<T> reader) throws IOException {
         travel(node);
         pass("GET", key, () -> {});
-        if (!objects.containsKey(key)) {
+        if (!objects.containsKey(key) || answersWrongly(key)) {
           return Optional.empty();
         }
         byte[] bytes = objects.get(key).bytes().clone();
@@ -107,7 +119,12 @@ final class SimulatedBucket {
         travel(node);
         pass("LIST", asked, () -> {});
         String prefix = listedInstead.apply(asked);
-        for (var object : new TreeMap<>(objects.subMap(prefix, prefix + "~")).entrySet()) {
+        NavigableMap<String, Stored> listed = new TreeMap<>(objects.subMap(prefix, prefix + "~"));
+        NavigableMap<String, Stored> earlier = lastListed.put(prefix, listed);
+        if (answersWrongly(prefix)) {
+          listed = earlier == null || cluster.random().nextBoolean() ? new TreeMap<>() : earlier;
+        }
+        for (var object : listed.entrySet()) {
           visitor.visit(
               new ObjectInfo(
                   object.getKey(), object.getValue().bytes().length, object.getValue().modified()));
@@ -130,22 +147,29 @@ final class SimulatedBucket {
     travel(node);
     pass(verb, key, effect);
     if (fails()) {
-      cluster
-          .clients()
-          .once(
-              "a late request",
-              () -> {
-                cluster.clock().sleep(Duration.ofMillis(cluster.random().nextInt(30_000)));
-                effect.run();
-              });
+      later(effect);
       throw new Unavailable("the request timed out");
     }
     effect.run();
+    if (misleads()) {
+      later(effect);
+    }
+  }
+
+  private void later(Runnable effect) {
+    cluster
+        .clients()
+        .once(
+            "a late request",
+            () -> {
+              cluster.clock().sleep(Duration.ofMillis(cluster.random().nextInt(30_000)));
+              effect.run();
+            });
   }
 
   private void travel(SimulatedNode node) throws Unavailable {
     try {
-      cluster.clock().sleep(Duration.ofMillis(cluster.random().nextInt(1, 50)));
+      cluster.clock().sleep(Duration.ofMillis(cluster.random().nextInt(1, misleads() ? 10_000 : 50)));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("the request was interrupted", e);
@@ -153,6 +177,20 @@ final class SimulatedBucket {
     if (node.isKilled() || fails()) {
       throw new Unavailable("the object store does not answer");
     }
+  }
+
+  /** Never twice running about one folder: nothing helps against a store that sticks to a lie. */
+  private boolean answersWrongly(String key) {
+    String folder = key.substring(0, key.lastIndexOf('/') + 1);
+    boolean wrong = rightAnswers.merge(folder, 1, Integer::sum) > RIGHT_IN_BETWEEN && misleads();
+    if (wrong) {
+      rightAnswers.remove(folder);
+    }
+    return wrong;
+  }
+
+  private boolean misleads() {
+    return misleading && cluster.random().nextInt(10) == 0;
   }
 
   private boolean fails() {

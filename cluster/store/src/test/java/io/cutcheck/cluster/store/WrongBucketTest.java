@@ -64,6 +64,39 @@ class WrongBucketTest {
   }
 
   @Test
+  void aRebuildFailsIfEveryListingOfARunsManifestsIsEmpty() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          history.loseCatalog();
+          history.bucket().mixUpListings(prefix -> prefix.replace("manifest", "nothing"));
+          assertThat(history.stores().rebuild().failures()).isPositive();
+          history.bucket().mixUpListings(prefix -> prefix);
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void noNumberOfListingsWithoutItsManifestDeletesARunThatARestoreHasLost() {
+    play(
+        history -> {
+          long before = history.backUp();
+          RunClient run = history.upload("run");
+          String logs = run.entry().record().trace().hash();
+          history.sleep(5);
+          history
+              .bucket()
+              .mixUpListings(prefix -> prefix.replaceFirst("^runs/(run/)?$", "runs/run/" + logs).replace("manifest", "nothing"));
+          history.restore(before);
+          history.sleep(1300);
+          history.bucket().mixUpListings(prefix -> prefix);
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
   void aSweepWhoseReadOutlastsARebuildAndAPinDeletesNothing() {
     play(
         history -> {

@@ -66,18 +66,28 @@ record BucketCollector(
       // other's.
       layout.putManifest(current.get());
     }
+    // If the two listings differ, a manifest has not been judged, and may need any of the files.
+    boolean judged =
+        listed.stream().allMatch(object -> !object.isManifest() || stored.containsKey(object.key()));
+    Set<String> hashes = needed.stream().map(Blob::hash).collect(Collectors.toSet());
+    List<String> files =
+        listed.stream()
+            .filter(object -> judged && !object.isManifest() && !hashes.contains(object.content()))
+            .map(RunObject::key)
+            .toList();
+    // A manifest that the new one covers is no loss, even if the catalog is behind.
+    boolean harmless = files.isEmpty() && current.isPresent() && obsolete.stream().allMatch(key -> stored.get(key).isCoveredBy(current.get()));
+    if (files.isEmpty() && obsolete.isEmpty() || !harmless && !ownership.mayDestroy()) {
+      return setAside;
+    }
     for (String key : obsolete) {
       layout.bucket().delete(key);
     }
-    // If the two listings differ, a manifest has not been judged, and may need any of the files.
-    if (listed.stream()
-        .allMatch(object -> !object.isManifest() || stored.containsKey(object.key()))) {
-      Set<String> hashes = needed.stream().map(Blob::hash).collect(Collectors.toSet());
-      for (RunObject object : listed) {
-        if (!object.isManifest() && !hashes.contains(object.content())) {
-          layout.bucket().delete(object.key());
-        }
-      }
+    if (!obsolete.isEmpty() && !files.isEmpty()) {
+      ownership.require(); // A successor may have read those manifests while this node was paused.
+    }
+    for (String key : files) {
+      layout.bucket().delete(key);
     }
     return setAside;
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store.bucket;
 
+import java.util.TreeSet;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
@@ -30,6 +31,8 @@ import java.util.regex.Pattern;
  * catalog                         the id of the catalog that all this belongs to
  * owners/NUMBER-NAME              each name that was ever written there, in order
  * marks/RANDOM                    tells this bucket from one of its name at another service
+ * proofs/NUMBER                   by which a new node shows that it reaches this very bucket
+ * counts/CATALOG/NUMBER           how far that catalog has come
  * heartbeats/CATALOG              the latest sign of life from that catalog's cluster
  * </pre>
  *
@@ -43,6 +46,8 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
 
   static final String OWNERS = "owners/";
   static final String MARKS = "marks/";
+  static final String PROOFS = "proofs/";
+  static final String COUNTS = "counts/";
   static final String HEARTBEATS = "heartbeats/";
   static final String RUNS = "runs/";
   private static final int LISTINGS = 4;
@@ -126,6 +131,26 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
     }
     throw new Unavailable(
         bucket.location() + " lists manifests of " + run + " that it does not have");
+  }
+
+  /** The same, where one listing that is old or incomplete must not hide a manifest. */
+  SortedMap<String, RunManifest> allManifestsOf(String run) throws IOException {
+    for (int attempt = 0; attempt < LISTINGS; attempt++) {
+      SortedMap<String, RunManifest> manifests = manifestsOf(run);
+      if (objectsOf(run).stream()
+          .allMatch(object -> !object.isManifest() || manifests.containsKey(object.key()))) {
+        return manifests;
+      }
+    }
+    throw new Unavailable("listings of " + bucket.location() + " differ on " + run);
+  }
+
+  /** The names in either of two listings, since one may be old or incomplete. */
+  List<String> runs() throws IOException {
+    var runs = new TreeSet<String>();
+    forEachRun((run, _) -> runs.add(run));
+    forEachRun((run, _) -> runs.add(run));
+    return List.copyOf(runs);
   }
 
   <T> Optional<T> read(String key, Class<T> type) throws IOException {

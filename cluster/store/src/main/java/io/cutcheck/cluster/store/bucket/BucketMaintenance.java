@@ -1,5 +1,9 @@
 package io.cutcheck.cluster.store.bucket;
 
+import java.util.ArrayList;
+import java.util.stream.Gatherers;
+import java.util.concurrent.Future;
+import java.util.concurrent.ExecutionException;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -41,6 +45,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private static final Logger LOG = LoggerFactory.getLogger(BucketMaintenance.class);
   private static final String SWEEP_PATH = "/peer/sweep";
   private static final Duration LONGEST_LOOK = Duration.ofSeconds(2);
+  private static final int SURVEYED_AT_ONCE = 32;
   private static final int READS_OF_SHARED = 3;
   private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
 
@@ -52,6 +57,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final BucketLayout layout;
   private final BucketReader reader;
   private final BucketOwnership ownership;
+  private final ClusterTerms terms;
   private final BackgroundTasks tasks;
   private final RetentionPolicy retention;
   private final BucketCollector collector;
@@ -76,6 +82,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     this.peers = peers;
     this.layout = layout;
     this.reader = reader;
+    this.terms = terms;
     this.tasks = layout.tasks();
     retention = new RetentionPolicy(catalog, terms);
     collector =
@@ -91,6 +98,8 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     updater.start();
     new DrainWatcher(catalog, peers, _ -> {}).start(tasks);
     retention.startClock(peers, tasks);
+    ownership.startCounting(terms::retention, sweepsWanted::release);
+    tasks.repeat("survey", Duration.ofSeconds(1), this::survey);
     tasks.repeat("clean-up", Duration.ZERO, () -> hints.take().run());
     tasks.repeat("sweep", Duration.ofSeconds(1), this::sweep);
   }
@@ -158,7 +167,10 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   public void write(RunManifest manifest) throws IOException {
     ownership.requireLastKnown();
     layout.putManifest(manifest);
-    ownership.require(); // An acknowledgement waits for this.
+    ownership.requireAfterWriting(); // An acknowledgement waits for this.
+    if (manifest.record().annotations().pinned()) {
+      ownership.leaveCopiesBehind();
+    }
     boolean first =
         manifest.record().batches().size() <= 1
             && manifest.checks().size() <= 1
@@ -208,7 +220,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     } else {
       write(catalog.archive().sharedRecords());
     }
-    ownership.require(); // So a successor's rebuild finds it.
+    ownership.requireAfterWriting(); // So a successor's rebuild finds it.
   }
 
   @Override
@@ -227,6 +239,33 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   @Override
   public boolean keepsSharedRecords() {
     return peers.isCoordinator();
+  }
+
+  /** Finds what a catalog that is behind has lost. */
+  private void survey() throws IOException {
+    if (ownership.isBehind() && peers.isCoordinator() && catalog.missing().awaitsSurvey()) {
+      List<String> runs = layout.runs();
+      for (var some : runs.stream().gather(Gatherers.windowFixed(SURVEYED_AT_ONCE)).toList()) {
+        var reads = some.stream().map(run -> tasks.submit(() -> layout.allManifestsOf(run))).toList();
+        var stored = new ArrayList<RunManifest>();
+        for (var read : reads) {
+          stored.addAll(result(read).values());
+        }
+        catalog.missing().note(stored, terms.ownRetention());
+      }
+      catalog.missing().endSurvey();
+    }
+  }
+
+  private static <T> T result(Future<T> read) throws Unavailable {
+    try {
+      return read.get();
+    } catch (ExecutionException e) {
+      throw new Unavailable("can't read a manifest: " + e.getCause().getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the node is stopping", e);
+    }
   }
 
   private void sweep() throws IOException, InterruptedException {

@@ -39,11 +39,11 @@ final class BucketMark {
   }
 
   /**
-   * Fails if this can't be the cluster's bucket.
+   * Returns the catalog's mark, and fails if this can't be the cluster's bucket.
    *
    * @param unused whether nobody has ever claimed it
    */
-  void check(boolean unused) throws IOException {
+  Optional<String> check(boolean unused) throws IOException {
     catalog.catchUp();
     Optional<String> mark = catalog.bucketMark();
     // An older version's catalog has no mark.
@@ -59,15 +59,17 @@ final class BucketMark {
               + " --force");
     }
     found = mark.orElse(null);
+    return mark;
   }
 
-  /** Marks the bucket if the catalog has no mark yet, or else if that is to be replaced. */
-  void set(boolean replace) throws IOException {
-    if (replace || !isFound()) {
-      String mark = HexFormat.of().toHexDigits(layout.tasks().random().nextLong());
-      layout.bucket().put(BucketLayout.MARKS + mark, RecordCodec.encode(mark));
-      catalog.markBucket(mark, replace);
-      check(false);
+  /** Marks the bucket anew. If another node is first, this one must find that node's mark. */
+  void replace(Optional<String> old) throws IOException {
+    String mark = HexFormat.of().toHexDigits(layout.tasks().random().nextLong());
+    layout.bucket().put(BucketLayout.MARKS + mark, RecordCodec.encode(mark));
+    catalog.markBucket(mark, old);
+    check(false);
+    if (catalog.bucketMark().equals(old)) {
+      throw Catalog.contended("the bucket's mark");
     }
   }
 }

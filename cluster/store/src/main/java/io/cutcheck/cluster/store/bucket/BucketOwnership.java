@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store.bucket;
 
+import java.util.function.Supplier;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
@@ -26,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * lists the runs. An owner writes a manifest, or lists what it will delete, and then {@linkplain
  * #require reads the name}. So the successor finds every run that was acknowledged, and nothing
  * that it writes is deleted.
+ *
+ * <p>Copies have the names of their originals. A {@link BucketProof} and a {@link BucketCounter} tell
+ * them apart.
  */
 final class BucketOwnership {
   private static final Logger LOG = LoggerFactory.getLogger(BucketOwnership.class);
@@ -45,6 +50,8 @@ final class BucketOwnership {
   private final HeartbeatMonitor monitor;
   private final OwnerName name;
   private final BucketMark mark;
+  private final BucketCounter counter;
+  private final BucketProof proof;
   private final String location;
 
   /** The catalog's id when it was last read, so that the heartbeat outlasts ZooKeeper's outages. */
@@ -53,6 +60,10 @@ final class BucketOwnership {
   private volatile boolean owned;
   private volatile boolean displaced;
   private volatile boolean unreachable;
+  private volatile boolean behind;
+
+  /** The count as this node left it at its last turn. */
+  private long countAtLastTurn;
 
   BucketOwnership(Catalog catalog, Peers peers, BucketLayout layout) {
     this.catalog = catalog;
@@ -62,11 +73,34 @@ final class BucketOwnership {
     monitor = new HeartbeatMonitor(layout);
     name = new OwnerName(layout);
     mark = new BucketMark(catalog, layout);
+    counter = new BucketCounter(catalog, layout);
+    proof = new BucketProof(peers, layout, mark, counter);
     location = layout.bucket().location();
   }
 
   void startHeartbeat() {
     tasks.repeat("bucket heartbeat", BEAT_EVERY, this::beatInTurn);
+  }
+
+  /**
+   * @param retention after so long without a rival, a catalog that is behind needs no rebuild
+   * @param changed hears when the catalog has fallen behind, or is so no longer
+   */
+  void startCounting(Supplier<Duration> retention, Runnable changed) {
+    tasks.repeat(
+        "bucket count",
+        BEAT_EVERY,
+        () -> {
+          boolean was = behind;
+          countInTurn(retention.get());
+          if (behind != was) {
+            changed.run();
+          }
+        });
+  }
+
+  PeerEndpoint endpoint() {
+    return proof.endpoint();
   }
 
   /**
@@ -82,12 +116,7 @@ final class BucketOwnership {
     if (!owner.equals(id)) {
       owned = false;
     }
-    try {
-      mark.check(claimed.isEmpty());
-    } catch (ForeignCatalog e) {
-      owned = false;
-      throw e;
-    }
+    Optional<String> marked = checkBucket(claimed.isEmpty());
     if (owner.equals(id + REBUILDING)) {
       throw new ForeignCatalog(
           "the catalog is being rebuilt from "
@@ -98,21 +127,81 @@ final class BucketOwnership {
       displaced = layout.read(BucketLayout.heartbeatOf(id), Heartbeat.class).isPresent();
       throw refusal(monitor.look(withoutRebuilding(owner)).pulse());
     }
-    mark.set(false);
+    BucketCounter.Watch watch = counter.look();
+    behind = watch != null;
+    if (behind && !watch.showsNoRival()) {
+      owned = false;
+      throw counter.refusal(watch);
+    }
+    if (behind) {
+      catalog.missing().beginSurvey(watch.count());
+    }
+    boolean first = prove(marked);
     if (!written.equals(Optional.of(id))) {
       nameOwner(id, id);
+    }
+    if (first) {
+      counter.advance(); // A copy that was taken while the cluster was stopped is behind now.
     }
     owned = true;
     displaced = false;
   }
 
+  /** Returns the catalog's mark, and fails if the bucket lacks that or is an old copy. */
+  private Optional<String> checkBucket(boolean unused) throws IOException {
+    try {
+      Optional<String> marked = mark.check(unused);
+      counter.requireCurrentBucket();
+      return marked;
+    } catch (ForeignCatalog e) {
+      owned = false;
+      proof.set(false);
+      throw e;
+    }
+  }
+
+  /** Returns whether no other node was in service. */
+  private boolean prove(Optional<String> marked) throws IOException {
+    boolean first = !proof.isGiven() && !proof.askOthers() || marked.isEmpty();
+    if (first) {
+      mark.replace(marked);
+      counter.requireCurrentBucket(); // One that could not be asked may have written until now.
+    }
+    proof.set(true);
+    return first;
+  }
+
   /** Asks the bucket. Call it after writing what is to be acknowledged, and before deleting. */
   void require() throws IOException {
     String id = readCatalogId();
-    if (!mark.isFound() || !readOwner(id).equals(id)) {
+    if (!proof.isGiven() || !hasMark() || !readOwner(id).equals(id)) {
       owned = false;
       throw new Unavailable(location + " belongs to another catalog than this cluster's");
     }
+  }
+
+  /** The same, for what is about to be acknowledged. */
+  void requireAfterWriting() throws IOException {
+    counter.noteWrite();
+    require();
+  }
+
+  /** Puts every copy of the catalog behind at once, and not only with the next turn. */
+  void leaveCopiesBehind() throws IOException {
+    counter.advance();
+  }
+
+  /**
+   * Whether the catalog may destroy what it has no use for. One that is behind may not: its
+   * deletions and its fences are unknown to the cluster that may have the later state.
+   */
+  boolean mayDestroy() throws IOException {
+    return counter.isLevel();
+  }
+
+  /** A mark that has been replaced since this node proved its bucket is proof enough. */
+  private boolean hasMark() throws IOException {
+    return mark.isFound() || mark.isPresent() && mark.isFound();
   }
 
   /** Costs no request. Peers pass uploads to any member, also to one that is not ready. */
@@ -125,6 +214,11 @@ final class BucketOwnership {
   /** Whether the bucket was this cluster's when it was last asked. */
   boolean isOwned() {
     return owned;
+  }
+
+  /** Whether the bucket has seen a later state of the catalog, when it was last asked. */
+  boolean isBehind() {
+    return behind;
   }
 
   /** Whether it once was, and another cluster has taken it over. */
@@ -145,15 +239,20 @@ final class BucketOwnership {
   void beginRebuild(boolean force) throws IOException, InterruptedException {
     String id = readCatalogId();
     Optional<String> claimed = name.resolve(name.written(), id);
-    if (!force) {
-      mark.check(claimed.isEmpty());
-    }
+    Optional<String> marked = force ? catalog.bucketMark() : checkBucket(claimed.isEmpty());
+    counter.awaitStillness();
     String owner = withoutRebuilding(claimed.orElse(id));
     if (!owner.equals(id)) {
       awaitSilence(owner);
       LOG.warn("{} is taken over from the catalog {}, whose cluster is silent", location, owner);
     }
-    mark.set(force && !mark.isPresent());
+    if (force && !isSoundBucket()) {
+      mark.replace(marked);
+      counter.catchUp();
+      proof.set(true);
+    } else {
+      awaitProof(marked);
+    }
     // A takeover that was cut short may have claimed the name, and not written it.
     if (!owner.equals(id) || claimed.equals(Optional.of(id + REBUILDING))) {
       nameOwner(id + REBUILDING, owner);
@@ -169,7 +268,69 @@ final class BucketOwnership {
     if (!owner.equals(id)) {
       nameOwner(id, id);
     }
+    if (counter.look() instanceof BucketCounter.Watch watch) {
+      if (!watch.showsNoRival()) {
+        throw counter.refusal(watch);
+      }
+      counter.catchUp();
+    }
     bind();
+  }
+
+  private boolean isSoundBucket() throws IOException {
+    try {
+      checkBucket(false);
+      return true;
+    } catch (ForeignCatalog another) {
+      return false;
+    }
+  }
+
+  /** Nodes that were destroyed with the catalog's may be members for some seconds more. */
+  private void awaitProof(Optional<String> marked) throws IOException, InterruptedException {
+    long start = tasks.clock().nanoTime();
+    while (true) {
+      try {
+        prove(marked);
+        return;
+      } catch (Unavailable e) {
+        if (tasks.clock().hasElapsed(HeartbeatMonitor.LONGEST_SILENCE, start)) {
+          throw e;
+        }
+        tasks.clock().sleep(LOOK_EVERY);
+      }
+    }
+  }
+
+  private void countInTurn(Duration retention) throws IOException {
+    if (!owned || !isInTurn()) {
+      return;
+    }
+    long done = counter.done();
+    boolean first = peers.coordinators().stream().limit(1).anyMatch(n -> peers.isSelf(n.id()));
+    boolean raised = done > countAtLastTurn;
+    countAtLastTurn = done;
+    if (raised && !first && !behind) {
+      return; // The others only stand in for the first.
+    }
+    if (!hasMark()) {
+      owned = false;
+    } else if (counter.advance() instanceof BucketCounter.Watch watch) {
+      behind = true;
+      if (!watch.showsNoRival()) {
+        owned = false;
+      } else if (watch.still().compareTo(retention.plus(HeartbeatMonitor.LONGEST_SILENCE)) > 0) {
+        counter.catchUp();
+      }
+    } else {
+      behind = false;
+      countAtLastTurn = counter.done();
+    }
+  }
+
+  private boolean isInTurn() {
+    return peers.isCoordinator()
+        || tasks.random().nextInt(1 + peers.all().size()) <= RANDOM_BEATERS;
   }
 
   private void awaitSilence(String owner) throws IOException, InterruptedException {
@@ -188,9 +349,7 @@ final class BucketOwnership {
   }
 
   private void beatInTurn() throws IOException {
-    boolean inTurn =
-        peers.isCoordinator() || tasks.random().nextInt(1 + peers.all().size()) <= RANDOM_BEATERS;
-    if (catalogId instanceof String id && (inTurn || unreachable)) {
+    if (catalogId instanceof String id && (isInTurn() || unreachable)) {
       try {
         if (withoutRebuilding(readOwner(id)).equals(id)) {
           beat(id);

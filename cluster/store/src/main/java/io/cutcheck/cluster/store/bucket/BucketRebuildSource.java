@@ -9,7 +9,7 @@ import io.cutcheck.cluster.store.RebuildSource;
 import io.cutcheck.cluster.store.RunImporter;
 import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -29,9 +29,7 @@ record BucketRebuildSource(
 
   @Override
   public List<String> runs() throws IOException {
-    var runs = new ArrayList<String>();
-    layout.forEachRun((run, _) -> runs.add(run));
-    return runs;
+    return layout.runs();
   }
 
   /**
@@ -42,19 +40,34 @@ record BucketRebuildSource(
   public List<RunManifest> manifests(String run, boolean setAside) throws IOException {
     return setAside && catalog.runs().read(run).exists()
         ? List.of()
-        : List.copyOf(layout.manifestsOf(run).values());
+        : List.copyOf(layout.allManifestsOf(run).values());
   }
 
+  /** Files without a manifest were never acknowledged. Two listings may have missed one, though. */
   @Override
-  public Optional<RunManifest> inspectUndescribed(
-      String run, RunImporter.TraceInspector inspector) {
+  public Optional<RunManifest> inspectUndescribed(String run, RunImporter.TraceInspector inspector)
+      throws IOException {
+    for (BucketLayout.RunObject object : layout.objectsOf(run)) {
+      if (object.isManifest()
+          && layout.read(object.key(), RunManifest.class).orElse(null) instanceof RunManifest stored
+          && secure(stored).isPresent()) {
+        catalog.catchUp();
+        if (!catalog.runs().read(run).exists() && !catalog.tombstones().contains(stored)) {
+          throw new Unavailable("listings of " + layout.bucket().location() + " have left it out");
+        }
+      }
+    }
     return Optional.empty();
   }
 
   /** The manifest protects its files. */
   @Override
   public Optional<List<String>> secure(RunManifest manifest) throws IOException {
-    boolean usable = !layout.copiesOf(manifest.run(), manifest.record().trace()).isEmpty();
+    Blob trace = manifest.record().trace();
+    boolean usable =
+        !layout.copiesOf(manifest.run(), trace).isEmpty()
+            || layout.objectsOf(manifest.run()).stream()
+                .anyMatch(object -> object.content().equals(trace.hash()));
     return usable ? Optional.of(List.of()) : Optional.empty();
   }
 
@@ -69,7 +82,9 @@ record BucketRebuildSource(
   @Override
   public Optional<SharedRecords> sharedRecords() throws IOException {
     Optional<SharedRecords> all = layout.read(BucketLayout.SHARED_RECORDS, SharedRecords.class);
-    for (Bucket.ObjectInfo object : layout.checkedList(BucketLayout.ISSUES)) {
+    var listed = new LinkedHashSet<>(layout.checkedList(BucketLayout.ISSUES));
+    listed.addAll(layout.checkedList(BucketLayout.ISSUES)); // One listing may be incomplete.
+    for (Bucket.ObjectInfo object : listed) {
       if (!Blob.isHash(object.key().substring(BucketLayout.ISSUES.length()))) {
         continue; // Somebody else has put it there.
       }

@@ -233,7 +233,7 @@ public final class BucketStore implements RunStore {
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return List.of(maintenance.endpoint(), terms.endpoint());
+    return List.of(maintenance.endpoint(), ownership.endpoint(), terms.endpoint());
   }
 
   @Override

@@ -1,0 +1,238 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lost or restored catalog misses the runs of nodes that are down, and of no others. */
+@Isolated
+class AbsentNodesTest {
+  private static final List<String> FIRST = List.of("n0", "n1", "n2");
+  private static final List<String> LATER = List.of("n3", "n4", "n5");
+
+  @Test
+  void aNodeThatHoldsNoRunsAwaitsTheRebuildToo() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          history.loseCatalog();
+          history.stores().start("n3");
+          history.sleep(10);
+          assertClosed(history, "n3");
+          kill(history, FIRST);
+          history.sleep(30);
+          assertClosed(history, "n3");
+          start(history, FIRST);
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void blankNodesThatHaveTakenUploadsCloseWhenOneComesThatRemembers() {
+    play(
+        history -> {
+          history.upload("run");
+          history.sleep(1);
+          kill(history, FIRST);
+          history.loseCatalog();
+          history.stores().wipe("n0");
+          history.stores().wipe("n1");
+          start(history, List.of("n0", "n1"));
+          history.upload("early");
+          start(history, List.of("n2"));
+          assertClosed(history, "n0");
+          history.rebuild();
+          assertThat(history.catalog().runs().names()).containsOnly("run", "early");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRebuildNoticesThatNodesAreDown(boolean lost) {
+    play(
+        history -> {
+          long before = lost ? 0 : history.backUp();
+          RunClient run = history.upload("run");
+          kill(history, FIRST);
+          start(history, LATER);
+          history.restore(before);
+          history.sleep(600);
+          if (lost) {
+            assertClosed(history, "n3");
+          }
+          assertThat(rebuild(history, false).problems().getLast()).contains("n0, n1, n2", "down");
+          if (lost) {
+            assertClosed(history, "n4");
+          }
+          start(history, FIRST);
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void nodesThatAreGoneForGoodAreGivenUpOnceByForce() {
+    play(
+        history -> {
+          history.upload("run");
+          kill(history, FIRST);
+          start(history, LATER);
+          history.loseCatalog();
+          assertThat(rebuild(history, true).problems()).isEmpty();
+          history.stores().awaitReady();
+          assertThat(rebuild(history, false).problems()).isEmpty();
+        });
+  }
+
+  @Test
+  void aDrainDoesNotReleaseNodesThatAreDownWithRunsThatARestoreHasLost() {
+    play(
+        history -> {
+          long before = history.backUp();
+          history.upload("run");
+          history.restore(before);
+          kill(history, FIRST);
+          start(history, LATER);
+          history.sleep(600);
+          history.cluster().node("n3").catalog().draining().update(_ -> Set.copyOf(FIRST));
+          assertThat(drain(history).mayGo()).isFalse();
+          assertThat(drain(history).away()).isEqualTo(FIRST);
+          start(history, List.of("n2"));
+          assertThatThrownBy(() -> drain(history)).hasMessageContaining("cluster rebuild");
+          rebuild(history, true);
+          history.sleep(120);
+          assertThat(drain(history).mayGo()).isTrue();
+        });
+  }
+
+  @Test
+  void forOneDrainingNodeThatIsDownTheOthersAreAsked() {
+    play(
+        history -> {
+          long before = history.backUp();
+          history.upload("run");
+          history.restore(before);
+          kill(history, List.of("n0"));
+          start(history, LATER);
+          history.cluster().node("n3").catalog().draining().update(_ -> Set.of("n0"));
+          assertThatThrownBy(() -> drain(history)).hasMessageContaining("cluster rebuild");
+        });
+  }
+
+  @Test
+  void aRebuildGoesWithoutOneReplicaAndWithoutNodesThatWereReplacedOrDrained() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          start(history, LATER);
+          start(history, List.of("n6", "n7", "n8"));
+          kill(history, List.of("n1", "n2"));
+          history.sleep(60);
+          history.catalog().draining().update(_ -> Set.of("n6", "n7", "n8"));
+          while (!drain(history).mayGo()) {
+            history.sleep(1);
+          }
+          kill(history, List.of("n5", "n6", "n7", "n8"));
+          history.sleep(1);
+          history.loseCatalog();
+          assertThat(rebuild(history, false).problems()).isEmpty();
+          history.stores().awaitReady();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void aClusterThatNeverHadARunNeedsNoRebuild() {
+    play(
+        history -> {
+          history.loseCatalog();
+          assertThat(history.cluster().nodes()).allMatch(history.stores()::isReady);
+        });
+  }
+
+  @Test
+  void aStrayDiskClosesNoClusterThatIsInUseAndAnUnusedOneOnlyWhileItIsThere() {
+    play(
+        history -> {
+          start(history, LATER);
+          while (history.stores().diskOf(history.cluster().node("n5")).replicas().runCount() == 0) {
+            history.upload("run" + history.cluster().random().nextInt(1000));
+          }
+          kill(history, FIRST);
+          kill(history, LATER);
+          history.loseCatalog();
+          start(history, List.of("m0", "m1", "m2", "n5"));
+          assertClosed(history, "m0");
+          kill(history, List.of("n5"));
+          history.sleep(30);
+          assertThat(new RunClient(history.cluster(), history.stores(), "new").tryUploadOn(history.cluster().node("m0"))).isTrue();
+          start(history, List.of("n5"));
+          assertClosed(history, "n5");
+          assertThat(history.stores().of(history.cluster().node("m0")).isBound()).isTrue();
+        });
+  }
+
+  @Test
+  void aCatalogThatWasOnlyAwayNeedsNoRebuild() {
+    play(
+        history -> {
+          start(history, LATER);
+          RunClient run = history.upload("run");
+          history.sleep(5);
+          long away = history.backUp();
+          history.loseCatalog();
+          history.sleep(10);
+          history.restore(away);
+          assertThat(history.cluster().nodes()).allMatch(history.stores()::isReady);
+          run.assertReadable();
+        });
+  }
+
+  private static void play(Histories.Scenario scenario) {
+    Histories.play(Medium.DISKS, Histories.FORTNIGHT, scenario);
+  }
+
+  private static void assertClosed(Histories history, String id) {
+    SimulatedNode node = history.cluster().node(id);
+    assertThat(history.stores().isReady(node) && history.stores().of(node).isBound()).isFalse();
+    assertThatThrownBy(history.stores().of(node)::bind).hasMessageContaining("cluster rebuild");
+  }
+
+  /** They keep their disks, and may come back. */
+  private static void kill(Histories history, List<String> nodes) throws InterruptedException {
+    SimulatedCluster cluster = history.cluster();
+    for (String node : nodes) {
+      cluster.node(node).leave();
+    }
+  }
+
+  private static void start(Histories history, List<String> nodes)
+      throws IOException, InterruptedException {
+    for (String node : nodes) {
+      history.stores().start(node);
+    }
+    history.sleep(10);
+  }
+
+  private static DrainStatus drain(Histories history) throws IOException {
+    SimulatedNode node = history.cluster().node("n3");
+    return DrainStatus.read(node.catalog(), node.peers());
+  }
+
+  private static RebuildReport rebuild(Histories history, boolean force)
+      throws IOException, InterruptedException {
+    return history.stores().rebuild(history.cluster().node("n3"), Optional.empty(), force);
+  }
+}
