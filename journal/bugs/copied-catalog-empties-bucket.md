@@ -14,6 +14,7 @@ For expiry, see [restore-forgets-renewed-retention](restore-forgets-renewed-rete
 
 The owner raises a count in the catalog and in the bucket every 2 s, and with each pin (`BucketCounter`). A catalog whose count is lower than the bucket's is *behind*. It watches for 5 s, and is not ready, and can't be rebuilt, while the count
 moves. If it stands still, the catalog serves as a restored one, but deletes no run's objects until a rebuild, or for a retention time.
+Its notes of deletions lie under `provisional/`. The rebuild of a catalog that has lost nothing passes them over, and that catalog's sweep removes them.
 
 A copy of a stopped cluster that starts before the original is the owner, and the original is refused. Their states are the same, so nothing can tell them apart.
 

@@ -69,6 +69,7 @@ public final class MissingRuns {
           new Entry(record.nonce(), record.trace().hash(), record.batches(), suites, now, false);
       if (isOfThisCatalog(manifest)
           && lacks(manifest.run(), entry, _ -> true)
+          && !catalog.tombstones().contains(manifest)
           && !mayHaveBeenDeleted(manifest, now - retention.toMillis())) {
         found.merge(manifest.run(), entry, MissingRuns::joined);
       }

@@ -72,7 +72,9 @@ public record SharedRecords(
     bound.putAll(change.bindings);
     var uploads = new TreeMap<>(rejected);
     uploads.putAll(change.rejected);
-    return new SharedRecords(lasting.suites, uploads, bound, lasting.issues, started)
+    var starts = new TreeMap<>(change.started);
+    starts.putAll(started);
+    return new SharedRecords(lasting.suites, uploads, bound, lasting.issues, starts)
         .withBatchesOf(this, change.rejected.keySet(), _ -> true);
   }
 

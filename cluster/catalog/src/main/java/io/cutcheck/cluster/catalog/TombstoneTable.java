@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import java.util.Collections;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,12 @@ public final class TombstoneTable {
       deleted.removeAll(nonces(SEEN + manifest.run()));
       addAll(manifest.run(), deleted, MOST_NONCES);
     }
+  }
+
+  /** Whether this catalog has made or recalled the deletion that the note tells of. */
+  public boolean knowsOf(Note deletion) throws Unavailable {
+    return !Collections.disjoint(nonces(deletion.name()), deletion.ids())
+        || nonces(SEEN + deletion.name()).containsAll(deletion.ids());
   }
 
   /** Puts back a deletion that had seen these {@linkplain RunRecord#identities identities}. */

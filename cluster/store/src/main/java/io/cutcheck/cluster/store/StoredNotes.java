@@ -57,7 +57,7 @@ public record StoredNotes(Shelf shelf) {
   private record Listed(String key, String name, String catalog, long clock) {}
 
   /** Whether a note may have this key. Whatever else somebody has put there is left alone. */
-  static boolean isKey(String key) {
+  public static boolean isKey(String key) {
     return KEY.matcher(key).matches();
   }
 

@@ -170,6 +170,26 @@ class CopiesTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norAreTheyForgottenIfItIsLostBeforeOrAfterThat(boolean rebuilt) {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          history.sleep(5);
+          history.restore(before);
+          run.delete();
+          if (rebuilt) {
+            history.rebuild();
+            history.sleep(10);
+          }
+          history.restore(rebuilt ? before : 0);
+          history.rebuild();
+          assertThat(run.entry().exists()).isFalse();
+        });
+  }
+
   @Test
   void aCopyOfTheCatalogServesNobodyWhileItsOwnerRuns() {
     play(
@@ -213,6 +233,9 @@ class CopiesTest {
             run.assertReadable();
             history.rebuild();
             history.sleep(700);
+            run.assertReadable();
+            history.loseCatalog();
+            history.rebuild();
             run.assertReadable();
           }
         });

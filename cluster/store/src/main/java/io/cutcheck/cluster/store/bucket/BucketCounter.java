@@ -78,7 +78,7 @@ final class BucketCounter {
 
   /** Fails if the bucket is a copy from before something was acknowledged. */
   void requireCurrentBucket() throws IOException {
-    Reading reading = read();
+    Reading reading = readTwice();
     if (reading.count() < reading.before().needed()) {
       throw new ForeignCatalog(
           "the %s that this node reaches is a copy that lacks the cluster's latest objects."
@@ -112,25 +112,27 @@ final class BucketCounter {
   Watch look() throws IOException {
     long askedAtNanos = clock.nanoTime();
     long session = catalog.session();
-    Reading reading = read();
+    Reading reading = readTwice();
     return reading.isBehind() ? watch(session, reading.count(), askedAtNanos) : null;
   }
 
-  /** Returns once it is known that no other cluster counts on. */
-  void awaitStillness() throws IOException, InterruptedException {
+  /** Waits until it is known that no other cluster counts on, and says if the catalog is behind. */
+  boolean awaitStillness() throws IOException, InterruptedException {
     Duration still = Duration.ZERO;
-    for (Watch seen = look(); seen != null && !seen.showsNoRival(); seen = look()) {
+    Watch seen;
+    while ((seen = look()) != null && !seen.showsNoRival()) {
       if (seen.still().compareTo(still) < 0) {
         throw refusal(seen);
       }
       still = seen.still();
       clock.sleep(LOOK_EVERY);
     }
+    return seen != null;
   }
 
   /** Takes the count over, so that any other cluster with this catalog's id is behind. */
   void catchUp() throws IOException {
-    Reading reading = read();
+    Reading reading = readTwice();
     put(reading, reading.count());
   }
 
@@ -171,6 +173,13 @@ final class BucketCounter {
     for (long old : reading.numbers().reversed().stream().skip(KEPT).toList()) {
       layout.bucket().delete(key(reading, old));
     }
+  }
+
+  /** One listing may be old or incomplete. */
+  private Reading readTwice() throws IOException {
+    Reading first = read();
+    Reading second = read();
+    return first.count() > second.count() && first.folder().equals(second.folder()) ? first : second;
   }
 
   private Reading read() throws IOException {

@@ -33,6 +33,7 @@ import java.util.regex.Pattern;
  * marks/RANDOM                    tells this bucket from one of its name at another service
  * proofs/NUMBER                   by which a new node shows that it reaches this very bucket
  * counts/CATALOG/NUMBER           how far that catalog has come
+ * provisional/KIND/NAME/…         a deletion by a catalog that may be a copy
  * heartbeats/CATALOG              the latest sign of life from that catalog's cluster
  * </pre>
  *

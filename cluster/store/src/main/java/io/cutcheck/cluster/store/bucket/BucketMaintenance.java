@@ -90,7 +90,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     updater = ManifestUpdater.listening(catalog, this, tasks);
     merger = new SharedRecordsMerger(catalog, retention);
     sweeper = new BucketSweeper(collector);
-    notes = new StoredNotes(new BucketNotes(layout));
+    notes = new StoredNotes(new BucketNotes(layout, ownership::isBehind));
     sweepEvery = Collections.min(List.of(SWEEP_EVERY, terms.ownRetention().dividedBy(4)));
   }
 
@@ -191,7 +191,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   public void write(StoredNotes.Dated note, List<String> near) throws IOException {
     ownership.requireLastKnown();
     notes.add(note);
-    ownership.require(); // So a successor's rebuild finds it.
+    ownership.requireAfterWriting(); // So a successor's rebuild finds it.
   }
 
   /** One wrong answer must not pass for its absence, and a damaged one must not stay for good. */
@@ -277,6 +277,9 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     sweepsWanted.drainPermits();
     sweeper.sweep();
     ownership.require();
-    notes.sweep(catalog, retention);
+    if (ownership.mayDestroy()) {
+      new BucketNotes(layout, ownership::isBehind).settle(catalog);
+      notes.sweep(catalog, retention);
+    }
   }
 }

@@ -1,35 +1,74 @@
 package io.cutcheck.cluster.store.bucket;
 
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.store.RecordCodec;
 import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
-/** The bucket's notes, as {@code notes/KEY}. */
-record BucketNotes(BucketLayout layout) implements StoredNotes.Shelf {
+/**
+ * The bucket's notes, as {@code notes/KEY}.
+ *
+ * <p>A catalog that is {@linkplain BucketCounter behind} may be a copy, whose deletions must not
+ * reach the owner's runs by a rebuild either. So those lie under {@code provisional/}, where only a
+ * catalog looks that has itself lost something.
+ *
+ * @param recovering whether the catalog is behind, or is taking a lost one's place
+ */
+record BucketNotes(BucketLayout layout, BooleanSupplier recovering) implements StoredNotes.Shelf {
   private static final String NOTES = "notes/";
+  private static final String PROVISIONAL = "provisional/";
 
   @Override
   public void put(String key, Note note) throws IOException {
-    layout.bucket().put(NOTES + key, RecordCodec.encode(note));
+    boolean provisional = note.kind() == Note.Kind.RUN_DELETED && recovering.getAsBoolean();
+    layout.bucket().put((provisional ? PROVISIONAL : NOTES) + key, RecordCodec.encode(note));
   }
 
   @Override
   public List<String> keys(String prefix) throws IOException {
-    return layout.checkedList(NOTES + prefix).stream()
-        .map(object -> object.key().substring(NOTES.length()))
-        .toList();
+    var keys = new TreeSet<String>();
+    if (recovering.getAsBoolean()) {
+      keys.addAll(keysIn(PROVISIONAL, prefix)); // First, so that one that is moved is not missed.
+    }
+    keys.addAll(keysIn(NOTES, prefix));
+    return List.copyOf(keys);
   }
 
   @Override
   public Optional<Note> read(String key) throws IOException {
-    return layout.read(NOTES + key, Note.class);
+    Optional<Note> note = layout.read(NOTES + key, Note.class);
+    return note.isPresent() ? note : layout.read(PROVISIONAL + key, Note.class);
   }
 
   @Override
   public void delete(String key) throws IOException {
     layout.bucket().delete(NOTES + key);
+  }
+
+  /** For a catalog that is not behind: its own deletions stand, and those of a copy are void. */
+  void settle(Catalog catalog) throws IOException {
+    for (String key : keysIn(PROVISIONAL, "")) {
+      if (StoredNotes.isKey(key)
+          && layout.read(PROVISIONAL + key, Note.class).orElse(null) instanceof Note note) {
+        catalog.catchUp();
+        if (catalog.tombstones().knowsOf(note)) {
+          layout.bucket().put(NOTES + key, RecordCodec.encode(note));
+        } else if (recovering.getAsBoolean()) {
+          return;
+        }
+        layout.bucket().delete(PROVISIONAL + key);
+      }
+    }
+  }
+
+  private List<String> keysIn(String folder, String prefix) throws IOException {
+    return layout.checkedList(folder + prefix).stream()
+        .map(object -> object.key().substring(folder.length()))
+        .toList();
   }
 }

@@ -61,6 +61,7 @@ final class BucketOwnership {
   private volatile boolean displaced;
   private volatile boolean unreachable;
   private volatile boolean behind;
+  private volatile boolean recovering;
 
   /** The count as this node left it at its last turn. */
   private long countAtLastTurn;
@@ -221,6 +222,11 @@ final class BucketOwnership {
     return behind;
   }
 
+  /** Whether the latest rebuild on this node began with a catalog that was behind, or new. */
+  boolean isRecovering() {
+    return recovering;
+  }
+
   /** Whether it once was, and another cluster has taken it over. */
   boolean isDisplaced() {
     return displaced;
@@ -240,7 +246,7 @@ final class BucketOwnership {
     String id = readCatalogId();
     Optional<String> claimed = name.resolve(name.written(), id);
     Optional<String> marked = force ? catalog.bucketMark() : checkBucket(claimed.isEmpty());
-    counter.awaitStillness();
+    recovering = counter.awaitStillness() || !claimed.equals(Optional.of(id));
     String owner = withoutRebuilding(claimed.orElse(id));
     if (!owner.equals(id)) {
       awaitSilence(owner);

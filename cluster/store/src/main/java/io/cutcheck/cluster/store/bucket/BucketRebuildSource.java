@@ -100,7 +100,7 @@ record BucketRebuildSource(
 
   @Override
   public StoredNotes notes() {
-    return new StoredNotes(new BucketNotes(layout));
+    return new StoredNotes(new BucketNotes(layout, ownership::isRecovering));
   }
 
   @Override
