@@ -234,10 +234,10 @@ class CopiesTest {
             history.rebuild();
             history.sleep(700);
             run.assertReadable();
-            history.loseCatalog();
-            history.rebuild();
-            run.assertReadable();
           }
+          history.loseCatalog();
+          history.rebuild();
+          run.assertReadable();
         });
   }
 

@@ -170,8 +170,9 @@ final class BucketCounter {
     catalog
         .bucketCount()
         .update(c -> number > c.begun() ? c : new Count(c.begun(), Math.max(c.done(), number), c.needed()));
-    for (long old : reading.numbers().reversed().stream().skip(KEPT).toList()) {
-      layout.bucket().delete(key(reading, old));
+    // A deletion that fails or is slow holds up nothing, and the next numbers make up for it.
+    for (long old : reading.numbers().subList(0, Math.clamp(reading.numbers().size() - KEPT, 0, 2))) {
+      layout.tasks().once("an old count", () -> layout.bucket().delete(key(reading, old)));
     }
   }
 
