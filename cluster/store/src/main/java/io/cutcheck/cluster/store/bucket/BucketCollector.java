@@ -37,11 +37,21 @@ record BucketCollector(
     DisposalRule rule) {
   /** Returns whether it left files of an acknowledged run that the catalog lacks. */
   boolean collect(String name) throws IOException {
+    return collect(name, true);
+  }
+
+  private boolean collect(String name, boolean mayRepeat) throws IOException {
     List<RunObject> listed = layout.objectsOf(name);
     catalog.runs().raiseOwnFence(name);
     RunEntry run = catalog.runs().read(name);
     var needed = new HashSet<>(run.exists() ? catalog.runs().files(run) : List.<Blob>of());
     SortedMap<String, RunManifest> stored = layout.manifestsOf(name);
+    // If the two listings differ, a manifest has not been judged, and may need any of the files.
+    boolean judged =
+        listed.stream().allMatch(object -> !object.isManifest() || stored.containsKey(object.key()));
+    if (!judged && mayRepeat) {
+      return collect(name, false); // Most likely it has just been pruned.
+    }
     Optional<RunManifest> current = rule.current(name, stored.values());
     current.ifPresent(manifest -> needed.addAll(manifest.files())); // A rebuild may have added it.
     boolean setAside = false;
@@ -66,9 +76,6 @@ record BucketCollector(
       // other's.
       layout.putManifest(current.get());
     }
-    // If the two listings differ, a manifest has not been judged, and may need any of the files.
-    boolean judged =
-        listed.stream().allMatch(object -> !object.isManifest() || stored.containsKey(object.key()));
     Set<String> hashes = needed.stream().map(Blob::hash).collect(Collectors.toSet());
     List<String> files =
         listed.stream()
