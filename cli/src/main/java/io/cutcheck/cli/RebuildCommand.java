@@ -35,8 +35,9 @@ final class RebuildCommand implements Callable<Integer> {
   @Option(
       names = "--force",
       description =
-          "Open the cluster even if something can't be read, nodes that may have the only copies are"
-              + " gone for good, or the bucket lacks the cluster's mark. What is missing is then 404.")
+          "Open the cluster even if something can't be read, nodes that may have the only copies"
+              + " are gone for good, or the bucket lacks the cluster's mark. What is missing is"
+              + " then 404.")
   private boolean force;
 
   @Override

@@ -175,10 +175,15 @@ public final class MissingRuns {
     for (var run : known.runs().entrySet()) {
       Entry entry = run.getValue();
       if (!entry.givenUp()
-          && entry.batches().stream().filter(batches).findFirst().orElse(null) instanceof String batch
+          && entry.batches().stream().filter(batches).findFirst().orElse(null)
+              instanceof String batch
           && lacks(run.getKey(), entry, batches)) {
         throw new Unavailable(
-            "the catalog lacks records of the run " + run.getKey() + " of the batch " + batch + CURE);
+            "the catalog lacks records of the run "
+                + run.getKey()
+                + " of the batch "
+                + batch
+                + CURE);
       }
     }
   }

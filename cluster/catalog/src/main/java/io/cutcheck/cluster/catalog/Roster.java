@@ -97,7 +97,8 @@ public record Roster(boolean used, SortedMap<String, Holder> nodes, Loss loss) {
     copy.nodes.forEach(
         (node, holder) -> {
           if (!nodes.containsKey(node) || nodes.get(node).turn() < holder.turn()) {
-            later.put(node, copy.is(node, Standing.VOUCHED) ? holder.in(Standing.HOLDS, 0) : holder);
+            later.put(
+                node, copy.is(node, Standing.VOUCHED) ? holder.in(Standing.HOLDS, 0) : holder);
           }
         });
     return with(later).usedIf(copy.used);

@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.catalog;
 
-import java.util.Collections;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

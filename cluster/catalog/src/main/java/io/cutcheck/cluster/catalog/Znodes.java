@@ -1,12 +1,12 @@
 package io.cutcheck.cluster.catalog;
 
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import io.cutcheck.cluster.catalog.ZnodeOp.Type;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Shorthands for reading and writing JSON records in a {@link ZnodeTree}. */
 record Znodes(ZnodeTree tree) {

@@ -1,49 +1,48 @@
 package io.cutcheck.cluster.s3;
 
-import java.io.Closeable;
-import java.io.InputStream;
-import java.security.DigestInputStream;
-import java.util.HexFormat;
-import java.util.Locale;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.StorageClass;
-import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.bucket.Bucket;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
+import software.amazon.awssdk.services.s3.model.StorageClass;
 
 /** One folder of an S3 bucket. Every failure of the service becomes {@link Unavailable}. */
 public final class S3Bucket implements Bucket {
@@ -59,7 +58,8 @@ public final class S3Bucket implements Bucket {
   /** The MD5 of an answer's body, its ETag, and whether its encryption lets that be an MD5. */
   private record Digested(String md5, String tag, boolean plain) {
     boolean contradicts(String listedTag) {
-      return plain && Stream.of(tag, listedTag).anyMatch(t -> t.matches("[0-9a-f]{32}") && !t.equals(md5));
+      return plain
+          && Stream.of(tag, listedTag).anyMatch(t -> t.matches("[0-9a-f]{32}") && !t.equals(md5));
     }
   }
 
@@ -313,11 +313,18 @@ public final class S3Bucket implements Bucket {
         key,
         () ->
             client.deleteObject(
-                delete -> delete.bucket(folder.bucket()).key(folder.prefix() + key).overrideConfiguration(PROMPTLY)));
+                delete ->
+                    delete
+                        .bucket(folder.bucket())
+                        .key(folder.prefix() + key)
+                        .overrideConfiguration(PROMPTLY)));
   }
 
   private ListObjectsV2Request.Builder listing(String prefix) {
-    return ListObjectsV2Request.builder().bucket(folder.bucket()).prefix(folder.prefix() + prefix).overrideConfiguration(PROMPTLY);
+    return ListObjectsV2Request.builder()
+        .bucket(folder.bucket())
+        .prefix(folder.prefix() + prefix)
+        .overrideConfiguration(PROMPTLY);
   }
 
   private String relative(String key) {

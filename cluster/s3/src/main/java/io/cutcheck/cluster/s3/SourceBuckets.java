@@ -112,7 +112,8 @@ public final class SourceBuckets {
     }
   }
 
-  private void downloadAll(S3Bucket bucket, Map<String, String> tags, Map<String, Path> files, long mostBytes)
+  private void downloadAll(
+      S3Bucket bucket, Map<String, String> tags, Map<String, Path> files, long mostBytes)
       throws IOException {
     var bytesLeft = new AtomicLong(mostBytes);
     Function<String, Path> download =

@@ -47,7 +47,9 @@ class WrongSourceTest {
   private final AtomicInteger shortListings = new AtomicInteger();
   private final AtomicInteger downloads = new AtomicInteger();
 
-  /** What the ETags are: of the object, of the body that is sent, of an upload in parts, or none. */
+  /**
+   * What the ETags are: of the object, of the body that is sent, of an upload in parts, or none.
+   */
   private volatile String tags = "object";
 
   @TempDir private Path folder;

@@ -113,7 +113,8 @@ final class AbsentHolders {
     boolean vouchedFor = allClean && !roster.mayHaveOnlyCopies(unheard, terms.copies());
     SortedMap<String, Integer> free =
         countRuns(
-            catalog, absent.stream().filter(node -> vouchedFor || !unheard.contains(node)).toList());
+            catalog,
+            absent.stream().filter(node -> vouchedFor || !unheard.contains(node)).toList());
     free.values().removeIf(runs -> runs > 0);
     if (session == catalog.session() && members.equals(peers.all())) {
       catalog.roster().update(all -> all.releasing(free.keySet()));

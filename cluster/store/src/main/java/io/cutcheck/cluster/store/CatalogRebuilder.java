@@ -95,7 +95,10 @@ public final class CatalogRebuilder {
     for (Step step : List.of(Step.LOGS_ALONE, Step.RENEW_MANIFESTS, Step.FINISH)) {
       catalog.catchUp();
       if (catalog.session() != session) {
-        return RebuildReport.failure(peers.self().id(), "it has lost its ZooKeeper session, and the catalog may have been replaced").plus(report);
+        return RebuildReport.failure(
+                peers.self().id(),
+                "it has lost its ZooKeeper session, and the catalog may have been replaced")
+            .plus(report);
       }
       if (!force && report.failures() > 0) {
         return RebuildReport.problem(UNFINISHED).plus(report);

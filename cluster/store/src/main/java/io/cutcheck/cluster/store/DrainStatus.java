@@ -70,8 +70,8 @@ public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo, List<
         throw new ForeignCatalog(
             node.id()
                 + " holds acknowledged runs that the catalog lacks, as after a restore, and the"
-                + " draining nodes may have the only copies. Run \"cutcheck cluster rebuild --server"
-                + " URL\", and then drain again");
+                + " draining nodes may have the only copies. Run \"cutcheck cluster rebuild"
+                + " --server URL\", and then drain again");
       }
       if (answers.get(node) == Unrecorded.NONE && nodes.containsKey(node.id())) {
         vouching.add(node.id());
@@ -80,9 +80,7 @@ public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo, List<
     List<String> away =
         missed && roster.mayHaveOnlyCopies(unheard, copies(catalog)) ? unheard : List.of();
     boolean mayGo = isMoved(nodes) && away.isEmpty() && !answers.containsValue(Unrecorded.UNKNOWN);
-    catalog
-        .roster()
-        .update(now -> mayGo ? now.releasing(nodes.keySet()) : now.vouchedBy(vouching));
+    catalog.roster().update(now -> mayGo ? now.releasing(nodes.keySet()) : now.vouchedBy(vouching));
     return new DrainStatus(nodes, mayGo, away);
   }
 

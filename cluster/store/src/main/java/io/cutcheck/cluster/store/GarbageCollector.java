@@ -147,7 +147,10 @@ final class GarbageCollector {
     var stored = new ArrayList<RunManifest>();
     for (RunEntry run : catalog.runs().readAll(replicas.runs())) {
       try {
-        manifests.read(run.name()).filter(local -> !local.isCurrent(run, id)).ifPresent(stored::add);
+        manifests
+            .read(run.name())
+            .filter(local -> !local.isCurrent(run, id))
+            .ifPresent(stored::add);
       } catch (IOException e) {
         LOG.warn("can't read the manifest of {}: {}", run.name(), e.toString());
       }

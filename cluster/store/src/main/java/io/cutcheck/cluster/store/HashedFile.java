@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.store;
 
-import java.io.Closeable;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

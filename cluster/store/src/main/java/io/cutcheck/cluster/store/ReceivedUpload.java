@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.store;
 
-import java.io.Closeable;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

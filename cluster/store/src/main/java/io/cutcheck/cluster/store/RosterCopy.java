@@ -186,11 +186,16 @@ final class RosterCopy {
           .update(
               all ->
                   all.merging(inherited(copy.get()))
-                      .with(all.loss() == null || all.loss().session() != null ? lasting : all.loss()));
+                      .with(
+                          all.loss() == null || all.loss().session() != null
+                              ? lasting
+                              : all.loss()));
     } else if (unused && !isUnmended(now.loss())) {
       String lost = copy.isPresent() ? copy.get().catalog() : foreignId();
       var passing = new Loss(lost, self.id(), self.incarnation());
-      catalog.roster().update(all -> Objects.equals(all.loss(), now.loss()) ? all.with(passing) : all);
+      catalog
+          .roster()
+          .update(all -> Objects.equals(all.loss(), now.loss()) ? all.with(passing) : all);
     }
   }
 
@@ -218,7 +223,10 @@ final class RosterCopy {
     return sign != null
         && !catalog.succeeds(sign.catalog())
         && (sign.session() == null
-            || peers.find(sign.witness()).filter(n -> n.incarnation() == sign.session()).isPresent());
+            || peers
+                .find(sign.witness())
+                .filter(n -> n.incarnation() == sign.session())
+                .isPresent());
   }
 
   private Roster enrol() throws Unavailable {

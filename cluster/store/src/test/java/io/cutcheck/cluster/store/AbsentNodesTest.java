@@ -177,7 +177,10 @@ class AbsentNodesTest {
           assertClosed(history, "m0");
           kill(history, List.of("n5"));
           history.sleep(30);
-          assertThat(new RunClient(history.cluster(), history.stores(), "new").tryUploadOn(history.cluster().node("m0"))).isTrue();
+          assertThat(
+                  new RunClient(history.cluster(), history.stores(), "new")
+                      .tryUploadOn(history.cluster().node("m0")))
+              .isTrue();
           start(history, List.of("n5"));
           assertClosed(history, "n5");
           assertThat(history.stores().of(history.cluster().node("m0")).isBound()).isTrue();

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.store;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
@@ -13,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -169,7 +169,9 @@ final class SimulatedBucket {
 
   private void travel(SimulatedNode node) throws Unavailable {
     try {
-      cluster.clock().sleep(Duration.ofMillis(cluster.random().nextInt(1, misleads() ? 10_000 : 50)));
+      cluster
+          .clock()
+          .sleep(Duration.ofMillis(cluster.random().nextInt(1, misleads() ? 10_000 : 50)));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("the request was interrupted", e);

@@ -87,7 +87,11 @@ class WrongBucketTest {
           history.sleep(5);
           history
               .bucket()
-              .mixUpListings(prefix -> prefix.replaceFirst("^runs/(run/)?$", "runs/run/" + logs).replace("manifest", "nothing"));
+              .mixUpListings(
+                  prefix ->
+                      prefix
+                          .replaceFirst("^runs/(run/)?$", "runs/run/" + logs)
+                          .replace("manifest", "nothing"));
           history.restore(before);
           history.sleep(1300);
           history.bucket().mixUpListings(prefix -> prefix);

@@ -48,7 +48,8 @@ record BucketCollector(
     SortedMap<String, RunManifest> stored = layout.manifestsOf(name);
     // If the two listings differ, a manifest has not been judged, and may need any of the files.
     boolean judged =
-        listed.stream().allMatch(object -> !object.isManifest() || stored.containsKey(object.key()));
+        listed.stream()
+            .allMatch(object -> !object.isManifest() || stored.containsKey(object.key()));
     if (!judged && mayRepeat) {
       return collect(name, false); // Most likely it has just been pruned.
     }
@@ -83,7 +84,10 @@ record BucketCollector(
             .map(RunObject::key)
             .toList();
     // A manifest that the new one covers is no loss, even if the catalog is behind.
-    boolean harmless = files.isEmpty() && current.isPresent() && obsolete.stream().allMatch(key -> stored.get(key).isCoveredBy(current.get()));
+    boolean harmless =
+        files.isEmpty()
+            && current.isPresent()
+            && obsolete.stream().allMatch(key -> stored.get(key).isCoveredBy(current.get()));
     if (files.isEmpty() && obsolete.isEmpty() || !harmless && !ownership.mayDestroy()) {
       return setAside;
     }

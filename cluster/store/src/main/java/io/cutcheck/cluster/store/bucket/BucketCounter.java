@@ -157,7 +157,10 @@ final class BucketCounter {
                 old == null || old.session() != session
                     ? new Sighting(session, count, now, false)
                     : count > old.count() ? new Sighting(session, count, now, true) : old);
-    return new Watch(seen.count(), seen.moved(), Duration.ofNanos(Math.max(0, askedAtNanos - seen.sinceNanos())));
+    return new Watch(
+        seen.count(),
+        seen.moved(),
+        Duration.ofNanos(Math.max(0, askedAtNanos - seen.sinceNanos())));
   }
 
   private void put(Reading reading, long atLeast) throws IOException {
@@ -169,9 +172,14 @@ final class BucketCounter {
     layout.bucket().put(key(reading, number), RecordCodec.encode(number));
     catalog
         .bucketCount()
-        .update(c -> number > c.begun() ? c : new Count(c.begun(), Math.max(c.done(), number), c.needed()));
+        .update(
+            c ->
+                number > c.begun()
+                    ? c
+                    : new Count(c.begun(), Math.max(c.done(), number), c.needed()));
     // A deletion that fails or is slow holds up nothing, and the next numbers make up for it.
-    for (long old : reading.numbers().subList(0, Math.clamp(reading.numbers().size() - KEPT, 0, 2))) {
+    for (long old :
+        reading.numbers().subList(0, Math.clamp(reading.numbers().size() - KEPT, 0, 2))) {
       layout.tasks().once("an old count", () -> layout.bucket().delete(key(reading, old)));
     }
   }
@@ -180,7 +188,9 @@ final class BucketCounter {
   private Reading readTwice() throws IOException {
     Reading first = read();
     Reading second = read();
-    return first.count() > second.count() && first.folder().equals(second.folder()) ? first : second;
+    return first.count() > second.count() && first.folder().equals(second.folder())
+        ? first
+        : second;
   }
 
   private Reading read() throws IOException {

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.store.bucket;
 
-import java.util.TreeSet;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

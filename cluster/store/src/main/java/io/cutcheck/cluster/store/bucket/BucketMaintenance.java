@@ -1,9 +1,5 @@
 package io.cutcheck.cluster.store.bucket;
 
-import java.util.ArrayList;
-import java.util.stream.Gatherers;
-import java.util.concurrent.Future;
-import java.util.concurrent.ExecutionException;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -27,13 +23,17 @@ import io.cutcheck.cluster.store.StoredKnowledge;
 import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -246,7 +246,8 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     if (ownership.isBehind() && peers.isCoordinator() && catalog.missing().awaitsSurvey()) {
       List<String> runs = layout.runs();
       for (var some : runs.stream().gather(Gatherers.windowFixed(SURVEYED_AT_ONCE)).toList()) {
-        var reads = some.stream().map(run -> tasks.submit(() -> layout.allManifestsOf(run))).toList();
+        var reads =
+            some.stream().map(run -> tasks.submit(() -> layout.allManifestsOf(run))).toList();
         var stored = new ArrayList<RunManifest>();
         for (var read : reads) {
           stored.addAll(result(read).values());

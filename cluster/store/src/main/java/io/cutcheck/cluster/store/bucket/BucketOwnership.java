@@ -1,10 +1,9 @@
 package io.cutcheck.cluster.store.bucket;
 
-import java.util.function.Supplier;
-import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.ForeignCatalog;
 import io.cutcheck.cluster.store.RecordCodec;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * #require reads the name}. So the successor finds every run that was acknowledged, and nothing
  * that it writes is deleted.
  *
- * <p>Copies have the names of their originals. A {@link BucketProof} and a {@link BucketCounter} tell
- * them apart.
+ * <p>Copies have the names of their originals. A {@link BucketProof} and a {@link BucketCounter}
+ * tell them apart.
  */
 final class BucketOwnership {
   private static final Logger LOG = LoggerFactory.getLogger(BucketOwnership.class);

@@ -116,7 +116,8 @@ final class BucketProof {
       }
       return true;
     }
-    if (silence instanceof Silence first && !tasks.clock().hasElapsed(PATIENCE, first.sinceNanos())) {
+    if (silence instanceof Silence first
+        && !tasks.clock().hasElapsed(PATIENCE, first.sinceNanos())) {
       throw new Unavailable("some nodes have not yet said which bucket they use");
     }
     return false;
