@@ -30,4 +30,4 @@ With only two machines or zones, uploads get 503 while one of them is full, or s
 ## Review
 
 A machine that was left alone acknowledged runs: [mended](lone-machine-acknowledges.md). The first upgraded node of a large cluster [stored no suite](first-upgraded-node-stores-no-suite.md): mended.
-`audit run --short --nodes 6 --zones 3` kept all 29 promises. One machine under two host names still counts as two, unless its nodes have one `--zone`.
+`audit run --short --nodes 6 --zones 3` kept all 29 promises. One machine under two host names counted as two: [mended](one-machine-under-two-names.md).

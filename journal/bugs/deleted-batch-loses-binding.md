@@ -20,3 +20,7 @@ that finds no such batch. An upload binds only once its body has arrived and its
 ## Cost
 
 Such an upload gets 503, and is sent again.
+
+## Review
+
+With five real nodes, 25 batches were each deleted at a random moment among five uploads and an edit of the suite. Eleven deletions were overtaken. Each batch had one version afterwards.

@@ -15,13 +15,21 @@ A call's [arrival](late-calls-undo-later-ones.md) was the moment at which a node
 Before each attempt at a write, the Java and Python clients ask for the catalog's position, and send it as `Cutcheck-Sent-At`. That is then the call's arrival. It is exact, so such a call
 is also safe across pauses of any length, and is not dated back by a node that has just stood still.
 
-A request without the header, as from `curl` or the page, is judged as before. [No node can do better](late-calls-undo-later-ones.md#fix).
+The page asks once for each click, so that its own repetitions after a 503 can't undo a later click either.
+
+Without the header, a node has one more thing to go by: the connection. A client sends its first request as soon as it has connected, so one that comes a second or more later counts from the connection's opening.
+That covers a partition that begins after the handshake, and a proxy that connects and then stalls. A request that is delivered together with its close changes nothing anyway.
+
+What is left is a plain request that comes on a new connection, or as a later one on an open one, with no close behind it. It is byte for byte, and moment for moment, the call of a client who means it now, so a node
+that refused it would refuse that client for ever. To date a later request by the answer before it would refuse sound clients that keep connections to several nodes.
 
 ## Test
 
-`LateCallsTest.aCallThatIsHeldBackOnItsWayUndoesNothingIfItSaysWhenItWasSent`, for every writing route; `RetryingSenderTest` and `test_client.py` for the clients.
+`LateCallsTest.aCallThatIsHeldBackOnItsWayUndoesNothingIfItSaysWhenItWasSent`, for every writing route; `RetryingSenderTest` and `test_client.py` for the clients, and `NightsBrowserTest` for the page.
+`LateCallsTest.aPlainCallThatIsHeldBackAfterItsClientHasConnectedUndoesNothing`.
 `open-bugs/held-back-call-undoes-later-ones/reproduce` shows what is left.
 
 ## Cost
 
 One more round trip and one more barrier for each write of these clients (not measured). `GET /v1/cluster/position` and the header are new. Older nodes answer 404 and ignore the header, and are written to as before.
+A proxy that opens connections ahead of need may get one 503, for a call that could undo one which came since.

@@ -26,9 +26,10 @@ One design, for this bug and its three relatives.
 
 What is left:
 
-- A server of an earlier version checks nothing, and can't be checked while it runs. A cluster that an earlier version had already split is not noticed: no digests are compared.
+- A server of an earlier version checks nothing, and can't be checked while it runs. A cluster that an earlier version had already split is [found by its digests](split-catalog-outlives-upgrade.md).
 - Writes that were given up *within* the epoch that was restored look like an uncommitted tail. The leader's snapshot replaces them, and they are not set aside.
-- If most disks are foreign, of one history, and the other server has lost its restart marker too, they win. The other disk is kept.
+- If most disks are foreign, of one history, and the other server has lost its restart marker too, only the time of day tells that from one old disk beside two sound ones.
+  So a mark has its leader's time, and the majority waits for the operator if another history was elected later (`SurveyTest`). With clocks that were set back they still win, and the other disk is kept.
 - A foreign server that was cut off and still runs takes up to a second to stop. In an election during that second, ZooKeeper could take over its list of servers.
 
 ## Test

@@ -29,4 +29,4 @@ Under load, the node's *store* could stay foreign for good, in two ways. No data
   unless one node knows the other's (`PeerGuard`; `OwnNameTest.aMemberThatIsNowOfAnotherClusterTakesNoCopy`). So a restarted node answers no peer until it has joined.
   Callers of earlier versions name no session, and are answered as before.
 - Back in the cluster with an empty store, it was given a copy before it had bound that store. A store that started empty now takes the present catalog
-  (`GarbageCollectorTest.aStoreThatStartedEmptyIsNotForeignForItsFirstCopy`). A crash between that copy and the binding still leaves it asking for a rebuild.
+  (`GarbageCollectorTest.aStoreThatStartedEmptyIsNotForeignForItsFirstCopy`). Since a crash could come between that copy and the binding, it also takes no copy before it is bound (`ReusedFolderTest`).

@@ -52,3 +52,5 @@ passed, and `HttpApiTest` failed at one step, which deletes a run that another n
 
 By reading only: marks and `/doomed` are swept by the coordinator, one of 256 shards at each tick, and the read token can leave at most 16 marks for each run that exists.
 Not tried: older nodes that meet a half-cleared deletion.
+
+That 503 could have failed a test by chance. The tests' own client now repeats such a call once, with the header, as [http.md](../../docs/http.md#every-night) says, and that one must be served.

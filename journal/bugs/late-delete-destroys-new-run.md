@@ -11,7 +11,7 @@ See [late-calls-undo-later-ones](late-calls-undo-later-ones.md).
 ## Fix
 
 That of [late-calls-undo-later-ones](late-calls-undo-later-ones.md). A deletion yields to any upload of the run since it arrived, also one of the same logs. That of a batch is meant for the runs that had joined by then,
-and each of them has a guard of its own, which also yields to an unpin. A batch is not deleted in one transaction: after a 503 some of its runs may be gone, each of them whole, and the repetition deletes the rest.
+and each of them has a guard of its own, which also yields to an unpin. A batch goes [whole or not at all](half-deleted-batch-passes.md).
 
 ## Test
 
@@ -20,3 +20,7 @@ and each of them has a guard of its own, which also yields to an unpin. A batch 
 ## Cost
 
 See [late-calls-undo-later-ones](late-calls-undo-later-ones.md). A deleted name has a mark for twice the retention time.
+
+## Review
+
+A deletion that failed half way left half a batch: [mended](half-deleted-batch-passes.md), and tried with a real node that was killed, and one that was paused until the batch had been uploaded again.

@@ -23,5 +23,9 @@ A catalog that is rebuilt knows only the machines that it has seen since.
 
 ## Cost
 
-A cluster of two machines takes no uploads while one is down, as was always so with one node on each. A lone machine whose `--host` changes, and whose nodes have no `--id`, needs a drain of the former name.
+A cluster of two machines takes no uploads while one is down, as was always so with one node on each.
 One more field in `/terms`, written when one of those three nodes comes or goes. No further read for an upload.
+
+## Review
+
+In the simulated cluster, a machine whose nodes have a host name each still acknowledged alone, and a cluster's only machine refused uploads under a new name while one of its nodes was down. Both are [mended](one-machine-under-two-names.md).

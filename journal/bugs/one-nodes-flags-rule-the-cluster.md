@@ -27,4 +27,4 @@ A new znode and a new call between nodes. One more read of the catalog for each 
 ## Review
 
 By reading only. No flag of one node reaches an expiry or a majority but through `ClusterTerms`, and a short tick can't speed up the cluster's clock.
-What stays: an older version goes by its own flags, and its retention binds upgraded nodes only until a minute after it has left. A stray node with too many `--copies` stops uploads until its `--id` is started with fewer.
+What stays: an older version goes by its own flags, and its retention binds upgraded nodes only until a minute after it has left. A stray node with too many `--copies` stopped uploads: [mended](stray-copies-flag-stops-uploads.md).

@@ -19,3 +19,8 @@ A file is disowned only if it is missing or differs. One that can't be read stay
 ## Cost
 
 One more field in the answer to `/peer/hold`. A report that no replica can ever read again is computed anew after an hour, and not at once.
+
+## Review
+
+One relative was still there. A file that had been missing for a while, and was back, was left out when its run was set aside, and so destroyed. It is now set aside too
+(`UnreadableCopiesTest.aFileThatWasAwayIsSetAsideAndNotDestroyedIfTheCatalogLacksItsRun`).

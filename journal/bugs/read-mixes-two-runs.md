@@ -19,3 +19,7 @@ Reports, diagrams, diagnoses and a run's description read the run again after it
 ## Cost
 
 One more read of the catalog for each (not measured).
+
+## Review
+
+With five real nodes, one name passed 164 times between two runs with opposite verdicts, while two other nodes read it with proofs. None of 2,510 reports mixed them, and there was no alarm.

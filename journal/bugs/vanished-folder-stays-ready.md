@@ -18,8 +18,8 @@ It also makes, syncs and removes a file in each folder that the store writes to.
 
 ## Cost
 
-Four syncs of a byte every 2 s, and not one; not measured. Peers can't fetch from a node whose disk is read-only, since it is no member.
+Four syncs of a byte every 2 s, and not one; not measured.
 
 ## Review
 
-By reading only. A last copy on a read-only disk can't be had until the disk is mended, but nothing removes it or takes its run off the catalog.
+By reading only. A last copy on a read-only disk could not be had: [mended](last-copy-on-read-only-disk.md).

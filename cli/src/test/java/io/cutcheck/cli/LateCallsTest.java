@@ -9,6 +9,7 @@ import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -109,6 +110,24 @@ class LateCallsTest {
   @Test
   void aCallThatIsHeldBackOnItsWayUndoesNothingIfItSaysWhenItWasSent() throws Exception {
     playAll("held", Delay.NETWORK);
+  }
+
+  @Test
+  void aPlainCallThatIsHeldBackAfterItsClientHasConnectedUndoesNothing() throws Exception {
+    String run = stored("connected", "");
+    try (var socket = new Socket(cluster.url(0).getHost(), cluster.url(0).getPort())) {
+      socket.setSoTimeout(120_000);
+      try (Socket next = begin(0, get("/healthz"), false)) {
+        next.getInputStream().readAllBytes(); // So the node has accepted the one before it.
+      }
+      delete(at(run)).make();
+      Thread.sleep(1500); // The client's patience.
+      stored(run, "");
+      String late = "DELETE %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(late.formatted(at(run)).getBytes(UTF_8));
+      awaitEnd(socket);
+    }
+    cluster.api(0).persist(at(run)).is(200);
   }
 
   @Test
@@ -232,6 +251,14 @@ class LateCallsTest {
       }
     }
     assertThat(observe(cases)).containsExactlyInAnyOrderEntriesOf(before);
+  }
+
+  private static void awaitEnd(Socket socket) throws IOException {
+    try {
+      socket.getInputStream().readAllBytes();
+    } catch (SocketException closedAsIdle) {
+      assertThat(closedAsIdle).hasMessageContaining("reset");
+    }
   }
 
   private static String sentNow() {

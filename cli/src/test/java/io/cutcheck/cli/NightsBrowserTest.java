@@ -109,8 +109,12 @@ class NightsBrowserTest {
     browser.open(browser.address());
 
     browser.find("[name=note]").sendKeys("<b>PAY-412</b>");
+    browser.evaluate(
+        "void (fetch = (real => (url, call) => (call.method == 'PUT' && (self.sent = call.headers),"
+            + " real(url, call)))(fetch))");
     browser.find("#mute").click();
     browser.awaitText(".issue.muted .remark", "<b>PAY-412</b>");
+    assertThat(browser.evaluate("self.sent['Cutcheck-Sent-At']")).asString().contains(":");
     browser.assertAccessible();
     browser.find("#mute").click();
     browser.find(".issue.failed");

@@ -29,6 +29,7 @@ import io.cutcheck.cluster.http.SearchRoutes;
 import io.cutcheck.cluster.http.SourceRoutes;
 import io.cutcheck.cluster.http.SuiteRoutes;
 import io.cutcheck.cluster.http.UploadRoutes;
+import io.cutcheck.cluster.jobs.AbandonedDeletions;
 import io.cutcheck.cluster.jobs.PinAndDeleteService;
 import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.jobs.TraceLoader;
@@ -168,6 +169,7 @@ public final class Node implements AutoCloseable {
     new SuiteRoutes(catalog, lookup).addTo(routes);
     new SourceRoutes(sources).addTo(routes);
     var housekeeping = new PinAndDeleteService(catalog, store);
+    new AbandonedDeletions(housekeeping).start(tasks, () -> ready() && peers.isCoordinator());
     new RunRoutes(lookup, store, housekeeping).addTo(routes);
     new UploadRoutes(
             lookup,

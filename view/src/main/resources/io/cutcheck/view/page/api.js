@@ -10,10 +10,22 @@ export const setToken = (token) => sessionStorage.setItem('token', token.replace
 
 export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 
+/** Where the catalog is now. Older nodes don't tell. */
+async function positionNow(signal) {
+  try {
+    return (await (await request('GET', '/v1/cluster/position', { signal })).json()).position;
+  } catch (error) {
+    if (error.status !== 404) throw error;
+  }
+}
+
 /** The response. A refusal is thrown as an Error with the problem document's keys. */
 export async function request(method, url, { body, signal } = {}) {
   const token = sessionStorage.getItem('token');
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  // Once for all attempts: neither the network nor a repetition may undo a later click.
+  const position = method !== 'GET' && (await positionNow(signal));
+  if (position) headers['Cutcheck-Sent-At'] = position;
   for (let attempt = 1; ; attempt++) {
     const response = await fetch(url.slice(1), { method, body, headers, signal });
     if (response.ok) return response;

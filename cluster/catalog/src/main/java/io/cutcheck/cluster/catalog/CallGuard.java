@@ -112,7 +112,7 @@ record CallGuard(Znodes znodes, CallArrival arrival, CallIntent intent) {
   }
 
   private static Unavailable overtaken(String by) {
-    return new Unavailable(
+    return MarkTable.tooLate(
         "this call could undo one that came while it was under way (%s); repeat it if you still mean it"
             .formatted(by));
   }

@@ -66,6 +66,7 @@ public final class Catalog {
     layOut(CatalogPaths.MARKS, CatalogPaths.markShards());
     layOut(CatalogPaths.DOOMED, List.of());
     layOut(CatalogPaths.DELETING, List.of());
+    layOut(CatalogPaths.BATCH_DELETIONS, List.of());
     layOut(CatalogPaths.CHECKPOINTS, List.of());
     layOut(CatalogPaths.LIMITS, List.of());
     layOut(CatalogPaths.ISSUES, List.of());
@@ -80,6 +81,10 @@ public final class Catalog {
       var paths = Stream.concat(Stream.of(parent), children.stream());
       znodes.commit(paths.map(path -> znodes.create(path, null)).toList());
     }
+  }
+
+  public BatchDeletionTable batchDeletions() {
+    return new BatchDeletionTable(znodes);
   }
 
   public String id() throws Unavailable {

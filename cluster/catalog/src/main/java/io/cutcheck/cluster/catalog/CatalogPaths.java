@@ -35,6 +35,7 @@ final class CatalogPaths {
   static final String MARKS = "/marks";
   static final String DOOMED = "/doomed";
   static final String DELETING = "/deleting";
+  static final String BATCH_DELETIONS = "/batch-deletions";
   static final String ISSUES = "/issues";
   static final String PREDECESSORS = "/predecessors";
 

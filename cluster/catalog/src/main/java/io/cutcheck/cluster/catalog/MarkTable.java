@@ -129,7 +129,7 @@ public final class MarkTable {
   List<ZnodeOp> stillKnows(CallArrival arrival) throws Unavailable {
     Znode table = existing(CatalogPaths.MARKS);
     if (horizon(table).transaction() > arrival.earliest()) {
-      throw new Unavailable("this call has been under way for too long; repeat it");
+      throw tooLate("this call has been under way for too long; repeat it");
     }
     CallArrival now = arrival(arrival.nonce());
     if (now.latest() < arrival.latest()) {
@@ -138,10 +138,21 @@ public final class MarkTable {
       now = arrival(arrival.nonce());
     }
     if (!now.catalog().equals(arrival.catalog()) || now.latest() < arrival.latest()) {
-      throw new Unavailable("the catalog was replaced while this call was under way; repeat it");
+      throw tooLate("the catalog was replaced while this call was under way; repeat it");
     }
     return List.of(znodes.expect(CatalogPaths.MARKS, table.version()));
   }
+
+  /** Whether a guard has refused the call, and would do so on every further attempt. */
+  public static boolean isTooLate(Throwable failure) {
+    return failure.getCause() instanceof TooLate;
+  }
+
+  static Unavailable tooLate(String message) {
+    return new Unavailable(message, new TooLate());
+  }
+
+  private static final class TooLate extends Exception {}
 
   /** One from the future was copied from another ensemble, which counts its own transactions. */
   private static Horizon horizon(Znode table) {

@@ -18,12 +18,15 @@ public final class TermsTable {
   public record Promise(long value, List<String> nodes, List<String> withdrawn) {}
 
   /** A machine of the cluster, and a node that was last seen on it. */
-  public record Machine(String host, String node) {}
+  public record Machine(String name, String node) {}
 
   /** All the values that still bind the cluster, and a few machines over which runs are spread. */
   public record Promises(
-      List<Promise> copies, List<Promise> retentionMillis, List<Machine> machines) {
-    public static final Promises NONE = new Promises(List.of(), List.of(), List.of());
+      List<Promise> copies,
+      List<Promise> retentionMillis,
+      List<Machine> machines,
+      List<Machine> kernels) {
+    public static final Promises NONE = new Promises(List.of(), List.of(), List.of(), List.of());
   }
 
   private final Znodes znodes;
@@ -64,7 +67,12 @@ public final class TermsTable {
             new Promises(
                 all.copies(),
                 all.retentionMillis(),
-                all.machines().stream().filter(known -> !nodes.contains(known.node())).toList()));
+                without(all.machines(), nodes),
+                without(all.kernels(), nodes)));
+  }
+
+  private static List<Machine> without(List<Machine> machines, Set<String> nodes) {
+    return machines.stream().filter(known -> !nodes.contains(known.node())).toList();
   }
 
   private static Promises parse(Optional<Znode> znode) {

@@ -66,7 +66,7 @@ public final class Coordination implements Membership, AutoCloseable {
             .defaultData(new byte[0])
             .dontUseContainerParents()
             .build();
-    Member self = new Member(options.id(), 0, options.url(), options.zone(), server.isPresent());
+    Member self = OwnMachine.member(options, server.isPresent());
     watcher = new MembershipWatcher(curator, members, self, () -> serverAddress().isPresent());
     server.ifPresent(embedded -> embedded.onRoleChange(watcher::refresh));
     curator.start();

@@ -13,13 +13,21 @@ final class MemberNames {
 
   static String encode(Member member) {
     return String.join(
-        ",",
-        URLEncoder.encode(member.id(), UTF_8),
-        Long.toHexString(member.incarnation()),
-        member.url().getScheme(),
-        member.url().getAuthority(),
-        URLEncoder.encode(member.zone(), UTF_8),
-        member.runsZooKeeper() ? "k" : "n");
+            ",",
+            URLEncoder.encode(member.id(), UTF_8),
+            Long.toHexString(member.incarnation()),
+            member.url().getScheme(),
+            member.url().getAuthority(),
+            URLEncoder.encode(member.zone(), UTF_8),
+            member.runsZooKeeper() ? "k" : "n")
+        + machineOf(member);
+  }
+
+  /** Older versions leave it out, and ignore it. */
+  private static String machineOf(Member member) {
+    return member.kernel().isEmpty()
+        ? ""
+        : "," + member.kernel() + "," + URLEncoder.encode(member.address(), UTF_8);
   }
 
   static Member decode(String name) {
@@ -29,6 +37,8 @@ final class MemberNames {
         Long.parseUnsignedLong(parts[1], 16),
         URI.create(parts[2] + "://" + parts[3]),
         URLDecoder.decode(parts[4], UTF_8),
-        parts[5].equals("k"));
+        parts[5].equals("k"),
+        parts.length > 6 ? parts[6] : "",
+        parts.length > 7 ? URLDecoder.decode(parts[7], UTF_8) : "");
   }
 }

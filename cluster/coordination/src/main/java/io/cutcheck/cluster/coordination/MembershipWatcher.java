@@ -154,8 +154,7 @@ final class MembershipWatcher implements AutoCloseable {
         return true;
       }
       long session = session();
-      var current =
-          new Member(self.id(), session, self.url(), self.zone(), runsServer.getAsBoolean());
+      Member current = self.inSession(session, runsServer.getAsBoolean());
       boolean absent = !listed || !current.equals(self) || nameIsVacant();
       if (session == 0 || absent && !join(current)) {
         return false;

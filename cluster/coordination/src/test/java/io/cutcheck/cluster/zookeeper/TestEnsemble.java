@@ -192,7 +192,7 @@ final class TestEnsemble implements AutoCloseable {
           if (marks.getLast().zxid() == 0) {
             throw new IOException("the leader is still marking");
           }
-          marks.add(new History.Mark(1, 0));
+          marks.add(new History.Mark(1, 0, 0));
           return session.setData(History.PATH, History.encode(marks), read.getVersion());
         };
     Eventually.holds("a mark", () -> inSession(through, mark).isPresent());

@@ -38,7 +38,7 @@ public final class ArrivalClock implements AutoCloseable {
   private static final int TURNS_TO_CATCH_UP = 20;
 
   /** How long a node may take to note the arrival of a call that it has read. */
-  private static final Duration PROMPT = Duration.ofSeconds(1);
+  static final Duration PROMPT = Duration.ofSeconds(1);
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
   private static final int REMEMBERED = 64;

@@ -2,13 +2,13 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.TermsTable.Machine;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.DrainStatus;
 import io.cutcheck.cluster.store.ForeignCatalog;
 import io.cutcheck.cluster.upload.LargerNodes;
+import io.cutcheck.cluster.store.KnownMachines;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -61,12 +61,9 @@ public record DrainRoutes(Catalog catalog, Peers peers, LargerNodes larger, IntS
 
   /** The absent nodes whose machines uploads wait for, and which may never return. */
   private List<String> awaited() throws IOException {
-    return peers.workers().stream().map(Member::machine).distinct().count() > 1
-        ? List.of()
-        : catalog.terms().read().machines().stream()
-            .map(Machine::node)
-            .filter(node -> peers.find(node).isEmpty())
-            .toList();
+    return KnownMachines.awaited(catalog.terms().read(), peers.workers()).stream()
+        .filter(node -> peers.find(node).isEmpty())
+        .toList();
   }
 
   private void update(HttpCall call, UnaryOperator<Set<String>> change) throws IOException {

@@ -23,7 +23,9 @@ import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -46,6 +48,11 @@ public final class HttpCall implements PeerEndpoint.Request {
     void write(OutputStream out) throws IOException;
   }
 
+  /** Fails if what an answer rests on has changed. */
+  interface Condition {
+    void require() throws Unavailable;
+  }
+
   private final Request request;
   private final Response response;
   private final RequestBody body;
@@ -57,6 +64,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private MarkTable marks;
   private Runnable onAnswer = () -> {};
   private Runnable onReplyMade = () -> {};
+  private Condition condition = () -> {};
   private boolean guarded;
 
   HttpCall(Request request, Response response) {
@@ -315,8 +323,23 @@ public final class HttpCall implements PeerEndpoint.Request {
     }
   }
 
+  /**
+   * A client sends its first request as soon as it has connected. If that has come much later, it
+   * was held back, and counts from the connection. Later ones may rightly follow after any time.
+   */
   long beganAtNanos() {
-    return request.getBeginNanoTime();
+    Connection connection = request.getConnectionMetaData().getConnection();
+    long age = System.currentTimeMillis() - connection.getCreatedTimeStamp();
+    long openedAtNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(age);
+    boolean heldBack =
+        connection.getMessagesIn() <= 1
+            && request.getBeginNanoTime() - openedAtNanos >= ArrivalClock.PROMPT.toNanos();
+    return heldBack ? openedAtNanos : request.getBeginNanoTime();
+  }
+
+  /** The answer is given only if this still holds when it is ready. */
+  void answerOnlyIf(Condition condition) {
+    this.condition = condition;
   }
 
   /** Makes this a writing call. */
@@ -343,7 +366,10 @@ public final class HttpCall implements PeerEndpoint.Request {
         HttpJson.MAPPER.writeValueAsBytes(problem.json()));
   }
 
-  private void start(int status, String mediaType, long length) {
+  private void start(int status, String mediaType, long length) throws Unavailable {
+    if (status < 300) {
+      condition.require();
+    }
     setStatus(status);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
     if (length >= 0) {

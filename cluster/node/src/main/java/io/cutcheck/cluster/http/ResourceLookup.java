@@ -57,6 +57,9 @@ public record ResourceLookup(
     String name = call.name("batch");
     catalog.catchUp();
     catalog.missing().requireWholeBatch(name);
+    // What is left of it might pass, without the runs that failed.
+    long lastDeletion = catalog.batchDeletions().requireNone(name);
+    call.answerOnlyIf(() -> catalog.batchDeletions().requireNoneSince(name, lastDeletion));
     return catalog.batches().read(name).orElseThrow(() -> HttpProblem.notFound("batch " + name));
   }
 

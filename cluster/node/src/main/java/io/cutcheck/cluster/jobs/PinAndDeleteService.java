@@ -3,6 +3,7 @@ package io.cutcheck.cluster.jobs;
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.MarkTable;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.store.RunStore;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -28,7 +30,8 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   private enum Fate {
     DELETED,
     LEFT,
-    PINNED
+    PINNED,
+    KEPT_BY_A_LATER_CALL
   }
 
   /** False if there is no such run. */
@@ -42,23 +45,38 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     throw Catalog.contended(name);
   }
 
-  /** Runs that have joined since the call arrived stay, and begin the batch anew. */
+  /**
+   * Runs that have joined since the call arrived stay, and begin the batch anew. So do those that a
+   * later call has stored again. The caller holds the call's guard.
+   */
   public BatchDeletion deleteBatch(String batch, CallArrival arrival) throws IOException {
+    catalog.batchDeletions().decide(batch, arrival);
+    return finishDeletion(batch, arrival);
+  }
+
+  /** Does what is left of a deletion that is decided. Several nodes may, at the same time. */
+  BatchDeletion finishDeletion(String batch, CallArrival arrival) throws IOException {
     List<String> runs = catalog.batches().runs(batch, arrival);
+    var overtaken = new AtomicReference<IOException>();
     List<Fate> fates;
     try {
       fates =
           runs.stream()
-              .gather(Gatherers.mapConcurrent(RUNS_AT_ONCE, run -> remove(run, batch, arrival)))
+              .gather(
+                  Gatherers.mapConcurrent(
+                      RUNS_AT_ONCE,
+                      run -> unlessLate(() -> remove(run, batch, arrival), overtaken)))
               .toList();
+      unlessLate(
+          () ->
+              catalog.marks().guarded(arrival, CallIntent.deleteBatch(batch), () -> remove(batch)),
+          overtaken);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    // An earlier attempt may have deleted runs, and failed before their notes were stored.
-    catalog.notes().awaitDeletions();
-    catalog.batches().delete(batch);
-    if (catalog.batches().read(batch).isEmpty()) {
-      catalog.bindings().remove(batch);
+    catalog.batchDeletions().end(batch, arrival);
+    if (overtaken.get() != null) {
+      throw overtaken.get();
     }
     return new BatchDeletion(
         Collections.frequency(fates, Fate.DELETED),
@@ -69,46 +87,67 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
             .toList());
   }
 
+  /** A later call keeps what it has touched, and no more, or the batch would stay half deleted. */
+  private static Fate unlessLate(
+      MarkTable.Work<Fate, IOException> step, AtomicReference<IOException> overtaken) {
+    try {
+      return step.run();
+    } catch (IOException e) {
+      if (!MarkTable.isTooLate(e)) {
+        throw new UncheckedIOException(e);
+      }
+      overtaken.set(e);
+      return Fate.KEPT_BY_A_LATER_CALL;
+    }
+  }
+
+  /** All that the batch has besides its runs. */
+  private Fate remove(String batch) throws IOException {
+    // An earlier attempt may have deleted runs, and failed before their notes were stored.
+    catalog.notes().awaitDeletions();
+    catalog.batches().delete(batch);
+    if (catalog.batches().read(batch).isEmpty()) {
+      catalog.bindings().remove(batch);
+    }
+    return Fate.DELETED;
+  }
+
   /**
    * Each change is conditional on the record, so a run that is pinned or shared meanwhile stays.
    */
-  private Fate remove(String name, String batch, CallArrival arrival) {
-    try {
-      for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
-        RunEntry run = catalog.runs().read(name);
-        if (!run.exists()) {
-          return Fate.DELETED;
-        }
-        RunRecord record = run.record();
-        if (!record.batches().contains(batch)) {
+  private Fate remove(String name, String batch, CallArrival arrival) throws IOException {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(name);
+      if (!run.exists()) {
+        return Fate.DELETED;
+      }
+      RunRecord record = run.record();
+      if (!record.batches().contains(batch)) {
+        return Fate.LEFT;
+      }
+      if (record.batches().size() > 1) {
+        var leaving = CallIntent.removeFromBatch(batch, name, false);
+        if (catalog
+            .marks()
+            .guarded(arrival, leaving, catalog.change(run).put(record.without(batch))::commit)) {
           return Fate.LEFT;
         }
-        if (record.batches().size() > 1) {
-          var leaving = CallIntent.removeFromBatch(batch, name, false);
-          if (catalog
-              .marks()
-              .guarded(arrival, leaving, catalog.change(run).put(record.without(batch))::commit)) {
-            return Fate.LEFT;
-          }
-        } else if (record.annotations().pinned()) {
-          return Fate.PINNED;
-        } else if (catalog
-            .marks()
-            .guarded(
-                arrival,
-                CallIntent.removeFromBatch(batch, name, true),
-                () -> catalog.runs().deleteForClient(run))) {
-          try {
-            catalog.notes().awaitDeletionsOf(name);
-          } finally {
-            store.collectGarbage(run);
-          }
-          return Fate.DELETED;
+      } else if (record.annotations().pinned()) {
+        return Fate.PINNED;
+      } else if (catalog
+          .marks()
+          .guarded(
+              arrival,
+              CallIntent.removeFromBatch(batch, name, true),
+              () -> catalog.runs().deleteForClient(run))) {
+        try {
+          catalog.notes().awaitDeletionsOf(name);
+        } finally {
+          store.collectGarbage(run);
         }
+        return Fate.DELETED;
       }
-      throw Catalog.contended(name);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
+    throw Catalog.contended(name);
   }
 }

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * A node's membership of the cluster, which lasts for one ZooKeeper session.
@@ -12,10 +13,43 @@ import java.util.Optional;
  * @param incarnation the session's id: new after every restart or lost session, and the owner of
  *     the node's ephemeral znodes. One whose session has ended never returns.
  * @param zone empty if none was given
+ * @param kernel the same for all that runs on one machine, in containers too, until it reboots.
+ *     Empty if the node can't tell, or is of an older version
+ * @param address what the host in its URL means to the node itself; empty if the kernel is
  */
-public record Member(String id, long incarnation, URI url, String zone, boolean runsZooKeeper) {
-  /** Nodes that are reached by the same host name are lost together. */
-  public String machine() {
+public record Member(
+    String id,
+    long incarnation,
+    URI url,
+    String zone,
+    boolean runsZooKeeper,
+    String kernel,
+    String address) {
+  public Member(String id, long incarnation, URI url, String zone, boolean runsZooKeeper) {
+    this(id, incarnation, url, zone, runsZooKeeper, "", "");
+  }
+
+  /**
+   * What tells the machines of these nodes apart: their kernels or, if they have only one, their
+   * hosts. Whoever gives such nodes different addresses means them to be lost separately.
+   */
+  public static Function<Member, String> machinesOf(List<Member> nodes) {
+    return allTellTheirKernel(nodes)
+            && nodes.stream().anyMatch(node -> !node.kernel.equals(nodes.getFirst().kernel))
+        ? Member::kernel
+        : hostsOf(nodes);
+  }
+
+  /** Their addresses, since one may have several names. Older versions tell only the name. */
+  public static Function<Member, String> hostsOf(List<Member> nodes) {
+    return allTellTheirKernel(nodes) ? Member::address : Member::hostName;
+  }
+
+  public static boolean allTellTheirKernel(List<Member> nodes) {
+    return nodes.stream().noneMatch(node -> node.kernel.isEmpty());
+  }
+
+  private String hostName() {
     String authority = url.getAuthority().toLowerCase(Locale.ROOT);
     int colon = authority.lastIndexOf(':');
     String host = colon > authority.lastIndexOf(']') ? authority.substring(0, colon) : authority;
@@ -31,6 +65,10 @@ public record Member(String id, long incarnation, URI url, String zone, boolean 
 
   /** The same node in another session. */
   public Member inSession(long session) {
-    return new Member(id, session, url, zone, runsZooKeeper);
+    return inSession(session, runsZooKeeper);
+  }
+
+  public Member inSession(long session, boolean withServer) {
+    return new Member(id, session, url, zone, withServer, kernel, address);
   }
 }

@@ -24,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The other nodes, and calls to them. ZooKeeper alone says who is a member. A failed call only
@@ -47,6 +48,7 @@ public final class Peers {
    */
   private static final Duration SILENT_AFTER = Duration.ofSeconds(2);
 
+  private static final Duration FORMER_MEMBERS_SILENCE = Duration.ofSeconds(1);
   private static final int COORDINATORS = 2;
 
   private final Membership membership;
@@ -58,6 +60,7 @@ public final class Peers {
   private final Map<String, Long> knockedAtNanos = new ConcurrentHashMap<>();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
+  private final Map<String, Member> formerMembers = new ConcurrentHashMap<>();
   private final List<Consumer<String>> silenceListeners = new CopyOnWriteArrayList<>();
   private volatile MemberIndex index = MemberIndex.of(List.of(), Set.of());
   private volatile Set<String> draining = Set.of();
@@ -69,6 +72,9 @@ public final class Peers {
     this.clock = tasks.clock();
     this.startedAtNanos = clock.nanoTime();
     onChange(failedAtNanos::remove, node -> leftAtNanos.put(node, clock.nanoTime()));
+    Runnable remember = () -> all().forEach(member -> formerMembers.put(member.id(), member));
+    membership.onChange(remember);
+    remember.run();
   }
 
   public Member self() {
@@ -274,6 +280,34 @@ public final class Peers {
   public <T> T download(Member peer, String path, Transport.BodyReader<T> reader)
       throws IOException {
     return call(peer, path, null, DOWNLOAD_SILENCE, reader);
+  }
+
+  /**
+   * Those of these nodes that have left, and answer a knock all the same, as one does whose disk
+   * takes no writes. They count for nothing, but may have the last copy of a file.
+   */
+  public List<Member> leftButAnswering(List<String> nodes) {
+    return nodes.stream()
+        .filter(node -> !isSelf(node) && find(node).isEmpty() && trusts(node))
+        .flatMap(node -> Stream.ofNullable(formerMembers.get(node)))
+        .filter(this::answersAKnock)
+        .toList();
+  }
+
+  private boolean answersAKnock(Member former) {
+    try {
+      transport.exchange(former, KNOCK, new byte[0], FORMER_MEMBERS_SILENCE, _ -> null);
+      return true;
+    } catch (IOException e) {
+      failedAtNanos.put(former.id(), clock.nanoTime());
+      return false;
+    }
+  }
+
+  /** From one of those. The caller checks what it gets. */
+  public <T> T salvage(Member former, String path, Transport.BodyReader<T> reader)
+      throws IOException {
+    return transport.exchange(former, path, null, DOWNLOAD_SILENCE, reader);
   }
 
   /**

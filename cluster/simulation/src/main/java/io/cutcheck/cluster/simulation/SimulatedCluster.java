@@ -123,7 +123,7 @@ public final class SimulatedCluster {
     return start(id, zone, id);
   }
 
-  /** The same, on a machine that other nodes may share. */
+  /** The same, on a machine that other nodes may share: HOST, or KERNEL/HOST. */
   public SimulatedNode start(String id, String zone, String machine) throws InterruptedException {
     if (nodes.containsKey(id)) {
       nodes.get(id).kill();

@@ -37,9 +37,13 @@ public final class SimulatedNode {
             .uncaughtExceptionHandler(cluster::reportBug)
             .factory();
     tasks = new BackgroundTasks(scheduler, threads, cluster.random());
+    int slash = machine.indexOf('/');
+    String kernel = machine.substring(0, Math.max(0, slash));
+    String host = machine.substring(slash + 1);
+    URI url = URI.create("http://" + host);
     session =
         new SimulatedSession(
-            new Member(id, 0, URI.create("http://" + machine), zone, false), this, cluster);
+            new Member(id, 0, url, zone, false, kernel, slash < 0 ? "" : host), this, cluster);
     peers = new Peers(session, cluster.network().transportOf(this), tasks);
     catalog = new Catalog(session, scheduler);
     endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));

@@ -43,6 +43,12 @@ public final class SimulatedZooKeeper {
     lostReplies = share;
   }
 
+  /** The node is no member any more, and its session goes on, as when its disk fails. */
+  public void unlist(String node) {
+    members.remove(node);
+    announce();
+  }
+
   /** The present state, as an argument for {@link #restore}. */
   public long backUp() {
     return tree.save();

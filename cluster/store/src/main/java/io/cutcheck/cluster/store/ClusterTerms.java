@@ -2,7 +2,6 @@ package io.cutcheck.cluster.store;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.TermsTable.Machine;
 import io.cutcheck.cluster.catalog.TermsTable.Promise;
 import io.cutcheck.cluster.catalog.TermsTable.Promises;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -14,6 +13,8 @@ import io.cutcheck.cluster.peer.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +25,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,15 +78,22 @@ public final class ClusterTerms {
     own = new Terms(settings.copies(), settings.retention().toMillis());
   }
 
+  /** One node's flag raises them no further than the cluster can go, or it would stop uploads. */
   public int copies() {
-    return (int) highest(recorded.copies(), Terms::copies);
+    var byNode = new HashMap<>(Map.of(peers.self().id(), (long) own.copies()));
+    answers.forEach((node, terms) -> byNode.merge(node.id(), (long) terms.copies(), Math::max));
+    for (Promise promise : recorded.copies()) {
+      promise.nodes().forEach(node -> byNode.merge(node, promise.value(), Math::max));
+    }
+    List<Long> values = byNode.values().stream().sorted(Comparator.reverseOrder()).toList();
+    long seconded = values.get(Math.min(1, values.size() - 1));
+    long possible = Math.max(USUAL_COPIES, peers.workers().size());
+    return (int) Math.max(seconded, Math.min(values.getFirst(), possible));
   }
 
   /** For ever, while some member's promise is not known. */
   public Duration retention() {
-    return unasked().isEmpty()
-        ? Duration.ofMillis(highest(recorded.retentionMillis(), Terms::retentionMillis))
-        : FOR_EVER;
+    return unasked().isEmpty() ? Duration.ofMillis(longestRetention()) : FOR_EVER;
   }
 
   boolean hasAskedAll() {
@@ -98,8 +105,8 @@ public final class ClusterTerms {
     return answers.get(node) instanceof Terms terms && terms.areOfAnOlderVersion();
   }
 
-  List<Machine> machines() {
-    return recorded.machines();
+  Promises recorded() {
+    return recorded;
   }
 
   /** This node's flag, which only says how often it looks for what has expired. */
@@ -148,7 +155,8 @@ public final class ClusterTerms {
                 new Promises(
                     revised(all.copies(), own.copies()),
                     revised(all.retentionMillis(), own.retentionMillis()),
-                    KnownMachines.revised(all.machines(), peers)));
+                    KnownMachines.revisedHosts(all.machines(), peers),
+                    KnownMachines.revisedKernels(all.kernels(), peers)));
   }
 
   private void keepCurrent() throws Unavailable, InterruptedException {
@@ -199,10 +207,12 @@ public final class ClusterTerms {
         || terms.areOfAnOlderVersion() && peers.leftWithin(node.id(), A_RESTART);
   }
 
-  private long highest(List<Promise> promises, ToLongFunction<Terms> setting) {
+  private long longestRetention() {
     long asked =
-        answers.values().stream().mapToLong(setting).reduce(setting.applyAsLong(own), Math::max);
-    return promises.stream().mapToLong(Promise::value).reduce(asked, Math::max);
+        answers.values().stream()
+            .mapToLong(Terms::retentionMillis)
+            .reduce(own.retentionMillis(), Math::max);
+    return recorded.retentionMillis().stream().mapToLong(Promise::value).reduce(asked, Math::max);
   }
 
   /** The promises of one setting, once this node's flag has this value. */

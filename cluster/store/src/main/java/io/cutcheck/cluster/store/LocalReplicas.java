@@ -406,7 +406,7 @@ public final class LocalReplicas {
         });
   }
 
-  private Path path(String run, Blob blob) {
+  Path path(String run, Blob blob) {
     return runs.resolve(NameRule.require(run)).resolve(blob.hash());
   }
 

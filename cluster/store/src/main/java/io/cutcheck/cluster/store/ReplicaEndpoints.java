@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +30,8 @@ record ReplicaEndpoints(
     ManifestReplicator manifests,
     RepairQueue repairs,
     RepairThrottle throttle,
-    ClusterTerms terms) {
+    ClusterTerms terms,
+    BooleanSupplier vacant) {
   private static final int MOST_BYTES = 2 << 20;
   private static final int MOST_MANIFEST_BYTES = 64 << 20;
 
@@ -75,6 +77,10 @@ record ReplicaEndpoints(
   }
 
   private ReplicaFetcher.Held hold(Request call) throws IOException, InterruptedException {
+    if (vacant.getAsBoolean() && disk.isForeignTo(catalog)) {
+      // After a crash, the copy would pass for a run of the catalog that the folder last had.
+      throw new Unavailable("this node has not bound its folder to the catalog yet");
+    }
     var held = replicator.hold(call.json(Hold.class, MOST_BYTES));
     CrashPoint.COPY_KEPT.reach();
     return held;

@@ -269,6 +269,16 @@ public final class ReplicaFetcher {
         }
       }
     }
+    for (Member former : peers.leftButAnswering(nodes)) {
+      try {
+        if (peers.salvage(former, path, sink::take) instanceof T result) {
+          return result;
+        }
+        failures.add(former.id() + " has a bad copy");
+      } catch (IOException e) {
+        failures.add(former.id() + ": " + e.getMessage());
+      }
+    }
     throw new Unavailable("no sound copy of a file of " + run + " is in reach " + failures);
   }
 }

@@ -405,7 +405,7 @@ public final class ReplicatedStore implements RunStore {
   @Override
   public List<PeerEndpoint> endpoints() {
     return new ReplicaEndpoints(
-            catalog, collector, disk, replicator, manifests, repairs, throttle, terms)
+            catalog, collector, disk, replicator, manifests, repairs, throttle, terms, () -> vacant)
         .all();
   }
 

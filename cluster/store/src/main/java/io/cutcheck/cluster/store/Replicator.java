@@ -106,7 +106,7 @@ public final class Replicator {
     List<Member> staying =
         peers.workers().stream().filter(node -> !draining.contains(node.id())).toList();
     if (majority() > 1) {
-      KnownMachines.requireTwo(terms.machines(), staying, draining);
+      KnownMachines.requireTwo(terms.recorded(), staying, draining);
     }
     return gather(request, nodes, staying, true).stream()
         .sorted((a, b) -> Boolean.compare(peers.isSelf(b), peers.isSelf(a)))

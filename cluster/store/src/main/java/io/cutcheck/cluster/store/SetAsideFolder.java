@@ -143,9 +143,11 @@ final class SetAsideFolder {
   private void link(String run, Collection<Blob> files) throws IOException {
     Path folder = Files.createDirectories(folder(run));
     for (Blob file : files) {
-      if (disk.unchecked(run, file).filter(stored -> !Files.notExists(stored)).orElse(null)
-          instanceof Path path) {
-        DurableFiles.link(path, folder.resolve(file.hash()));
+      Path stored = disk.path(run, file);
+      Path aside = folder.resolve(file.hash());
+      // One that was disowned may be back and sound, but must not replace a better one.
+      if (!Files.notExists(stored) && (disk.files(run).contains(file) || Files.notExists(aside))) {
+        DurableFiles.link(stored, aside);
       }
     }
     DurableFiles.sync(folder);

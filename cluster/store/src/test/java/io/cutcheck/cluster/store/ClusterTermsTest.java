@@ -99,6 +99,24 @@ class ClusterTermsTest {
   }
 
   @Test
+  void oneNodeThatAsksForTooManyCopiesStopsNoUploadsButTwoAreMeant() {
+    play(
+        Medium.DISKS,
+        (cluster, stores, _) -> {
+          start(cluster, stores, "n3", 5, LONG);
+          cluster.clock().sleep(Duration.ofSeconds(20));
+          assertThat(replicasOfANewRun(cluster, stores, "first")).hasSize(4);
+          assertThat(stores.of(cluster.node("n3")).copies()).isEqualTo(4);
+          cluster.node("n3").kill();
+          cluster.node("n2").kill();
+          cluster.clock().sleep(Duration.ofSeconds(20));
+          assertThat(replicasOfANewRun(cluster, stores, "second")).hasSize(2);
+          start(cluster, stores, "n2", 5, LONG);
+          assertThat(stores.of(cluster.node("n2")).copies()).isEqualTo(5);
+        });
+  }
+
+  @Test
   void norDoesItStoreFewerThanTheNodesOfAnOlderVersion() {
     SimulatedCluster.playMany(
         3,

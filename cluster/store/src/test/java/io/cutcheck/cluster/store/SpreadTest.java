@@ -31,6 +31,8 @@ class SpreadTest {
   /** What the nodes of one letter share. */
   enum Place {
     MACHINE,
+    /** A machine on which each node has a host name of its own, as containers do. */
+    KERNEL,
     ZONE
   }
 
@@ -149,10 +151,11 @@ class SpreadTest {
         });
   }
 
-  @Test
-  void nothingIsAcknowledgedOnOneMachineWhileTheOthersAreAway() {
+  @ParameterizedTest
+  @EnumSource(names = {"MACHINE", "KERNEL"})
+  void nothingIsAcknowledgedOnOneMachineWhileTheOthersAreAway(Place place) {
     play(
-        Place.MACHINE,
+        place,
         (cluster, stores) -> {
           for (String id : List.of("b0", "b1", "c0", "c1")) {
             cluster.node(id).kill();
@@ -161,12 +164,12 @@ class SpreadTest {
           assertThat(isAcknowledged(cluster, stores, "first")).isFalse();
 
           for (String id : List.of("a0", "a1", "a2")) {
-            start(stores, Place.MACHINE, id, FLAGS);
+            start(stores, place, id, FLAGS);
           }
           stores.awaitReady();
           assertThat(isAcknowledged(cluster, stores, "second")).as("after a restart").isFalse();
 
-          start(stores, Place.MACHINE, "d0", FLAGS);
+          start(stores, place, "d0", FLAGS);
           stores.awaitReady();
           assertThat(isAcknowledged(cluster, stores, "third")).as("with a new machine").isTrue();
         });
@@ -192,6 +195,52 @@ class SpreadTest {
                 return null;
               });
           assertThat(isAcknowledged(cluster, stores, "second")).isTrue();
+        });
+  }
+
+  @Test
+  void aZoneThatIsLeftAloneTakesRunsOnTwoOfItsMachinesAndNotOnOne() {
+    play(
+        Place.ZONE,
+        (cluster, stores) -> {
+          for (String id : NODES) {
+            String zone = id.substring(0, 1);
+            stores.start(id, zone, ("a2".equals(id) ? "other" : zone) + "/" + id, FLAGS);
+          }
+          stores.awaitReady();
+          for (String id : List.of("b0", "b1", "c0", "c1")) {
+            cluster.node(id).kill();
+          }
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          var run = new RunClient(cluster, stores, "first");
+          assertThat(run.tryUpload(cluster.node("a0"))).isTrue();
+          assertThat(holders(cluster, stores, run, 1)).contains("a2");
+          cluster.node("a2").kill();
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          assertThat(isAcknowledged(cluster, stores, "second")).isFalse();
+        });
+  }
+
+  @Test
+  void theOnlyMachineIsNotTakenForASecondOneAfterItsReboot() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, FLAGS.retention())) {
+            for (String id : List.of("a2", "a1", "a0")) {
+              stores.start(id, "", "boot/old-name", FLAGS);
+              stores.awaitReady();
+            }
+            for (SimulatedNode node : cluster.nodes()) {
+              node.kill();
+            }
+            cluster.clock().sleep(Duration.ofSeconds(60));
+            for (String id : List.of("a0", "a1")) {
+              stores.start(id, "", "reboot/new-name", FLAGS);
+            }
+            stores.awaitReady();
+            assertThat(isAcknowledged(cluster, stores, "run")).isTrue();
+          }
         });
   }
 
@@ -235,7 +284,11 @@ class SpreadTest {
   private static void start(SimulatedStores stores, Place place, String id, StoreSettings flags)
       throws Exception {
     String letter = id.substring(0, 1);
-    stores.start(id, place == Place.ZONE ? letter : "", place == Place.ZONE ? id : letter, flags);
+    switch (place) {
+      case MACHINE -> stores.start(id, "", letter, flags);
+      case KERNEL -> stores.start(id, "", letter + "/" + id, flags);
+      case ZONE -> stores.start(id, letter, id, flags);
+    }
   }
 
   private static List<RunClient> upload(SimulatedCluster cluster, SimulatedStores stores)

@@ -77,6 +77,45 @@ class UnreadableCopiesTest {
         });
   }
 
+  @Test
+  void theLastCopyIsFetchedFromANodeThatHasLeftForItsDisk() {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 3, Duration.ofDays(14))) {
+            RunClient run = stored(cluster, stores);
+            cluster.zooKeeper().unlist("n1");
+            cluster.node("n2").kill();
+            for (Path file : DurableFiles.list(stores.folderOf(cluster.node("n0"), "run"))) {
+              Files.delete(file);
+            }
+            cluster.clock().sleep(Duration.ofMinutes(2));
+            cluster.node("n1").kill();
+            run.assertReadable();
+          }
+        });
+  }
+
+  @Test
+  void aFileThatWasAwayIsSetAsideAndNotDestroyedIfTheCatalogLacksItsRun() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 3, Duration.ofDays(14))) {
+            Blob trace = stored(cluster, stores).entry().record().trace();
+            NodeDisk disk = stores.diskOf(cluster.node("n0"));
+            Path file = stores.folderOf(cluster.node("n0"), "run").resolve(trace.hash());
+            Path away = Files.move(file, file.resolveSibling("away"));
+            disk.replicas().scrub("run");
+            Files.move(away, file);
+
+            disk.setAside().add(disk.manifests().read("run").orElseThrow());
+
+            assertThat(disk.setAside().files("run")).containsKey(trace);
+          }
+        });
+  }
+
   private static RunClient stored(SimulatedCluster cluster, SimulatedStores stores)
       throws InterruptedException {
     var run = new RunClient(cluster, stores, "run");

@@ -21,12 +21,15 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
+import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
 
 /**
  * A server's folder, after it has been read in full and found undamaged. It is a state that the
@@ -35,10 +38,14 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 final class DataDirectory implements AutoCloseable {
   private static final int SNAPSHOTS_KEPT = 3;
 
+  /** How ZooKeeper computes the digest of a tree. It does not tell. */
+  private static final int DIGEST_VERSION = 2;
+
   private final Path folder;
   private final CheckedTxnLog log;
   private final Database database;
   private final AtomicReference<Exception> failure = new AtomicReference<>();
+  private final TreeComparison comparison = new TreeComparison();
   private volatile EpochFile epochs;
   private volatile RestartMarker marker;
   private volatile boolean current;
@@ -195,7 +202,18 @@ final class DataDirectory implements AutoCloseable {
         now.proposed(),
         database.getNodeCount(),
         database.history(now.currentEpoch()),
-        current);
+        current,
+        comparison.tree());
+  }
+
+  TreeComparison comparison() {
+    return comparison;
+  }
+
+  /** Stops the server, whose folder is then set aside. */
+  void disown(IOException reason) {
+    foreign = true;
+    fail(reason);
   }
 
   /** From now on the disk is known to hold all that the server has acknowledged. */
@@ -279,6 +297,17 @@ final class DataDirectory implements AutoCloseable {
       synchronized (replacingTree) {
         super.clear();
       }
+      comparison.forget();
+    }
+
+    @Override
+    public DataTree.ProcessTxnResult processTxn(TxnHeader header, Record body, TxnDigest digest) {
+      DataTree.ProcessTxnResult result = super.processTxn(header, body, digest);
+      if (digest != null && digest.getVersion() == DIGEST_VERSION) {
+        comparison.applied(
+            header.getZxid(), digest.getTreeDigest() == getDataTree().getTreeDigest());
+      }
+      return result;
     }
 
     @Override
@@ -302,12 +331,11 @@ final class DataDirectory implements AutoCloseable {
     /** ZooKeeper truncates only logs, and would keep what a snapshot has of the writes in them. */
     private void requireBefore(long zxid, long snapshot) throws IOException {
       if (snapshot > zxid) {
-        foreign = true;
         IOException e =
             new IOException(
                 "a snapshot is at 0x%x, but the leader's history left it at 0x%x"
                     .formatted(snapshot, zxid));
-        fail(e);
+        disown(e);
         throw e;
       }
     }

@@ -32,8 +32,14 @@ record History(List<Mark> marks, long reach) {
    *
    * @param zxid where its own leader committed it, or 0 if that is not known. A mark that may be
    *     part of an uncommitted tail proves nothing against a disk that lacks it.
+   * @param millis the leader's time of day. It can only make servers wait for the operator.
    */
-  record Mark(long id, long zxid) {}
+  record Mark(long id, long zxid, long millis) {}
+
+  /** When it last had a leader, or 0 if that was one of an earlier version. */
+  long lastElected() {
+    return marks.isEmpty() ? 0 : marks.getLast().millis();
+  }
 
   boolean contradicts(History other) {
     return isMissedBy(other) || other.isMissedBy(this);

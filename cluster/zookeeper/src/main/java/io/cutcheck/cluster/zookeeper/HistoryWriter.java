@@ -42,7 +42,7 @@ final class HistoryWriter {
   static void mark(ZooKeeperServer leader) {
     HistoryWriter writer = new HistoryWriter(leader);
     List<Mark> marks = writer.committed(new Stat());
-    marks.add(new Mark(writer.id, 0));
+    marks.add(new Mark(writer.id, 0, System.currentTimeMillis()));
     writer.write(marks.subList(Math.max(0, marks.size() - MARKS_KEPT), marks.size()));
     Thread.ofPlatform().name("zookeeper-history").daemon().start(writer::confirm);
   }
@@ -57,7 +57,7 @@ final class HistoryWriter {
         Stat stat = new Stat();
         List<Mark> marks = committed(stat);
         if (!marks.isEmpty() && marks.getLast().id() == id) {
-          marks.set(marks.size() - 1, new Mark(id, stat.getMzxid()));
+          marks.set(marks.size() - 1, new Mark(id, stat.getMzxid(), marks.getLast().millis()));
           write(marks);
           return;
         }

@@ -9,6 +9,7 @@ package io.cutcheck.cluster.zookeeper;
  * @param proposed the newest ensemble that it has heard of, committed or not
  * @param history null if the disk is damaged, or the server is of an earlier version
  * @param current whether the disk is known to be where the server's last life left it
+ * @param tree how its znodes compare with its leader's; null if that is not known
  */
 record ServerStatus(
     Phase phase,
@@ -18,7 +19,8 @@ record ServerStatus(
     Ensemble proposed,
     int znodes,
     History history,
-    boolean current) {
+    boolean current,
+    TreeComparison.Tree tree) {
 
   /** As the earlier versions have it. */
   ServerStatus(
@@ -28,7 +30,7 @@ record ServerStatus(
       Ensemble committed,
       Ensemble proposed,
       int znodes) {
-    this(phase, position, acceptedEpoch, committed, proposed, znodes, null, false);
+    this(phase, position, acceptedEpoch, committed, proposed, znodes, null, false, null);
   }
 
   enum Phase {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.zookeeper;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
@@ -15,9 +17,9 @@ import java.util.function.Predicate;
  * RecoveryCheck}, to which a disk of another history is a blank one.
  *
  * <p>The cluster's history is the one that has a working quorum. Failing that it is the one on a
- * majority of the disks, unless only another is known to have been in use just now. Failing that it
- * is the only one that is so known. Otherwise the operator must choose. A disk gives way only to a
- * majority, and is kept.
+ * majority of the disks, unless only another is known to have been in use just now or, where none
+ * is, another has had a later election. Failing that it is the only one that is so known. Otherwise
+ * the operator must choose. A disk gives way only to a majority, and is kept.
  */
 final class Survey {
   private final ServerAddress self;
@@ -61,7 +63,10 @@ final class Survey {
     }
     boolean anyCurrent = sides.stream().anyMatch(Side::isCurrent);
     boolean anyMajority = sides.stream().anyMatch(Side::hasMajority);
-    return only(sides, side -> side.isCurrent() == anyCurrent && side.hasMajority() == anyMajority);
+    // After a reboot of all, only the time of day shows that most disks are of a former history.
+    long latest = sides.stream().mapToLong(Side::lastElected).max().orElse(0);
+    return only(sides, side -> side.isCurrent() == anyCurrent && side.hasMajority() == anyMajority)
+        .filter(side -> anyCurrent || side.lastElected() == latest);
   }
 
   private static Optional<Side> only(List<Side> sides, Predicate<Side> test) {
@@ -98,6 +103,25 @@ final class Survey {
             .filter(side -> side.furthest.contradicts(own) && side.ensemble.has(self))
             .filter(side -> side.works() || side.hasMajority())
             .isPresent();
+  }
+
+  /** The furthest position of all that have answered, if their leader is among them. */
+  OptionalLong furthestWithLeader() {
+    return where(disk -> disk.phase() == ServerStatus.Phase.LEADING).isEmpty()
+        ? OptionalLong.empty()
+        : all.values().stream().mapToLong(ServerStatus::position).max();
+  }
+
+  /**
+   * Whether a majority, without this server, works in its epoch with such a tree. Earlier versions
+   * don't tell, and are taken to have their leader's: the odd server must not come to lead.
+   */
+  boolean mostOthersHave(TreeComparison.Tree tree) {
+    return hasQuorumOfOthers(
+        other ->
+            other.serving()
+                && other.acceptedEpoch() == own.acceptedEpoch()
+                && (other.history() == null ? TreeComparison.Tree.SAME : other.tree()) == tree);
   }
 
   /** Whether the others work without this server, and so have all that it has acknowledged. */
@@ -183,9 +207,15 @@ final class Survey {
       return servers.stream().anyMatch(server -> all.get(server).current());
     }
 
+    long lastElected() {
+      return furthest.history() == null ? 0 : furthest.history().lastElected();
+    }
+
     @Override
     public String toString() {
-      return servers + (isCurrent() ? " (in use until now)" : "");
+      String elected =
+          lastElected() == 0 ? "" : " (last election " + Instant.ofEpochMilli(lastElected()) + ")";
+      return servers + (isCurrent() ? " (in use until now)" : elected);
     }
   }
 }

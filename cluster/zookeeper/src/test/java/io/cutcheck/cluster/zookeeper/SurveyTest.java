@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * What each server does, given all disks. A disk is written as a letter for each epoch: the mark of
  * its leader, a capital if that may be uncommitted, or a dot for none. After it come ! if it is
  * known to be current, * if it serves, 1 if it ran alone, @ if it is from other addresses, and ? if
- * its server is of an earlier version. 0 is blank, and - is silent.
+ * its server is of an earlier version. 0 is blank, and - is silent. Later letters were elected
+ * earlier.
  */
 class SurveyTest {
   @ParameterizedTest(name = "{0}: {1}")
@@ -38,6 +39,10 @@ class SurveyTest {
     "nor one from before the fork,  ab a ax,          wait wait wait",
     "the live one of two,           ab! 0 axy,        go go wait",
     "two old against a live one,    a! xy xy,         wait wait wait",
+    "the same after its reboot,     a xy xy,          wait wait wait",
+    "the same from before marks,    a ... ...,        wait wait wait",
+    "a clock alone decides nothing, a xy 0,           wait wait wait",
+    "nor against a live majority,   a xy! xy,         aside go go",
     "ran alone,                     a a x!1,          go go aside",
     "ran alone before marks,        .. .. .!1,        go go aside",
     "ran alone and hears nobody,    - - x!1,          - - wait",
@@ -83,7 +88,7 @@ class SurveyTest {
       char mark = epochs.charAt(epoch - 1);
       if (mark != '.') {
         long zxid = Character.isUpperCase(mark) ? 0 : ((long) epoch << 32) + 1;
-        marks.add(new Mark(Character.toLowerCase(mark), zxid));
+        marks.add(new Mark(Character.toLowerCase(mark), zxid, timeOf(mark)));
       }
     }
     long position = ((long) epochs.length() << 32) + 9;
@@ -101,6 +106,11 @@ class SurveyTest {
         ensemble,
         0,
         word.contains("?") ? null : new History(marks, position),
-        word.contains("!") || word.contains("*"));
+        word.contains("!") || word.contains("*"),
+        null);
+  }
+
+  private static long timeOf(char mark) {
+    return 1000 - Character.toLowerCase(mark);
   }
 }

@@ -1,0 +1,159 @@
+package io.cutcheck.cluster.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.catalog.RunAnnotations;
+import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.cluster.catalog.CallArrival;
+import io.cutcheck.cluster.catalog.CallIntent;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.ZnodeTree;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A batch goes whole or stays whole, wherever the node that deletes it is stopped. */
+class WholeBatchDeletionTest {
+  private static final int RUNS = 4;
+
+  private interface Event {
+    void happen() throws IOException;
+  }
+
+  private final ReentrantLock committing = new ReentrantLock();
+  private LoneStore node;
+  private Catalog catalog;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    node = LoneStore.start(folder);
+    catalog = node.catalog();
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void anotherNodeFinishesItAndNobodyIsShownTheHalfMeanwhile() throws IOException {
+    var coordinator = new AbandonedDeletions(new PinAndDeleteService(catalog, node.store()));
+    for (int commits = 0; commits <= RUNS + 1; commits++) {
+      String batch = fill("batch" + commits);
+      long before = catalog.batchDeletions().requireNone(batch);
+      Event death =
+          () -> {
+            throw new Unavailable("killed");
+          };
+      int made = commits;
+      assertThatThrownBy(() -> delete(batch, made, death)).hasMessageContaining("killed");
+      if (catalog.batches().runs(batch).size() < RUNS) {
+        assertThatThrownBy(() -> catalog.batchDeletions().requireNone(batch))
+            .hasMessageContaining("being deleted");
+        assertThatThrownBy(() -> catalog.batchDeletions().requireNoneSince(batch, before))
+            .hasMessageContaining("being deleted");
+      }
+
+      coordinator.look();
+      coordinator.look();
+
+      assertThat(catalog.batches().runs(batch)).hasSize(commits == 0 ? RUNS : 0);
+      assertThat(catalog.batches().read(batch).isPresent()).isEqualTo(commits == 0);
+      assertThat(catalog.batchDeletions().batches()).isEmpty();
+    }
+  }
+
+  @Test
+  void whatLaterCallsHaveStoredOrPinnedStaysAndNothingElse() throws IOException {
+    String batch = fill("batch");
+    var service = new PinAndDeleteService(catalog, node.store());
+    Event laterCalls =
+        () -> {
+          store("batch-0", batch);
+          store("new", batch);
+          RunEntry run = catalog.runs().read("batch-1");
+          catalog.change(run).put(run.record().with(RunAnnotations.NONE.withPinned(true))).commit();
+        };
+    var once = new AtomicInteger();
+    Event thenDead =
+        () -> {
+          if (once.getAndIncrement() == 0) {
+            laterCalls.happen();
+          }
+          throw new Unavailable("killed");
+        };
+    assertThatThrownBy(() -> delete(batch, 1, thenDead)).hasMessageContaining("killed");
+
+    var coordinator = new AbandonedDeletions(service);
+    coordinator.look();
+    coordinator.look();
+
+    assertThat(catalog.batches().runs(batch)).containsExactly("batch-0", "batch-1", "new");
+    assertThat(catalog.batchDeletions().batches()).isEmpty();
+  }
+
+  /** The event comes before each of the node's transactions but the first so many. */
+  private void delete(String batch, int commits, Event event) throws IOException {
+    var left = new AtomicInteger(commits);
+    ZnodeTree tree = node.coordination().tree();
+    InvocationHandler stopping =
+        (_, method, arguments) -> {
+          committing.lock();
+          try {
+            if ("commit".equals(method.getName()) && left.getAndDecrement() <= 0) {
+              event.happen();
+            }
+            return method.invoke(tree, arguments);
+          } finally {
+            committing.unlock();
+          }
+        };
+    var own =
+        new Catalog(
+            (ZnodeTree)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {ZnodeTree.class}, stopping),
+            Clock.SYSTEM);
+    CallArrival call = arrival();
+    own.marks()
+        .guarded(
+            call,
+            CallIntent.deleteBatch(batch),
+            () -> new PinAndDeleteService(own, node.store()).deleteBatch(batch, call));
+  }
+
+  private String fill(String batch) throws IOException {
+    for (int i = 0; i < RUNS; i++) {
+      store(batch + "-" + i, batch);
+    }
+    return batch;
+  }
+
+  private void store(String name, String batch) throws IOException {
+    RunEntry run = catalog.runs().read(name);
+    var record =
+        new RunRecord(Sha256.of(new byte[1]), List.of(), List.of(batch), 1, 1, 1, true, "", 0, 1);
+    CallIntent upload = CallIntent.upload(name, batch);
+    assertThat(catalog.marks().guarded(arrival(), upload, catalog.change(run).put(record)::commit))
+        .isTrue();
+  }
+
+  private CallArrival arrival() throws Unavailable {
+    catalog.catchUp();
+    return catalog.marks().arrival(catalog.marks().arrival(0).latest());
+  }
+}

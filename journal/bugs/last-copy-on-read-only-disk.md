@@ -1,0 +1,22 @@
+# A last copy on a read-only disk could not be had
+
+## How it showed
+
+By reading [vanished-folder-stays-ready](vanished-folder-stays-ready.md). A node that can't write leaves the cluster, and files were fetched only from members.
+
+## Cause
+
+That fix.
+
+## Fix
+
+If no member has a file, it is fetched from a replica that has left and still answers a knock (`Peers.leftButAnswering`). The file is checked by its hash, and that node counts as no copy.
+Only nodes that saw it as a member know its address.
+
+## Test
+
+`UnreadableCopiesTest.theLastCopyIsFetchedFromANodeThatHasLeftForItsDisk`.
+
+## Cost
+
+Where no member has a file, the 503 can come a second later for each replica that is frozen or cut off.
