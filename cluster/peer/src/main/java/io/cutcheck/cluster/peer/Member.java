@@ -49,7 +49,7 @@ public record Member(
     return nodes.stream().noneMatch(node -> node.kernel.isEmpty());
   }
 
-  private String hostName() {
+  public String hostName() {
     String authority = url.getAuthority().toLowerCase(Locale.ROOT);
     int colon = authority.lastIndexOf(':');
     String host = colon > authority.lastIndexOf(']') ? authority.substring(0, colon) : authority;

@@ -96,7 +96,7 @@ final class AbsentHolders {
       if (terms.isOfAnOlderVersion(node) && !peers.draining().contains(node.id())) {
         catalog
             .roster()
-            .update(all -> all.enrolling(node.id(), node.url().toString(), node.machine()));
+            .update(all -> all.enrolling(node.id(), node.url().toString(), node.hostName()));
       }
     }
   }

@@ -238,7 +238,7 @@ final class RosterCopy {
             all ->
                 (draining && all.nodes().containsKey(self.id())
                         ? all
-                        : all.enrolling(self.id(), self.url().toString(), self.machine()))
+                        : all.enrolling(self.id(), self.url().toString(), self.hostName()))
                     .usedIf(disk.runCount() > 0));
   }
 
