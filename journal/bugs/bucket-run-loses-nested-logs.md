@@ -20,3 +20,7 @@ followed, each folder once, but not those that lead to the run's folder or above
 ## Cost
 
 A run's subfolders are listed, however many other files they have; that was not timed. A run with a link to a folder of other logs is now `malformed`.
+
+## Review
+
+Tried with a service that leaves a log out of a listing, or sends other bytes: [source-bucket-is-believed](source-bucket-is-believed.md), fixed.

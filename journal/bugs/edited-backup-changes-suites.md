@@ -19,3 +19,7 @@ The same.
 ## Cost
 
 The same.
+
+## Review
+
+See [edited-backup-destroys-runs](edited-backup-destroys-runs.md).

@@ -24,3 +24,6 @@ What only a true backup has of those kinds must be redone by hand, and the comma
 ## Review
 
 Each field of a backup was followed through `BackupFilter` and `restoreSome`, by reading only. None was found that removes a run, a pin or a verdict.
+
+Then each value of a backup was edited in turn, in simulation (`noSingleEditTakesAnythingAway`). No run, pin, suite or verdict changed, but two things were mended. With forged `ids`, a warning took the place of a
+rejection, so that its batch passed (`itTurnsNoRejectionIntoAWarning`): a backup now only adds rejections of new names, without ids. And a missing or impossible value gave 500 or 503: it gives 422, before anything is restored.

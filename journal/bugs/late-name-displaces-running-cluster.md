@@ -19,4 +19,8 @@ another's claim, heartbeat or runs is not unused. Older versions still read and 
 
 ## Cost
 
-New: `owners/`, listed when a node binds or `catalog` names another. A node that has slept through its displacement believes a late put of its own name until the owner's next heartbeat.
+New: `owners/`, listed when a node binds or `catalog` names another.
+
+## Review
+
+In simulation, a displaced owner acknowledged an upload after a late put of its own name (`aDisplacedOwnerDoesNotBelieveALatePutOfItsOwnName`). It now lists `owners/` before each acknowledgement and deletion, which was not timed.

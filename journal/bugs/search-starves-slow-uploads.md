@@ -18,4 +18,8 @@ For a run that exists, the bucket's collector raises the version of that run's o
 
 ## Cost
 
-None. A slow repeated upload of the searched run itself can still be starved, and spare copies stay as long as their run.
+None. Spare copies stay as long as their run.
+
+## Review
+
+In simulation, the clean-up of a run starved a slow repeated upload of that very run (`norDoesItStarveASlowRepeatOrPinOfThatVeryRun`). A repeat or a pin now moves the logs once, however many attempts it takes.

@@ -24,3 +24,7 @@ One more listing in a rebuild for each run that stays absent; not measured.
 ## Review
 
 By reading only: no single wrong listing was found that deletes a file or hides a run from a rebuild. Two well-formed ones in a row that leave out the same manifest still can.
+
+Old, empty and slow answers were then put into the simulated histories (`StoreSimulationTest.aMisleadingBucketCostsOnlyTimeEvenInARebuild`), and one rebuild ended without a run. A rebuild now believes no single listing, and fails if a last look
+finds a manifest that it has left out. A restored catalog [deletes nothing](copied-catalog-empties-bucket.md), whatever is listed. Both have cases in `WrongBucketTest`. That doubles a rebuild's listings; not measured.
+A store that leaves an object out of every listing can't be told from one that has lost it.

@@ -81,7 +81,25 @@ public final class BackupFilter {
         withhold("a change to the issue " + issue.getKey(), "make it again");
       }
     }
-    return new SharedRecords(believed(saved.suites()), saved.rejected(), bindings, null, started);
+    var rejected = new TreeMap<String, List<BatchTable.Rejected>>();
+    for (var batch : saved.rejected().entrySet()) {
+      rejected.put(batch.getKey(), believed(batch.getKey(), batch.getValue()));
+    }
+    return new SharedRecords(believed(saved.suites()), rejected, bindings, null, started);
+  }
+
+  /** Only new names, and without ids, by which one could replace another or have it cleared. */
+  private List<BatchTable.Rejected> believed(String batch, List<BatchTable.Rejected> saved)
+      throws Unavailable {
+    Set<Long> cleared = catalog.tombstones().clearedRejections(batch);
+    Set<String> known =
+        catalog.batches().entries(batch).stream()
+            .map(BatchTable.Rejected::run)
+            .collect(Collectors.toSet());
+    return saved.stream()
+        .filter(upload -> !upload.isAmong(cleared) && !known.contains(upload.run()))
+        .map(upload -> new BatchTable.Rejected(upload.run(), upload.problem(), upload.clock()))
+        .toList();
   }
 
   /** What only the backup has and was not believed, with the way to get it back. */

@@ -2,6 +2,13 @@ package io.cutcheck.cluster.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Map;
+import java.util.function.Predicate;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.catalog.BatchTable;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.cutcheck.cluster.catalog.BackupFilter;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
@@ -70,12 +77,16 @@ public final class CatalogBackup {
     try (Stream<Line> lines = lines(file)) {
       for (var each = lines.iterator(); each.hasNext(); count++) {
         last = each.next();
+        if (last.manifest() != null && !isWhole(last.manifest())
+            || last.shared() != null && !isWhole(last.shared())) {
+          throw new Damaged("line " + (count + 1) + " lacks a value, or has an impossible one");
+        }
         first = count == 0 ? last : first;
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    if (first == null || !FORMAT.equals(first.format())) {
+    if (first == null || !FORMAT.equals(first.format()) || first.shared() == null) {
       throw new Damaged("it does not begin with \"" + FORMAT + "\"");
     }
     if (!Objects.equals(last.runs(), count - 2)) {
@@ -97,6 +108,45 @@ public final class CatalogBackup {
     return lines(file).map(Line::manifest).filter(Objects::nonNull);
   }
 
+  private static boolean isWhole(RunManifest manifest) {
+    return manifest.record() != null
+        && manifest.record().trace() != null
+        && manifest.record().batches().stream().allMatch(NameRule::isValid)
+        && manifest.deletedBefore() != null
+        && allOf(manifest.suites(), _ -> true)
+        && allOf(manifest.checks(), check -> check.statuses() != null);
+  }
+
+  private static boolean isWhole(SharedRecords shared) {
+    return allOf(shared.suites(), _ -> true)
+        && allOf(shared.bindings(), _ -> true)
+        && allOf(shared.issues(), _ -> true)
+        && allOf(shared.started(), CatalogBackup::isTime)
+        && allOf(shared.rejected(), uploads -> uploads.stream().allMatch(CatalogBackup::isWhole))
+        && Stream.concat(shared.rejected().keySet().stream(), shared.started().keySet().stream())
+            .allMatch(NameRule::isValid);
+  }
+
+  private static boolean isWhole(BatchTable.Rejected upload) {
+    return upload != null
+        && upload.problem() != null
+        && upload.run() != null
+        && upload.run().matches("(?!\\.\\.?$)[!-.0-~]+");
+  }
+
+  private static boolean isTime(String text) {
+    try {
+      Instant.parse(text);
+      return true;
+    } catch (DateTimeParseException no) {
+      return false;
+    }
+  }
+
+  private static <T> boolean allOf(Map<String, T> values, Predicate<T> sound) {
+    return values != null && values.values().stream().allMatch(v -> v != null && sound.test(v));
+  }
+
   private static Stream<Line> lines(Path file) throws IOException {
     return Files.lines(file, ISO_8859_1)
         .map(
@@ -104,6 +154,9 @@ public final class CatalogBackup {
               try {
                 return RecordCodec.decode((text + "\n").getBytes(ISO_8859_1), Line.class)
                     .orElseThrow(() -> new Damaged("a line fails its checksum"));
+              } catch (JsonProcessingException e) {
+                throw new UncheckedIOException(
+                    new Damaged("a line is no record: %.200s".formatted(e.getOriginalMessage())));
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }

@@ -3,6 +3,19 @@ package io.cutcheck.cluster.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.ArrayList;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.catalog.BatchTable;
+import io.cutcheck.cluster.catalog.CatalogJson;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
@@ -122,6 +135,106 @@ class EditedBackupTest {
           assertThat(report.problems()).isEmpty();
           assertThat(history.catalog().suites().names()).containsExactly("unused", "unused@v2");
         });
+  }
+
+  /** The later of two entries under one name counts, and a warning fails no batch. */
+  @Test
+  void itTurnsNoRejectionIntoAWarning() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          BatchTable batches = history.catalog().batches();
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), 0, List.of(7L));
+          batches.rejectAndCopy("night", rejected);
+
+          restoreEdited(
+              history,
+              "shared",
+              shared -> {
+                var entry = (ObjectNode) shared.at("/rejected/night/0");
+                entry.withArrayProperty("ids").insert(0, 8);
+                entry.putObject("problem").putArray("warnings").add("harmless");
+              });
+
+          assertThat(history.catalog().batches().rejected("night", List.of("run"))).hasSize(1);
+        });
+  }
+
+  /** Each value of a backup in turn gets one that an attacker might choose. */
+  @ParameterizedTest
+  @EnumSource
+  void noSingleEditTakesAnythingAway(Medium medium) {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, medium, 3, Histories.FORTNIGHT)) {
+            var history = new Histories(cluster, stores);
+            RunClient run = history.upload("run");
+            run.publish();
+            run.uploadAgainTo("other");
+            run.tag(Map.of("build", "1"));
+            run.pin(true);
+            var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), 0);
+            history.catalog().batches().rejectAndCopy("night", rejected);
+            history.sleep(5);
+            RunRecord before = run.entry().record();
+            SharedRecords shared = history.catalog().archive().sharedRecords();
+            Map<String, JsonNode> parts =
+                Map.of(
+                    "manifest",
+                    CatalogJson.MAPPER.valueToTree(history.catalog().archive().manifest("run").orElseThrow()),
+                    "shared",
+                    CatalogJson.MAPPER.valueToTree(shared));
+            for (String key : List.of("manifest", "shared")) {
+              for (ObjectNode edited : editsOf(parts.get(key))) {
+                try {
+                  restoreEdited(history, key, part -> part.removeAll().setAll(edited));
+                } catch (CatalogBackup.Damaged _) {
+                  continue;
+                }
+                SharedRecords now = history.catalog().archive().sharedRecords();
+                assertThat(run.entry().record()).as("after %s", edited).isEqualTo(before);
+                assertThat(now.suites()).as("after %s", edited).isEqualTo(shared.suites());
+                assertThat(now.started()).as("after %s", edited).isEqualTo(shared.started());
+                assertThat(now.rejected().get("night")).as("after %s", edited).containsAll(shared.rejected().get("night"));
+                run.assertReadable();
+              }
+            }
+          }
+        });
+  }
+
+  private static List<ObjectNode> editsOf(JsonNode part) {
+    var edits = new ArrayList<ObjectNode>();
+    addEdits(part, JsonPointer.empty(), edits);
+    return edits;
+  }
+
+  private static void addEdits(JsonNode part, JsonPointer at, List<ObjectNode> edits) {
+    JsonNode value = part.at(at);
+    value.fieldNames().forEachRemaining(name -> addEdits(part, at.appendProperty(name), edits));
+    for (int i = 0; value.isArray() && i < value.size(); i++) {
+      addEdits(part, at.appendIndex(i), edits);
+    }
+    List<JsonNode> others =
+        switch (value.getNodeType()) {
+          case BOOLEAN -> List.of(BooleanNode.valueOf(!value.asBoolean()));
+          case NUMBER -> List.of(IntNode.valueOf(0), IntNode.valueOf(1_000_000));
+          case STRING -> List.of(TextNode.valueOf("1960-01-01T00:00:00Z"), TextNode.valueOf("x"));
+          case ARRAY -> List.of(JsonNodeFactory.instance.arrayNode());
+          default -> List.of(JsonNodeFactory.instance.objectNode());
+        };
+    for (JsonNode other : at.matches() ? List.<JsonNode>of() : others) {
+      ObjectNode edited = part.deepCopy();
+      if (edited.at(at.head()) instanceof ArrayNode array) {
+        array.set(at.last().getMatchingIndex(), other);
+      } else {
+        ((ObjectNode) edited.at(at.head())).set(at.last().getMatchingProperty(), other);
+      }
+      edits.add(edited);
+    }
   }
 
   private RebuildReport restoreEdited(Histories history, String key, Consumer<ObjectNode> edit)

@@ -3,6 +3,8 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.Catalog;
+import java.io.ByteArrayInputStream;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
@@ -300,6 +302,72 @@ class WrongBucketTest {
                   });
           assertThat(new RunClient(history.cluster(), history.stores(), "BB").tryUpload()).isTrue();
           assertThat(puts).hasValue(1);
+        });
+  }
+
+  @Test
+  void norDoesItStarveASlowRepeatOrPinOfThatVeryRun() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          RunEntry searched = run.entry();
+          history.sleep(5);
+          var puts = new AtomicInteger();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if (verb.equals("PUT")
+                        && key.matches("runs/run/[0-9a-f]{64}.*")
+                        && puts.incrementAndGet() < 10) {
+                      history.stores().of(history.stores().anyNode()).collectGarbage(searched);
+                      history.sleep(7);
+                    }
+                  });
+          RunStore store = history.stores().of(history.cluster().node("n0"));
+          Catalog catalog = history.catalog();
+          byte[] logs = store.bytes(searched, searched.record().trace());
+
+          RunEntry entry;
+          try (HashedFile tar = store.scratch().spool(new ByteArrayInputStream(logs), 100)) {
+            do {
+              entry = run.entry();
+            } while (!catalog.change(entry).put(store.confirmTrace(entry, tar)).commit());
+          }
+          do {
+            entry = run.entry();
+          } while (!catalog.change(entry).put(store.preparePin(entry, true)).commit());
+
+          assertThat(puts).hasValue(2);
+        });
+  }
+
+  @Test
+  void aDisplacedOwnerDoesNotBelieveALatePutOfItsOwnName() {
+    play(
+        history -> {
+          history.upload("first");
+          byte[] ownName = RecordCodec.encode(history.catalog().id());
+          // Its heartbeats hang, so it does not notice that it is displaced.
+          String heartbeat = "heartbeats/" + history.catalog().id();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if (verb.equals("PUT") && key.equals(heartbeat)) {
+                      history.sleep(600);
+                    }
+                  });
+          SimulatedCluster other = history.cluster().another();
+          try (var heir = new SimulatedStores(other, history.bucket(), 1, Histories.FORTNIGHT)) {
+            history.sleep(5);
+            assertThat(heir.rebuild().problems()).isEmpty();
+            other.node("n0").pause();
+            history.bucket().seenBy(history.cluster().node("n0")).put("catalog", ownName);
+
+            assertThat(new RunClient(history.cluster(), history.stores(), "later").tryUpload())
+                .isFalse();
+          }
         });
   }
 

@@ -175,7 +175,7 @@ final class BucketOwnership {
   /** Asks the bucket. Call it after writing what is to be acknowledged, and before deleting. */
   void require() throws IOException {
     String id = readCatalogId();
-    if (!proof.isGiven() || !hasMark() || !readOwner(id).equals(id)) {
+    if (!proof.isGiven() || !hasMark() || !readOwner(id, true).equals(id)) {
       owned = false;
       throw new Unavailable(location + " belongs to another catalog than this cluster's");
     }
@@ -357,7 +357,7 @@ final class BucketOwnership {
   private void beatInTurn() throws IOException {
     if (catalogId instanceof String id && (isInTurn() || unreachable)) {
       try {
-        if (withoutRebuilding(readOwner(id)).equals(id)) {
+        if (withoutRebuilding(readOwner(id, false)).equals(id)) {
           beat(id);
         }
         unreachable = false;
@@ -383,10 +383,14 @@ final class BucketOwnership {
     beat(id);
   }
 
-  /** An empty text if there is none. Only {@link #bind} makes the bucket this node's again. */
-  private String readOwner(String id) throws IOException {
+  /**
+   * An empty text if there is none. Only {@link #bind} makes the bucket this node's again.
+   *
+   * @param surely whether to doubt this catalog's own name, which a late put may have brought back
+   */
+  private String readOwner(String id, boolean surely) throws IOException {
     Optional<String> written = name.written();
-    if (written.equals(Optional.of(id))) {
+    if (!surely && written.equals(Optional.of(id))) {
       return id;
     }
     String owner = name.resolve(written, id).orElse("");

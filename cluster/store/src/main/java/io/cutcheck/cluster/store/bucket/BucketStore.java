@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store.bucket;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -37,6 +39,16 @@ public final class BucketStore implements RunStore {
   /** A run's jobs go to the same few nodes while they live, whose caches then have its trace. */
   private static final int PREFERRED_NODES = 3;
 
+  private static final int MOST_REMEMBERED = 10_000;
+
+  /**
+   * Logs that were confirmed for one upload, or with no upload for a pin. No clean-up takes them
+   * while their run lasts, so an attempt that has lost a race need not move them again. It would
+   * lose the next race too, if that takes longer than a search needs for a checkpoint.
+   */
+  private record Confirmed(long session, String run, long nonce, Path upload) {}
+
+  private final Set<Confirmed> confirmed = ConcurrentHashMap.newKeySet();
   private final Catalog catalog;
   private final Peers peers;
   private final ClusterTerms terms;
@@ -102,11 +114,15 @@ public final class BucketStore implements RunStore {
   @Override
   public RunRecord confirmTrace(RunEntry run, HashedFile uploaded) throws IOException {
     Blob trace = run.record().trace();
-    if (trace.equals(uploaded.blob())) {
-      // A copy that is there now may be one whose deletion, by a lost catalog, is still on its way.
-      storeTrace(run.name(), uploaded, Optional.empty());
-    } else {
-      reader.download(run.name(), trace).orElseThrow(() -> noSoundCopy(run)).close();
+    var call = new Confirmed(catalog.session(), run.name(), run.record().nonce(), uploaded.file());
+    if (!confirmed.contains(call)) {
+      if (trace.equals(uploaded.blob())) {
+        // A copy that is there may be one whose deletion, by a lost catalog, is still on its way.
+        storeTrace(run.name(), uploaded, Optional.empty());
+      } else {
+        reader.download(run.name(), trace).orElseThrow(() -> noSoundCopy(run)).close();
+      }
+      remember(call);
     }
     return knowledgeOf(run).acknowledgeable(run.record(), layout.tasks().random());
   }
@@ -114,12 +130,15 @@ public final class BucketStore implements RunStore {
   @Override
   public RunRecord preparePin(RunEntry run, boolean pinned) throws IOException {
     StoredKnowledge known = knowledgeOf(run);
+    var call = new Confirmed(catalog.session(), run.name(), run.record().nonce(), null);
     if (pinned
+        && !confirmed.contains(call)
         && (!run.record().annotations().pinned() || known.deleted() || known.mayExceedCatalog())) {
       // As for a repeated upload. An expiry leaves no note, so nothing tells that it is needless.
       try (HashedFile copy = localCopy(run, run.record().trace())) {
         storeTrace(run.name(), copy, Optional.empty());
       }
+      remember(call);
     }
     return known.withPin(run.record(), pinned, layout.tasks().random());
   }
@@ -239,6 +258,13 @@ public final class BucketStore implements RunStore {
   @Override
   public RebuildSource rebuildSource() {
     return maintenance.rebuildSource();
+  }
+
+  private void remember(Confirmed call) {
+    if (confirmed.size() >= MOST_REMEMBERED) {
+      confirmed.clear();
+    }
+    confirmed.add(call);
   }
 
   private HashedFile localCopy(RunEntry run, Blob file) throws IOException {
