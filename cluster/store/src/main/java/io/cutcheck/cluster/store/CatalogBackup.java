@@ -2,25 +2,25 @@ package io.cutcheck.cluster.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.util.Map;
-import java.util.function.Predicate;
-import io.cutcheck.cluster.common.NameRule;
-import io.cutcheck.cluster.catalog.BatchTable;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.cutcheck.cluster.catalog.BackupFilter;
+import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 

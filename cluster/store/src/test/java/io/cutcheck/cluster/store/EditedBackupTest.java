@@ -3,27 +3,27 @@ package io.cutcheck.cluster.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.IntNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.util.List;
-import java.util.Map;
-import java.util.ArrayList;
-import io.cutcheck.cluster.simulation.SimulatedCluster;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.CatalogJson;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -184,7 +184,8 @@ class EditedBackupTest {
             Map<String, JsonNode> parts =
                 Map.of(
                     "manifest",
-                    CatalogJson.MAPPER.valueToTree(history.catalog().archive().manifest("run").orElseThrow()),
+                    CatalogJson.MAPPER.valueToTree(
+                        history.catalog().archive().manifest("run").orElseThrow()),
                     "shared",
                     CatalogJson.MAPPER.valueToTree(shared));
             for (String key : List.of("manifest", "shared")) {
@@ -198,7 +199,9 @@ class EditedBackupTest {
                 assertThat(run.entry().record()).as("after %s", edited).isEqualTo(before);
                 assertThat(now.suites()).as("after %s", edited).isEqualTo(shared.suites());
                 assertThat(now.started()).as("after %s", edited).isEqualTo(shared.started());
-                assertThat(now.rejected().get("night")).as("after %s", edited).containsAll(shared.rejected().get("night"));
+                assertThat(now.rejected().get("night"))
+                    .as("after %s", edited)
+                    .containsAll(shared.rejected().get("night"));
                 run.assertReadable();
               }
             }
