@@ -10,7 +10,7 @@ The plug-in looked for the run among the test's arguments alone.
 
 ## Fix
 
-The fixture puts the run on the test's node.
+The plug-in asks the test's request for all the fixtures that it has used.
 
 ## Test
 
@@ -19,3 +19,8 @@ The fixture puts the run on the test's node.
 ## Cost
 
 None.
+
+## Review
+
+Fifteen tests with two lease holders got their run or their marker in other ways: through another fixture or a thread, from two base classes, a nested class, a parameter, `add_marker` or `unittest`.
+One passed: a fixture of the user's own had replaced `run_log`, and was requested late. That is mended (`test_so_is_one_from_a_fixture_that_replaces_ours`, which failed first).

@@ -19,7 +19,7 @@ They stay, as a first upload's do, until the run is deleted. A run's own report 
 
 ## Test
 
-`BatchGateTest.aBatchKeepsTheWarningsOfARepeatedUpload` and `aStrictGateOnNewFailuresHeedsTheWarningsOfTheWholeBatch`; `SharedRecordsAfterLossTest.soDoARejectionAndWarningsThatFollowManyMendedOnes`.
+`BatchGateTest.aBatchKeepsTheWarningsOfARepeatedUpload`, `aStrictGateOnNewFailuresHeedsTheWarningsOfTheWholeBatch` and `andThoseOfAKnownFailure`; `SharedRecordsAfterLossTest.soDoARejectionAndWarningsThatFollowManyMendedOnes`.
 
 ## Cost
 

@@ -26,11 +26,9 @@ def pytest_configure(config):
 
 
 @pytest.fixture
-def run_log(request, tmp_path_factory):
+def run_log(tmp_path_factory):
     """A RunLog in a new folder, which is checked if the test has a `cutcheck` marker."""
     with RunLog(tmp_path_factory.mktemp("cutcheck") / "run") as run:
-        # A fixture that is requested while the test runs is not among its arguments.
-        request.node._cutcheck_run = run
         yield run
 
 
@@ -38,7 +36,10 @@ def run_log(request, tmp_path_factory):
 def pytest_runtest_call(item):
     """Runs after the test function, if that passed, so a bad verdict is the test's own failure."""
     markers = list(item.iter_markers("cutcheck"))
-    run = getattr(item, "funcargs", {}).get("run_log") or getattr(item, "_cutcheck_run", None)
+    # A fixture that is requested while the test runs is not among its arguments, and may replace ours.
+    request = item._request if isinstance(item, pytest.Function) else None
+    has_run = request and "run_log" in request.fixturenames
+    run = request.getfixturevalue("run_log") if markers and has_run else None
     if run is None:
         if any(marker.name == "cutcheck" for marker in item.own_markers):
             pytest.fail("a test with the cutcheck marker needs the run_log fixture", pytrace=False)

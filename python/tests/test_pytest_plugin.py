@@ -60,3 +60,24 @@ def test_a_run_that_is_requested_while_the_test_runs_is_checked(pytester):
         """
     )
     pytester.runpytest().assert_outcomes(passed=1, failed=1)
+
+
+def test_so_is_one_from_a_fixture_that_replaces_ours(pytester):
+    pytester.makepyfile(
+        """
+        import pytest
+        from cutcheck import RunLog
+
+        pytestmark = pytest.mark.cutcheck('possibly proc("a").broken')
+
+        @pytest.fixture
+        def run_log(tmp_path):
+            return RunLog(tmp_path / "run")
+
+        def test_late_request(request):
+            request.getfixturevalue("run_log").process("a").set(broken=True)
+        """
+    )
+    result = pytester.runpytest()
+    result.assert_outcomes(failed=1)
+    result.stdout.fnmatch_lines(["*witness*"])

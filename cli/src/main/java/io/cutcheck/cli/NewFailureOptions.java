@@ -55,8 +55,9 @@ final class NewFailureOptions {
     exit.excuseFailures();
     exit.add(digest.path("runs").asInt() > 0 ? ExitCode.OK : ExitCode.INVALID);
     exit.add(digest.path("running").asInt() > 0 ? ExitCode.INCOMPLETE : ExitCode.OK);
+    exit.add(strict && cluster.hasWarnings(batch, suite) ? ExitCode.INVALID : ExitCode.OK);
     for (JsonNode notice : digest.path("notices")) {
-      exit.add(codeOf(notice, strict));
+      exit.add(codeOf(notice));
     }
     int found = 0;
     for (JsonNode row : digest.path("queries")) {
@@ -66,7 +67,7 @@ final class NewFailureOptions {
             TextFormat.printable("cutcheck: " + row.path("name").asText() + " held in no run"));
       }
       for (JsonNode group : row.path("groups")) {
-        exit.add(codeOf(group, strict));
+        exit.add(codeOf(group));
       }
     }
     for (JsonNode issue : digest.path("issues")) {
@@ -84,12 +85,12 @@ final class NewFailureOptions {
   }
 
   /** A run without a verdict may hide a new failure, so it never passes. */
-  private static ExitCode codeOf(JsonNode group, boolean strict) {
+  private static ExitCode codeOf(JsonNode group) {
     return switch (group.path("kind").asText()) {
       case "failed" -> group.path("key").asText().isEmpty() ? ExitCode.INCOMPLETE : ExitCode.OK;
       case "error" -> ExitCode.FAILED;
       case "rejected", "invalid" -> ExitCode.INVALID;
-      case "warned" -> strict ? ExitCode.INVALID : ExitCode.OK;
+      case "warned" -> ExitCode.OK;
       default -> ExitCode.INCOMPLETE;
     };
   }

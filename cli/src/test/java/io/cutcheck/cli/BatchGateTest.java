@@ -270,6 +270,28 @@ class BatchGateTest {
   }
 
   @Test
+  void andThoseOfAKnownFailure() throws IOException {
+    Path suite =
+        Files.writeString(
+            folder.resolve("slip.toml"),
+            "[q]\nquery = 'possibly any(p.x or p.zone == \"a\" for p in procs)'");
+    List<Path> runs = List.of(run("slip-a"), run("slip-b"), run("slip-c"));
+    for (Path run : runs) {
+      // Only the last ever has that zone, and so earns no warning.
+      Files.writeString(
+          run.resolve("a.jsonl"),
+          "{\"init\":{\"x\":true,\"zone\":\"b\"}}\n{\"set\":{\"zone\":\"%s\"}}\n{\"end\":1}"
+              .formatted(run == runs.getLast() ? "a" : "c"));
+    }
+    submit(suite, "slip-1", runs.get(0));
+    assertThat(submit(suite, "slip-2", runs.get(2), GATE, "--strict").exit()).isZero();
+    submit(suite, "slip-2", runs.get(1));
+
+    assertThat(submit(suite, "slip-2", runs.get(2), GATE).exit()).isZero();
+    assertThat(submit(suite, "slip-2", runs.get(2), GATE, "--strict").exit()).isEqualTo(2);
+  }
+
+  @Test
   void aBatchHearsOfLogsThatCouldNotEvenBePacked() throws IOException {
     Path suite = suite("unpacked", "x");
     submit(suite, "unpacked-1", run("unpacked-a"));

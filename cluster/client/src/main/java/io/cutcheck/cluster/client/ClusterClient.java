@@ -201,6 +201,13 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
+  /** Whether any run of the batch has a warning, or any of their verdicts. */
+  public boolean hasWarnings(String batch, String suite) throws IOException, InterruptedException {
+    JsonNode summary = get(batchPath(batch, suite) + "?limit=1");
+    return !summary.path("warned").isEmpty()
+        || summary.path("queries").valueStream().anyMatch(it -> it.path("warnings").asInt() > 0);
+  }
+
   /** What failed in the batch, as Markdown. {@code since} is as for {@link #groupedDigest}. */
   public String digest(String batch, String suite, String since)
       throws IOException, InterruptedException {
