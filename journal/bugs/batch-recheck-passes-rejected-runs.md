@@ -38,11 +38,12 @@ A rejection just before the loss of the catalog was missing after the rebuild, w
 On a live cluster of one new node and two of 54240ace, the old nodes showed such an entry, their `digest --fail-on-new` exited 2, and they deleted it with its batch.
 An empty folder and a linked subfolder failed the later gate, as they should.
 
-A second review found three more ways to pass, and mended them:
+A second review found four more ways to pass, and mended them:
 
 - Logs that `submit` could not pack, as when one grows meanwhile, never reached the cluster, so a later gate passed. `submit` now sends a body that is no tar in their place, which any node rejects
   (`BatchGateTest.aBatchHearsOfLogsThatCouldNotEvenBePacked`).
+- Nor did the batch hear of logs that a node may not fetch from a bucket, or does not find there (`BatchGateTest.andOfLogsThatCouldNotBeFetched`).
 - Ten mended rejections kept the next from being copied before its answer (`SharedRecordsAfterLossTest.soDoARejectionAndWarningsThatFollowManyMendedOnes`). From its eleventh entry on, each rejection now lists the batch; that was not timed.
 - By reading, a rejection after 25,000 others was dropped, though those could all be mended. It now leaves `further+uploads`, which nothing mends.
 
-A call that is refused before its logs are read (400, 403, 404), or that never gets an answer, leaves nothing in the batch. Only its sender knows of it.
+A call that is refused for its form, its token or its suite, or that never gets an answer, leaves nothing in the batch. Only its sender knows of it.

@@ -24,3 +24,4 @@ A run's subfolders are listed, however many other files they have; that was not 
 ## Review
 
 Tried with a service that leaves a log out of a listing, or sends other bytes: [source-bucket-is-believed](source-bucket-is-believed.md), fixed.
+A log three folders down, under `.z/`, `../`, `./` and `//`, and a nested `b.jsonl.tmp`, were each rejected, checked or warned of. None passed `--strict`.

@@ -21,3 +21,8 @@ warning also survives packing, and `submit` gives it too.
 ## Cost
 
 A link to a folder that has logs now rejects the run, and an unreadable folder such as `lost+found` fails `--strict`.
+
+## Review
+
+Without the right to read everything, `check --strict` met a folder that can only be listed, one that can only be entered, a closed folder further down, a link into a closed folder, a link to a folder
+that is named like a log, and a closed log. It passed none.

@@ -26,3 +26,9 @@ By hand: nights stored by 1.0 and by 54240ace gave the right suites, issues and 
 `GET /v1/batches/{batch}` lists each run's checks, 20 runs a request. A digest does so for each earlier batch that has not bound the suite for all its runs.
 For 5,000 runs on one node and a busy machine, the medians of nine calls went from 60 to 91 ms and from 63 to 83 ms. No larger batch was timed.
 `digest --fail-on-new` now always exits at least 3 if some suite was asked of only a part of the batch.
+
+## Review
+
+On three real nodes, over 50 random histories of three nights had shared runs, three versions or drafts, rejected and repeated uploads, and checks asked by upload, of a batch and of one run. Each version's digest was judged
+through any node, between the calls and after them, and compared with a model. None passed with a rejected or unchecked run, an unheeded warning or a first failure, and no failure was missing from the issues.
+Fifteen of those histories ran beside a node of 54240ace, and were judged again after a rebuild: of their 912 gates, 180 passed, and 7 failed where the model would have let them pass. Batches had at most four runs.

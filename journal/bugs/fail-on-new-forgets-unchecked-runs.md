@@ -20,3 +20,8 @@ nothing else. An empty tally gives 2.
 ## Cost
 
 None.
+
+## Review
+
+Beside a known failure, `submit --fail-on-new` was given two folders of one name, a log that grew while it was packed, a file that is no tar, an empty folder, a run that makes the query invalid, and a bucket that is not allowed.
+It exited 2 or 4 each time, with an error in the JUnit file. A later gate on the batch [passed after two of them](batch-recheck-passes-rejected-runs.md#review), which is mended.

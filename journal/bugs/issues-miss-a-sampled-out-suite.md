@@ -19,3 +19,7 @@ The same.
 ## Cost
 
 The same.
+
+## Review
+
+It was part of [the random histories](digest-omits-a-suite.md#review), which read digests and issues between their calls. Nothing broke.

@@ -19,3 +19,7 @@ It takes the binomial tail for the number that are covered. And [a first failure
 ## Cost
 
 See [the false alarms](first-failure-hidden-as-variant.md#cost).
+
+## Review
+
+A first failure could still be hidden in a stored issue that has its fingerprint, which is [mended](issues-count-one-version-a-night.md). The binomial tail was not attacked.

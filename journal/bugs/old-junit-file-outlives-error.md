@@ -10,7 +10,7 @@ Both files were opened only once the suite was read and the runs were found.
 
 ## Fix
 
-The command first writes a JUnit file with one error, and empties an old page. A command line that is refused does so too, if it was read as far as that option.
+The command first writes a JUnit file with one error, and empties an old page. It does so before its command line is parsed. A launcher that can't build or start Java empties both files.
 
 ## Test
 
@@ -19,3 +19,7 @@ The command first writes a JUnit file with one error, and empties an old page. A
 ## Cost
 
 None.
+
+## Review
+
+The old pass stayed after a bad option that came before `--junit`, an argument that is not UTF-8, and a JVM that could not start. All are mended (`OldResultFilesTest`, `scripts/test-launcher`).

@@ -19,3 +19,7 @@ Attributes and the importer's variables shared one set of names.
 ## Cost
 
 A query that meant such an attribute needs the new name.
+
+## Review
+
+Strings under all of the importer's names at once, and under `attribute.service`, on spans and on span events, left its variables alone.

@@ -20,3 +20,8 @@ else killed (a code over 128) leaves the run unsealed too.
 ## Cost
 
 A command that is meant to be ended by Ctrl-C now gives 4. Run it beside a plain `--listen`.
+
+## Review
+
+With SIGHUP, with a command that traps SIGTERM and exits 0, with one that exits 0 just after the signal, and with one that gets SIGKILL, the import exited 4 and `check --strict` 2.
+SIGKILL for the listener [is another matter](otlp-acknowledged-run-not-written.md#review).

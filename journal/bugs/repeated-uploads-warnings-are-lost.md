@@ -25,3 +25,5 @@ They stay, as a first upload's do, until the run is deleted. A run's own report 
 
 Such an upload waits for two disks or the bucket, and gets 503 without them. Reading a batch lists its rejections twice. Neither was timed. `GET /v1/batches/{batch}` has the new key `warnings`.
 The number `rejected` in the list of batches counts these entries, as it does mended rejections. An older node shows one as a rejection once its run is deleted.
+
+It was tried beside two nodes of 54240ace, and two of 1.0. They listed no rejection, and the entry outlived an upload through them. A gate that asks a node of 54240ace does not get the warning.

@@ -20,3 +20,7 @@ check that was missing or not final is read again and must have its old version.
 ## Cost
 
 Reusing counts reads 18 znodes, and each check that is not final. For a finished batch of 5,000 runs that took 9 ms, and 7 ms before.
+
+## Review
+
+It was part of [the random histories](digest-omits-a-suite.md#review), which read digests and issues between their calls. Nothing broke.

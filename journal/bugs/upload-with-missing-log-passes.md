@@ -20,3 +20,7 @@ with its `warnings`, which `submit` adds to the report, so that `--strict` sees 
 ## Cost
 
 Such an upload is parsed once more; that was not timed. The answer and the receipt between nodes have a new key, `warnings`, which older ones ignore.
+
+## Review
+
+[Random histories](digest-omits-a-suite.md#review) repeated uploads with a manifest that names a lost log, and with an ignored file. No gate passed wrongly.

@@ -82,7 +82,6 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    output.voidOldFiles();
     if (threads < 1 || threads > MOST_THREADS) {
       throw new UsageError("cutcheck: --threads must be from 1 to " + MOST_THREADS);
     }

@@ -103,6 +103,7 @@ public final class Main {
     }
     int exit;
     try {
+      ResultOptions.voidOldFiles(arguments);
       ArgumentEncoding.requireIntact(arguments);
       exit =
           commandLine(arguments)
@@ -113,7 +114,7 @@ public final class Main {
               .setParameterExceptionHandler((e, _) -> refuse(e, err))
               .setExecutionExceptionHandler((e, _, _) -> FailureReporter.report(e, err))
               .execute(arguments);
-    } catch (RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       exit = FailureReporter.report(e, err);
     }
     if (out.checkError()) {
@@ -156,15 +157,6 @@ public final class Main {
 
   private static int refuse(ParameterException e, PrintWriter err) {
     CommandLine line = e.getCommandLine();
-    for (Object options : line.getMixins().values()) {
-      if (options instanceof ResultOptions output) {
-        try {
-          output.voidOldFiles();
-        } catch (IOException failure) {
-          FailureReporter.report(failure, err);
-        }
-      }
-    }
     if (!line.getSubcommands().isEmpty() && e.getMessage().startsWith("Missing required sub")) {
       line.usage(err);
     } else {

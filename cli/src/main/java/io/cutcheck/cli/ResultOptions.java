@@ -1,5 +1,7 @@
 package io.cutcheck.cli;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.view.SavedPage;
@@ -39,14 +41,39 @@ final class ResultOptions {
     return strict;
   }
 
-  /** Comes before anything that can fail, so that no earlier pass outlives that failure. */
-  void voidOldFiles() throws IOException {
-    if (junit != null && (Files.isRegularFile(junit) || Files.notExists(junit))) {
-      JUnitXmlOutput.writeUnchecked(junit);
+  /**
+   * Comes before anything that can fail, the reading of the command line too, so that no earlier
+   * pass outlives that failure.
+   */
+  static void voidOldFiles(String... words) throws IOException {
+    if (words.length == 0
+        || !Set.of("check", "submit").contains(words[0])
+        || Stream.of(words).anyMatch(Set.of("-h", "--help")::contains)) {
+      return;
     }
-    if (html != null && Files.isRegularFile(html)) {
-      Files.writeString(html, "");
+    for (Path junit : files("--junit", words)) {
+      if (Files.isRegularFile(junit) || Files.notExists(junit)) {
+        JUnitXmlOutput.writeUnchecked(junit);
+      }
     }
+    for (Path html : files("--html", words)) {
+      if (Files.isRegularFile(html)) {
+        Files.writeString(html, "");
+      }
+    }
+  }
+
+  /** Without a name that the locale has garbled, which is some other file's. */
+  private static List<Path> files(String option, String... words) {
+    List<String> names = new ArrayList<>();
+    for (int at = 1; at < words.length && !words[at].equals("--"); at++) {
+      if (words[at].startsWith(option + "=")) {
+        names.add(words[at].substring(option.length() + 1));
+      } else if (words[at - 1].equals(option) && !words[at].startsWith("-")) {
+        names.add(words[at]);
+      }
+    }
+    return names.stream().filter(name -> !name.contains("\uFFFD")).map(Path::of).toList();
   }
 
   /** Starts printing the results of so many runs. */

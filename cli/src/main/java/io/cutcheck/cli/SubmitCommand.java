@@ -122,7 +122,6 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    output.voidOldFiles();
     checkUsage();
     SuiteFile asked = SuiteFile.read(suiteFile, suiteOptions.overrides());
     PrintWriter err = spec.commandLine().getErr();

@@ -309,6 +309,19 @@ class BatchGateTest {
   }
 
   @Test
+  void andOfLogsThatCouldNotBeFetched() throws Exception {
+    Path suite = suite("unfetched", "x");
+    submit(suite, "unfetched-1", run("unfetched-a"));
+    api.put("/v1/runs/unfetched-b?batch=unfetched-1&from=s3://logs/b", "").is(403);
+
+    Ran gate = submit(suite, "unfetched-1");
+
+    assertThat(gate.exit()).isEqualTo(2);
+    assertThat(gate.out()).contains("unfetched-b", "could not be fetched");
+    assertThat(submit(suite, "unfetched-1", run("unfetched-b"), GATE).exit()).isZero();
+  }
+
+  @Test
   void aNightIsNotComparedWithItself() throws Exception {
     Path suite = suite("itself", "x");
     Path run = run("itself-a", "x");

@@ -28,6 +28,8 @@ class OldResultFilesTest {
             List.of("check", run, "--suite", broken),
             List.of("check", folder.resolve("absent"), "--suite", good),
             List.of("check", "--suite", good),
+            List.of("check", run, "--suite", good, "--threads", "many"),
+            List.of("check", run, "--query", "possibly \"\uFFFD\" == \"\""),
             List.of(
                 "submit", run, "--suite", good, "--server=http://127.0.0.1:1", "--patience=1s"));
 

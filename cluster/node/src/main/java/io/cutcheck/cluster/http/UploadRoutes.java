@@ -74,7 +74,7 @@ public final class UploadRoutes {
     }
     UploadReceipt receipt;
     String reportName;
-    try (ReceivedUpload received = receive(call)) {
+    try (ReceivedUpload received = receive(call, run, batch)) {
       stages.end(Stage.RECEIVING, arrivedAt);
       // Only now is the name bound in the batch, since a late call must not do that either.
       String suite =
@@ -122,7 +122,7 @@ public final class UploadRoutes {
   }
 
   /** The request's body or, with {@code from}, what lies there. */
-  private ReceivedUpload receive(HttpCall call) throws IOException, RejectedRun {
+  private ReceivedUpload receive(HttpCall call, String run, String batch) throws IOException, RejectedRun {
     Optional<S3Location> from = SourceRoutes.location(call, "from");
     if (from.isEmpty()) {
       return store.scratch().upload(call.body(), mostTarBytes);
@@ -135,14 +135,31 @@ public final class UploadRoutes {
           .fetch(from.get(), mostTarBytes)
           .orElseThrow(() -> HttpProblem.notFound("tar or folder of logs at " + from.get()));
     } catch (SourceBuckets.NotAllowed e) {
-      throw new HttpProblem(403, e.getMessage());
+      throw unfetched(call, run, batch, new HttpProblem(403, e.getMessage()));
+    } catch (HttpProblem absent) {
+      throw unfetched(call, run, batch, absent);
     }
+  }
+
+  /** The batch must not pass without that run either. */
+  private HttpProblem unfetched(HttpCall call, String run, String batch, HttpProblem why)
+      throws IOException {
+    String message = "the logs could not be fetched: " + why.getMessage();
+    var problem = new Problem(Problem.Code.MALFORMED, message, null, 0);
+    tellBatch(call, run, batch, UploadReceipt.rejected(run, new RejectedRun(List.of(problem))));
+    return why;
   }
 
   /** For logs that get no further than this. Their batch hears of them as of any others. */
   private HttpProblem rejectedUnread(HttpCall call, String run, String batch, RejectedRun why)
       throws IOException {
     UploadReceipt receipt = UploadReceipt.rejected(run, why);
+    tellBatch(call, run, batch, receipt);
+    return rejected(run, receipt);
+  }
+
+  private void tellBatch(HttpCall call, String run, String batch, UploadReceipt receipt)
+      throws IOException {
     if (batch != null) {
       call.store(
           CallIntent.upload(run, batch),
@@ -151,7 +168,6 @@ public final class UploadRoutes {
             return null;
           });
     }
-    return rejected(run, receipt);
   }
 
   private RejectedRun tooLarge(long leastBytes) throws Unavailable {
