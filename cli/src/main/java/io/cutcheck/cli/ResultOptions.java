@@ -1,7 +1,5 @@
 package io.cutcheck.cli;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.view.SavedPage;
@@ -11,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The options of every command that prints verdicts. */
