@@ -55,6 +55,14 @@ class ForeignHostTest {
         .contains("200");
   }
 
+  @Test
+  void aMalformedRequestIsNotQuotedInTheLog() throws Exception {
+    assertThat(statusLine("Host: localhost\r\nHost: graffiti")).contains("400");
+    assertThat(statusLine("Host: graffiti:x")).contains("400");
+
+    assertThat(cluster.node(0).log()).doesNotContain("graffiti");
+  }
+
   private static String statusLine(String headers) throws Exception {
     try (var socket = new Socket(cluster.url(0).getHost(), cluster.url(0).getPort())) {
       socket

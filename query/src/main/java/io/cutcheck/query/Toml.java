@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.toml.TomlFactory;
 import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,7 +25,8 @@ final class Toml {
 
   static Table parse(String text) throws SuiteError {
     try (JsonParser parser =
-        new TomlFactory().createParser(text.startsWith("\uFEFF") ? text.substring(1) : text)) {
+        new TomlFactory()
+            .createParser(wholeCharacters(text.startsWith("\uFEFF") ? text.substring(1) : text))) {
       parser.nextToken();
       return (Table) value(parser, 0);
     } catch (JacksonException e) {
@@ -32,6 +35,23 @@ final class Toml {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The parser refuses a character of two halves if its buffer ends between them. */
+  private static Reader wholeCharacters(String text) {
+    return new StringReader(text) {
+      private int at;
+
+      @Override
+      public int read(char[] buffer, int from, int length) throws IOException {
+        int last = at + length - 1;
+        boolean splits =
+            length > 1 && last < text.length() && Character.isHighSurrogate(text.charAt(last));
+        int count = super.read(buffer, from, splits ? length - 1 : length);
+        at += Math.max(0, count);
+        return count;
+      }
+    };
   }
 
   private static Object value(JsonParser parser, int depth) throws IOException, SuiteError {

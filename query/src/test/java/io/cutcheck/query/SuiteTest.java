@@ -14,6 +14,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SuiteTest {
   @Test
+  void anEmojiMayStandAnywhere() throws SuiteError {
+    for (int before = 0; before < 8100; before += before % 4000 == 50 ? 3900 : 1) {
+      String name = "x".repeat(before) + "\uD83D\uDE00".repeat(5000);
+      String query = "possibly \"" + name + "\" == \"\"";
+
+      Suite suite = Suite.parse("#" + name + "\n[q]\nquery = '" + query + "'");
+
+      assertThat(suite.questions().getFirst().query().text()).isEqualTo(query);
+    }
+  }
+
+  @Test
   void keepsFileOrderAndFillsInDefaults() throws SuiteError {
     List<Question> questions =
         Suite.parse(

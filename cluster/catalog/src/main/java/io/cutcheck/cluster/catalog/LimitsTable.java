@@ -62,7 +62,7 @@ public final class LimitsTable {
     if (znodes.countChildren(CatalogPaths.LIMITS) >= CROWDED) {
       for (var other : all().entrySet()) {
         if (isAbsent.test(other.getKey()) && limits.covers(other.getValue())) {
-          forget(Set.of(other.getKey()));
+          znodes.commit(znodes.delete(path(other.getKey()), -1));
         }
       }
     }
@@ -72,10 +72,11 @@ public final class LimitsTable {
     }
   }
 
+  /** These nodes take nothing. Without an entry, they would pass for nodes of an older version. */
   public void forget(Set<String> nodes) throws Unavailable {
     for (String node : nodes) {
       if (znodes.read(path(node)).isPresent()) {
-        znodes.commit(znodes.delete(path(node), -1));
+        znodes.commit(znodes.set(path(node), new NodeLimits(0, 0, 0, 0, 0), -1));
       }
     }
   }

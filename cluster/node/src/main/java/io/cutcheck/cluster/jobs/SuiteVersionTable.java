@@ -26,6 +26,11 @@ public final class SuiteVersionTable {
   /** However little the ad-hoc queries are given. */
   public static final long LEAST_SPACE_BYTES = 256 << 20;
 
+  /**
+   * Leaves numbers for all the edits that could follow. Beyond nine digits a name is no version's.
+   */
+  private static final int HIGHEST_FIRST_NUMBER = 100_000_000;
+
   private final Catalog catalog;
   private final SuiteQuota quota;
   private volatile Index index = new Index(0, -1, new TreeMap<>());
@@ -117,7 +122,7 @@ public final class SuiteVersionTable {
     List<SuiteVersion> edits = edits(version.suite());
     return version.isDraft()
         ? version.equals(SuiteVersion.draft(version.suite(), text))
-        : edits.isEmpty() || edits.contains(version);
+        : edits.isEmpty() && version.number() <= HIGHEST_FIRST_NUMBER || edits.contains(version);
   }
 
   /**

@@ -106,11 +106,15 @@ public final class UploadAdmission {
    * idle. So does a node on which the upload would not fit beside protected work.
    */
   long reluctance(long estimate) {
-    long fixed = scheduler.protectedMemory();
-    if (fixed > 0 && fixed + UploadValidator.SLACK_BYTES + estimate > scheduler.memoryBytes()) {
+    if (wouldWaitForProtectedWork(estimate)) {
       return PROTECTED_BACKLOG;
     }
     return peers.leadsEnsemble() ? cost(estimate) / LEADERS_RELUCTANCE_DIVISOR : 0;
+  }
+
+  boolean wouldWaitForProtectedWork(long estimate) {
+    long fixed = scheduler.protectedMemory();
+    return fixed > 0 && fixed + UploadValidator.SLACK_BYTES + estimate > scheduler.memoryBytes();
   }
 
   /** From now on uploads are only passed on, and those that wait to be validated are refused. */

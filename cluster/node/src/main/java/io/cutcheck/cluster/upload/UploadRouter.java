@@ -2,6 +2,7 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
@@ -143,7 +144,7 @@ public final class UploadRouter {
     long receivedAt = stages.now();
     RunEntry run = catalog.runs().read(upload.run());
     if (run.exists()) {
-      return pipeline.repeat(upload, received.hashed());
+      return repeat(upload, received, run.record());
     }
     long estimate = estimate(upload, received);
     long reluctance = admission.reluctance(estimate);
@@ -164,6 +165,27 @@ public final class UploadRouter {
     stages.end(Stage.ROUTING, receivedAt);
     // Validating removes its file, and a larger peer may still need the bytes.
     return validateHere(upload, estimate, () -> store.scratch().duplicate(received.hashed()));
+  }
+
+  /** Other bytes than the stored ones must be read, which takes memory as a first upload does. */
+  private UploadReceipt repeat(UploadRequest upload, ReceivedUpload received, RunRecord stored)
+      throws RejectedRun, IOException, InterruptedException {
+    long estimate = stored.memoryBytes();
+    if (admission.wouldWaitForProtectedWork(estimate)
+        && !received.hashed().blob().equals(stored.trace())) {
+      Optional<UploadReceipt> receipt =
+          forwarder.pass(
+              upload,
+              received,
+              estimate,
+              admission.cost(estimate),
+              () -> admission.backlog() + admission.reluctance(estimate));
+      if (receipt.isPresent() && receipt.get().kind() != UploadReceipt.Kind.REJECTED) {
+        metrics.counter("cutcheck.uploads.passed.on").increment();
+        return receipt.get();
+      }
+    }
+    return pipeline.repeat(upload, received.hashed());
   }
 
   /**
@@ -235,7 +257,8 @@ public final class UploadRouter {
     forwardingLoad.recordOwnUpload();
     Runnable release = admission.releaser(estimate);
     try (HashedFile file = tar.get()) {
-      return pipeline.create(upload, file, estimate, release)
+      return !catalog.runs().read(upload.run()).exists()
+              && pipeline.create(upload, file, estimate, release)
           ? UploadReceipt.of(UploadReceipt.Kind.CREATED)
           : pipeline.repeat(upload, file);
     } finally {

@@ -145,6 +145,33 @@ class JobStealerTest {
         });
   }
 
+  @Test
+  void butNotByAThiefThatComesOutOfABurst() {
+    SimulatedCluster.playMany(
+        20,
+        cluster -> {
+          Catalog catalog = cluster.start("busy", "").catalog();
+          catalog.open();
+          addJob(catalog, "running", new JobClaim("busy", JobOrigin.UPLOAD, 1, null), "idle");
+          addJob(catalog, "next", new JobClaim("busy", JobOrigin.UPLOAD, 0, null), "idle");
+          SimulatedNode idle = cluster.start("idle", "");
+          long start = cluster.clock().nanoTime();
+          new JobStealer(
+                  idle.catalog(),
+                  idle.peers(),
+                  idle.tasks(),
+                  () -> cluster.clock().hasElapsed(Duration.ofSeconds(100), start),
+                  (_, _) -> true,
+                  run -> run.record().replicas(),
+                  1)
+              .start();
+
+          cluster.clock().sleep(Duration.ofSeconds(102));
+          catalog.catchUp();
+          assertThat(catalog.queues().of("idle")).hasSize(1);
+        });
+  }
+
   private static void addJob(Catalog catalog, String name, JobClaim claim, String replica)
       throws Unavailable {
     var run =

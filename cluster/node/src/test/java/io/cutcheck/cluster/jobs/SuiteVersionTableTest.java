@@ -24,6 +24,8 @@ class SuiteVersionTableTest {
 
           assertThat(versions.put(draft.exactName() + "@v1", "other")).isEmpty();
           assertThat(versions.put("nightly@v2@v1", "other")).isEmpty();
+          // No edit could follow this one.
+          assertThat(versions.put("last@v999999999", "other")).isEmpty();
           assertThat(catalog.suites().names()).containsExactly("nightly");
           assertThat(versions.draft("nightly", "own").orElseThrow().version()).isEqualTo(draft);
         });

@@ -108,6 +108,8 @@ class UnequalPeersTest {
 
             night.worker("n1").node().peers().setDraining(Set.of("large"));
             assertThat(night.answerOf("n1", "second").kind()).isEqualTo(Kind.REJECTED);
+            night.catalog().limits().forget(Set.of("large"));
+            assertThat(night.answerOf("n0", "second").kind()).isEqualTo(Kind.REJECTED);
           }
         });
   }
