@@ -19,3 +19,8 @@ The draft's name was taken for that of a suite without edits, whose first versio
 ## Cost
 
 None.
+
+## Review
+
+Ten other spellings and routes took no draft's name on a real node. But after `PUT z@v999999999`, an edit of `z` was acknowledged and had no effect, since ten digits are no version's.
+A suite's first version may now be at most 100,000,000 (same test).

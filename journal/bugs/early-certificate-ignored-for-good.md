@@ -19,3 +19,7 @@ It remembers only those in use, so others are tried again at each look. The reas
 ## Cost
 
 Files that are wrong are parsed once a second. That was not timed.
+
+## Review
+
+A real node was given half a file, an expired certificate and no file, and kept the one that it had. An early one, whose authority came 2 s after it, was in use once it was valid.

@@ -21,7 +21,8 @@ The tests' limits are as they were.
 
 ## Test
 
-`SchedulerTest.aFirstCheckEndsThoughValidationAloneFillsTheCore`, and `SchedulingRulesTest.aRunWhoseValidationAStopHasEndedWaitsNoLongerThanOthers`.
+`SchedulerTest.aFirstCheckEndsThoughValidationAloneFillsTheCore` and `JobStealerTest.butNotByAThiefThatComesOutOfABurst`.
+`SchedulingRulesTest` still plays the two seeds, but their histories have shifted, and now pass without the fix too.
 Of 400 further histories of the second, the longest wait was 110 s; before the fix it was 123 s, and three were over 115.
 
 ## Cost

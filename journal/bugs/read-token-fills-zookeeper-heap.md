@@ -19,3 +19,7 @@ The records and the quota are in [read-token-wedges-cluster-for-good](read-token
 ## Cost
 
 See those two.
+
+## Review
+
+See the live attack in [read-token-wedges-cluster-for-good](read-token-wedges-cluster-for-good.md).

@@ -35,3 +35,6 @@ A query whose escapes outgrow its size class has a second entry under `/asked`, 
 
 Every caller of `readAll` and `commitTogether` was read. Fences still come before records, and each mark and record that is read is a condition of the transaction that follows.
 A batch's counts still come in one request. Each caller reads again after a partial failure. 500 queries of 62 KB on 20 runs left three nodes ready.
+
+Three nodes with 256 MB got 50 s of pins of a run with 100 KB of tags, and of queries of 60 KB made of emoji, backslashes, quotes and control characters, while one was paused for 9 s at a time.
+160 queries and 149 pins went through, and the others got 503. No heap was exhausted, all nodes were ready, and a run was described, backed up and deleted.

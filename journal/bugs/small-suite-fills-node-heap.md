@@ -28,3 +28,5 @@ Once the texts fill their space, a new one gets 503 until `--query-space` is rai
 
 A suite that an earlier version had stored beyond the new limits no longer parsed. It is now read without the way back into its definitions
 (`SuiteCacheTest.aSuiteThatWasStoredBeforeTheseLimitsIsStillReadAndOnlyOnce`). `SuiteQuota` was added (`SuiteVersionTableTest`); a node that has over 270 texts reads each once to count it.
+
+Sixty suites just within the limit were stored at once on three nodes with 300 MB, two of which were paused meanwhile, with no harm. Reading the checks of forty did harm: [readers-keep-heavy-suites](readers-keep-heavy-suites.md).

@@ -12,7 +12,7 @@ For the threads, see [out-of-memory-wedges-node](out-of-memory-wedges-node.md).
 ## Fix
 
 - The page's files, plain and compressed, and `openapi.json` are each held once. The table of headers is off, and a request may have 100.
-- `GuardedConnector` allows one connection without a token for each 2 MiB of heap. Beyond that it closes the oldest that has had a second, so probes and callers with a token get in.
+- `GuardedConnector` allows one connection without a token for each 2 MiB of heap, or 256 KiB without TLS. Beyond that it closes the oldest that has had a second, so probes and callers with a token get in.
 - `CallerMemory` bounds the bodies and answers under way, for the read token and for the others apart. Beyond it the answer is 503.
 - Eight calls at once may hold all of a run's records, and a wait for a long query counts as several.
 
@@ -29,4 +29,7 @@ Readers that hoard large answers cause 503 for other readers of answers over 16 
 ## Review
 
 On three nodes with 1 GiB, 3,500 readers at once of 500 long queries did no harm. Requests for their proofs did: [waiting-proofs-fill-heap](waiting-proofs-fill-heap.md).
-The new limit on describing runs let eight slow readers stop it for all: [slow-readers-shut-out-others](slow-readers-shut-out-others.md). Both are mended. The flood of strangers was not repeated.
+The new limit on describing runs let eight slow readers stop it for all: [slow-readers-shut-out-others](slow-readers-shut-out-others.md). Both are mended.
+
+Floods of up to 15,000 connections were then sent to a node with 300 MB, with and without TLS: for pages, `/openapi.json` and `/metrics`, with endless headers, and with bodies that never came.
+So were 2,500 reads at once of a suite of 480 KB, and 1,500 queries and plans. Two things broke, and are mended: [connections-escape-their-bound](connections-escape-their-bound.md).

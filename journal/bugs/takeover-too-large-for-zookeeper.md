@@ -19,3 +19,8 @@ Takeover rewrote 50 records in one transaction, which passed a default server's 
 ## Cost
 
 A list of changes is no longer all or nothing, though each change is. Every caller reads again after a failure. No format changes.
+
+## Review
+
+On a default server, 150 runs were asked a suite of 12,000 questions, a node was killed, and the batch was cancelled, asked again, cancelled and deleted. A suite of 491,000 backslashes was stored.
+The server refused no request for its length.

@@ -20,3 +20,8 @@ its peer token, the only one that it sends.
 ## Cost
 
 A node whose `peer.token` has a second line or other than ASCII no longer starts.
+
+## Review
+
+`list` was given tokens with CRLF, two lines, a control character, a byte order mark, `Bearer` before them and of 17 KB, a key as its token file, and a token as `--cacert`. A node was sent six malformed requests
+with a token, and was started with line breaks and other characters in its S3 secrets. No output, answer or log had a secret. A usage error does quote the arguments, so also a password in a URL.

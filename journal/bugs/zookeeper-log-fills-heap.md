@@ -19,3 +19,7 @@ ZooKeeper keeps its last 20,000 transactions whatever their size, each with the 
 ## Cost
 
 Each transaction is serialised once more, to learn its size (not measured). A follower that is further behind gets a snapshot.
+
+## Review
+
+See the live attack in [read-token-wedges-cluster-for-good](read-token-wedges-cluster-for-good.md). Runs and their tags have no quota in all, so the write token can still fill the catalog by storing enough of them.
