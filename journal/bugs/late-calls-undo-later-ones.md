@@ -51,6 +51,7 @@ paused for 250 ms during the 399 writes of `HttpApiTest`, `NightlyHabitsTest`, `
 passed, and `HttpApiTest` failed at one step, which deletes a run that another node has just stored.
 
 By reading only: marks and `/doomed` are swept by the coordinator, one of 256 shards at each tick, and the read token can leave at most 16 marks for each run that exists.
-Not tried: older nodes that meet a half-cleared deletion.
+An older node may acknowledge a half-cleared run again. That kept the nonce which its tombstone names, so no rebuild would have restored it; a doomed record now gets another
+(`WholeDeletionTest.aHalfClearedRunThatAnOlderNodeAcknowledgesAgainDoesNotCountAsDeleted`, which edits the record as such a node would).
 
 That 503 could have failed a test by chance. The tests' own client now repeats such a call once, with the header, as [http.md](../../docs/http.md#every-night) says, and that one must be served.

@@ -19,12 +19,17 @@ the clearing of a batch's rejections, an ad-hoc query, and a rejection. A rebuil
   a random id. A note names those. A later upload has another nonce or token, so no note can take it, whatever its logs are, and nobody has to be asked for that.
 - A manifest is dropped only for a record that has seen its token. Before, the same logs sufficed, so a restored run could swallow its successor and then be deleted. The simulation found that.
 - The deletion's transaction leaves the note under `/deleting` until it is stored. So a repeated call, also for a batch, and the coordinators find what a failed one has left.
+- When the workers change, and before a drain ends, each node hands its notes to the three that rank first for their names.
+- A node that binds to a restored catalog puts its lost rejections back at once, so that the batch does not pass until the rebuild.
+- A batch's note also names its start and its bindings, so that a stale copy does not choose the questions of the next batch of that name.
+- A cancellation comes back also if the check has got further verdicts meanwhile, and those stay.
 - A note goes after `--retention`, and a query's also with its run. Its key has the catalog and the clock from which that counts; under another catalog it is dated anew.
 
 ## Test
 
 `CallsAfterLossTest`, and `RecoverySimulationTest`, which mixes all calls with faults and with three lost or restored catalogs in a row; both on disks and in a bucket.
-`JobSubmitterTest.aCheckAndItsCancellationAreInTheManifestWhenTheyReturn`, `CatalogArchiveTest.theLaterOfACancellationAndAResumptionComesBack`.
+`JobSubmitterTest.aCheckAndItsCancellationAreInTheManifestWhenTheyReturn`, `aQueryIsInANoteWhenItReturns`, `CatalogArchiveTest.theLaterOfACancellationAndAResumptionComesBack`,
+`aCancellationComesBackThoughTheCheckHasGotFurtherVerdictsSince`, and on a real node `RecoveryTest.deletionsQueriesAndTagsThatARestoreHasLostAreMadeAgain`.
 
 ## Cost
 

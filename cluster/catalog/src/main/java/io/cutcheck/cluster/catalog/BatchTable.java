@@ -58,7 +58,7 @@ public final class BatchTable {
     }
 
     /** Whether whoever has cleared these has seen each time that it was refused. */
-    public boolean isAmong(Set<Long> cleared) {
+    private boolean isAmong(Set<Long> cleared) {
       return !ids.isEmpty() && cleared.containsAll(ids);
     }
 
@@ -179,8 +179,9 @@ public final class BatchTable {
 
   /** The same, and waits for a copy outside the catalog, so that a rebuilt batch does not pass. */
   public void rejectAndCopy(String batch, Rejected rejected) throws Unavailable {
-    var copy = SharedRecords.ofRejection(batch, reject(batch, rejected), starts(List.of(batch)));
-    store(new Note(Note.Kind.REJECTION, batch, List.of(), null, null, copy));
+    Rejected stored = reject(batch, rejected);
+    var copy = SharedRecords.ofRejection(batch, stored, starts(List.of(batch)));
+    store(new Note(Note.Kind.REJECTION, batch, stored.ids(), null, null, copy));
   }
 
   private static Rejected further(long clock) {
@@ -310,23 +311,34 @@ public final class BatchTable {
             .filter(found -> versions.get(found.as(Rejected.class).run()) == found.version())
             .toList();
     if (!mended.isEmpty()) {
-      clear(batch, mended);
+      clear(batch, mended, List.of());
     }
   }
 
-  /** Deletes its rejections, and then the batch if it has no runs. */
-  public void delete(String batch) throws Unavailable {
+  /**
+   * Deletes its rejections, and then the batch if it has no runs.
+   *
+   * @param bindings those that go with it then
+   */
+  void delete(String batch, Map<String, String> bindings) throws Unavailable {
     tombstones.addBatch(batch);
-    clear(batch, rejections(batch, znodes.children(CatalogPaths.rejected(batch))));
+    var ids = new ArrayList<Long>();
+    if (read(batch).filter(found -> found.runs() == 0).orElse(null) instanceof Batch going) {
+      ids.add(SharedRecords.idOf(batch, going.created()));
+      bindings.forEach((key, version) -> ids.add(SharedRecords.idOf(key, version)));
+    }
+    clear(batch, rejections(batch, znodes.children(CatalogPaths.rejected(batch))), ids);
     removeIfEmpty(batch);
   }
 
   /**
    * They go last, so that a call which is repeated finds them again if their note was not stored.
    */
-  private void clear(String batch, List<Znode> found) throws Unavailable {
-    List<Long> ids = found.stream().flatMap(one -> one.as(Rejected.class).ids().stream()).toList();
-    tombstones.clearRejections(batch, ids);
+  private void clear(String batch, List<Znode> found, List<Long> more) throws Unavailable {
+    var ids = new ArrayList<Long>();
+    found.forEach(one -> ids.addAll(one.as(Rejected.class).ids()));
+    ids.addAll(more);
+    tombstones.clearOf(batch, ids);
     store(Note.of(Note.Kind.BATCH_CLEARED, batch, ids));
     remove(batch, found);
   }

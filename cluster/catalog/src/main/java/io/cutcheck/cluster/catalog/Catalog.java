@@ -144,6 +144,16 @@ public final class Catalog {
     throw contended(name);
   }
 
+  /**
+   * Deletes all that the batch has besides its runs. It stays in being if some of those are left.
+   */
+  public void deleteBatch(String batch) throws Unavailable {
+    batches.delete(batch, bindings().of(batch));
+    if (batches.read(batch).isEmpty()) {
+      bindings().remove(batch);
+    }
+  }
+
   /** Records that this catalog was rebuilt from the files of the one with that id. */
   public void addPredecessor(String id) throws Unavailable {
     znodes.commit(znodes.create(CatalogPaths.PREDECESSORS + "/" + id, null));

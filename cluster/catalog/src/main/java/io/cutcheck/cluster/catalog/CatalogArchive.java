@@ -106,12 +106,16 @@ public final class CatalogArchive {
     return shared;
   }
 
-  public void restore(SharedRecords shared) throws Unavailable {
+  public void restore(SharedRecords copy) throws Unavailable {
+    SharedRecords shared = copy;
+    for (String batch : copy.started().keySet()) {
+      shared = shared.withoutCleared(batch, catalog.tombstones().clearedOf(batch));
+    }
     restoreSuites(shared.suites());
 
     catalog.issues().restore(shared.issues());
     for (String batch : shared.rejected().keySet()) {
-      catalog.batches().restore(batch, shared, catalog.tombstones().clearedRejections(batch));
+      catalog.batches().restore(batch, shared, catalog.tombstones().clearedOf(batch));
     }
     catalog.bindings().restore(shared.bindings());
     for (var batch : shared.started().entrySet()) {
@@ -184,7 +188,7 @@ public final class CatalogArchive {
     for (CheckId id : lacking) {
       CheckRecord saved = ownedBy(owner, manifest.checks().get(id.name()));
       if (known.containsKey(id)) {
-        change.update(known.get(id), saved);
+        change.update(known.get(id), saved.restoredOver(known.get(id).record()));
       } else {
         change.add(id, saved);
       }

@@ -128,13 +128,27 @@ public record CheckRecord(
         question, claim, file, statuses, warned, partlyConfirmed, peaks, counted, engine);
   }
 
-  /** Whether it has a cancellation or resumption that the other lacks, and no fewer verdicts. */
+  /** Whether it has a cancellation or resumption that the other lacks, and can be given. */
   boolean hasTurnedSince(CheckRecord other) {
     return turns != null
         && other.turns != null
         && turns > other.turns
         && hasCancelledVerdicts() != other.hasCancelledVerdicts()
-        && finalVerdicts() >= other.finalVerdicts()
+        && (finalVerdicts() >= other.finalVerdicts()
+            || hasCancelledVerdicts() && finished() && other.file != null && other.isOpen())
         && !other.isFinal();
+  }
+
+  private boolean isOpen() {
+    return !finished() && statuses.indexOf('r') >= 0;
+  }
+
+  /** What this saved copy makes of a record that is behind it. That loses no verdict. */
+  CheckRecord restoredOver(CheckRecord known) {
+    if (finalVerdicts() >= known.finalVerdicts()) {
+      return this;
+    }
+    String open = "r".repeat(Math.max(0, statuses.length() - known.statuses.length()));
+    return known.withStatuses((known.statuses + open).replace('r', CANCELLED)).with(null);
   }
 }

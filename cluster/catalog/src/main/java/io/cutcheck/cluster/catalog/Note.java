@@ -26,10 +26,11 @@ public record Note(
   public enum Kind {
     /** Its ids are the run's {@linkplain RunRecord#identities identities}. */
     RUN_DELETED,
-    /** Its ids are those of the rejections that went with the batch, or were mended. */
+    /** Its ids are those of the rejections that were mended, or of all that went with the batch. */
     BATCH_CLEARED,
     /** Its id is the run's nonce. */
     QUERY,
+    /** Its ids are the rejection's. */
     REJECTION
   }
 

@@ -91,12 +91,28 @@ public final class NoteArchive {
           ask(note, owner);
         }
       }
-      case REJECTION -> {
-        Set<Long> cleared = catalog.tombstones().clearedRejections(name);
-        for (Note note : notes) {
-          catalog.batches().restore(name, note.rejection(), cleared);
-        }
-      }
+      case REJECTION -> restoreRejections(name, notes);
+    }
+  }
+
+  /** The ids of the rejections that the batch has, or has cleared. */
+  public Set<Long> knownRejections(String batch) throws Unavailable {
+    var ids = new HashSet<Long>();
+    catalog.batches().entries(batch).forEach(entry -> ids.addAll(entry.ids()));
+    ids.addAll(catalog.tombstones().clearedOf(batch));
+    return ids;
+  }
+
+  public void restoreRejections(String batch, List<Note> notes) throws Unavailable {
+    Set<Long> cleared = catalog.tombstones().clearedOf(batch);
+    for (Note note : notes) {
+      catalog.batches().restore(batch, note.rejection(), cleared);
+    }
+    // One of them may have been cleared just now.
+    catalog.catchUp();
+    Set<Long> since = catalog.tombstones().clearedOf(batch);
+    if (!since.equals(cleared)) {
+      catalog.batches().removeRejections(batch, since);
     }
   }
 
@@ -114,7 +130,7 @@ public final class NoteArchive {
   }
 
   private void clearBatch(String batch, List<Long> ids) throws IOException {
-    catalog.tombstones().clearRejections(batch, ids);
+    catalog.tombstones().clearOf(batch, ids);
     catalog.batches().removeRejections(batch, new HashSet<>(ids));
     if (catalog.batches().removeIfEmpty(batch)) {
       // As a client's deletion, so that an upload which has read a binding yields to it.

@@ -79,7 +79,8 @@ record RunZnodes(Znodes znodes) {
     for (String batch : run.record().batches()) {
       record = record.without(batch);
     }
-    record = record.with(RunAnnotations.NONE).withClock(DOOMED);
+    // An older node may acknowledge it again, and neither the tombstone nor a note must name that.
+    record = record.with(RunAnnotations.NONE).withClock(DOOMED).withNonce(~record.nonce());
     var operations =
         deleteExisting(CatalogPaths.annotations(run.name()), CatalogPaths.doomed(run.name()));
     operations.add(znodes.set(CatalogPaths.run(run.name()), record, run.version()));

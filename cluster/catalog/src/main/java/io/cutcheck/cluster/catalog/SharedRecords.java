@@ -1,6 +1,10 @@
 package io.cutcheck.cluster.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutcheck.cluster.catalog.IssueTable.StoredIssue;
+import io.cutcheck.cluster.common.Sha256;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +53,29 @@ public record SharedRecords(
   static SharedRecords ofIssue(String key, StoredIssue entry) {
     return new SharedRecords(
         new TreeMap<>(), new TreeMap<>(), null, new TreeMap<>(Map.of(key, entry)), null);
+  }
+
+  /** Stands in a note for a batch's start, or for a binding. */
+  static long idOf(String key, String value) {
+    return HexFormat.fromHexDigitsToLong(
+        Sha256.of((key + " " + value).getBytes(UTF_8)).hash(), 0, 12);
+  }
+
+  /**
+   * Without the batch's start and bindings, if those are of one that was deleted. They must not
+   * date a later batch of its name, or choose its questions.
+   */
+  SharedRecords withoutCleared(String batch, Set<Long> cleared) {
+    if (!cleared.contains(idOf(batch, started.get(batch)))) {
+      return this;
+    }
+    var starts = new TreeMap<>(started);
+    var bound = new TreeMap<>(bindings);
+    starts.remove(batch);
+    bound
+        .entrySet()
+        .removeIf(binding -> cleared.contains(idOf(binding.getKey(), binding.getValue())));
+    return new SharedRecords(suites, rejected, bound, issues, starts);
   }
 
   /** Whether it has a suite or an issue, which are never removed. */

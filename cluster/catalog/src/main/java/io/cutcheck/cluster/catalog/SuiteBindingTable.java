@@ -79,6 +79,17 @@ public final class SuiteBindingTable {
     }
   }
 
+  /** The batch's own, as they are {@linkplain #export exported}. */
+  SortedMap<String, String> of(String batch) throws Unavailable {
+    var all = new TreeMap<String, String>();
+    for (String key : keys()) {
+      if (batchOf(key).equals(batch)) {
+        find(key).ifPresent(binding -> all.put(key, binding.stored()));
+      }
+    }
+    return all;
+  }
+
   /** Forgets the batch's bindings, so that a later batch of its name starts afresh. */
   public void remove(String batch) throws Unavailable {
     for (String key : keys()) {

@@ -69,12 +69,14 @@ public final class TombstoneTable {
     addAll(SEEN + run, identities, MOST_SEEN_OF_A_RUN);
   }
 
-  /** Records that the rejections with these ids are deleted or mended. */
-  void clearRejections(String batch, List<Long> ids) throws Unavailable {
+  /**
+   * Records that the batch's rejections, bindings or start with these ids are deleted or mended.
+   */
+  void clearOf(String batch, List<Long> ids) throws Unavailable {
     addAll(SEEN + BATCH + batch, ids, MOST_SEEN_OF_A_BATCH);
   }
 
-  public Set<Long> clearedRejections(String batch) throws Unavailable {
+  Set<Long> clearedOf(String batch) throws Unavailable {
     return Set.copyOf(nonces(SEEN + BATCH + batch));
   }
 

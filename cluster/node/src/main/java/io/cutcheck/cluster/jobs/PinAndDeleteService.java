@@ -105,10 +105,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   private Fate remove(String batch) throws IOException {
     // An earlier attempt may have deleted runs, and failed before their notes were stored.
     catalog.notes().awaitDeletions();
-    catalog.batches().delete(batch);
-    if (catalog.batches().read(batch).isEmpty()) {
-      catalog.bindings().remove(batch);
-    }
+    catalog.deleteBatch(batch);
     return Fate.DELETED;
   }
 

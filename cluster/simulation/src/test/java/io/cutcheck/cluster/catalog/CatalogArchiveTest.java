@@ -98,6 +98,22 @@ class CatalogArchiveTest {
     assertThat(states.get(1).isCoveredBy(states.get(2))).isTrue();
   }
 
+  @Test
+  void aCancellationComesBackThoughTheCheckHasGotFurtherVerdictsSince() throws Unavailable {
+    Catalog restored = LaggingSession.open(new VersionedTree());
+    restore(restored, manifest());
+    Records.update(restored, CHECK, Records.report("nr").with(Records.job("n1").claim()));
+    Records.update(catalog, CHECK, Records.job("n1").withStatuses("cc").with(null));
+    assertThat(manifest().isCoveredBy(restored.archive().manifest("run").orElseThrow())).isFalse();
+
+    restore(restored, manifest());
+
+    CheckRecord record = restored.checks().read(CHECK).orElseThrow().record();
+    assertThat(record.statuses()).isEqualTo("nc");
+    assertThat(record.finished()).isTrue();
+    assertThat(manifest().isCoveredBy(restored.archive().manifest("run").orElseThrow())).isTrue();
+  }
+
   private RunManifest manifest() throws Unavailable {
     return catalog.archive().manifest("run").orElseThrow();
   }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.VersionedTree;
 import java.io.IOException;
@@ -75,6 +76,19 @@ class WholeDeletionTest {
     assertThat(other.runs().read("run").record().nonce()).isEqualTo(2);
     assertThat(other.checks().count("run")).isOne();
     assertThat(other.runs().isStill(run)).isFalse();
+  }
+
+  @Test
+  void aHalfClearedRunThatAnOlderNodeAcknowledgesAgainDoesNotCountAsDeleted() throws IOException {
+    dieInMidDeletion();
+    String path = CatalogPaths.run("run");
+    ObjectNode record = other.znodes().read(path).orElseThrow().as(ObjectNode.class);
+    other.znodes().commit(other.znodes().set(path, record.put("clock", 0).without("acks"), -1));
+    other.catchUp();
+    other.runs().clearDoomed();
+
+    assertThat(other.tombstones().contains(other.archive().manifest("run").orElseThrow()))
+        .isFalse();
   }
 
   private void dieInMidDeletion() throws Unavailable {

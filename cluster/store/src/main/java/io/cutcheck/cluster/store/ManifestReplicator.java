@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
@@ -55,6 +56,8 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
 
   /** For each node, this one's session in which it has last put its suites back. */
   private final Map<String, Long> recalledInSession = new ConcurrentHashMap<>();
+
+  private List<Member> notesRepairedFor = List.of();
 
   ManifestReplicator(
       Catalog catalog,
@@ -186,6 +189,30 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   public void write(StoredNotes.Dated note, List<String> near)
       throws IOException, InterruptedException {
     new NoteReplicator(peers, disk.notes(), tasks).write(note, near);
+  }
+
+  /** Replaces the copies of notes that have left with a node or a disk, if any may have. */
+  void repairNotes() throws IOException {
+    List<Member> workers = peers.workers();
+    if (!workers.equals(notesRepairedFor) && disk.replicas().belongsTo(catalog)) {
+      new NoteReplicator(peers, disk.notes(), tasks).handOver(workers);
+      notesRepairedFor = workers;
+    }
+  }
+
+  /** If this node is draining, it returns once those that stay have its notes. */
+  void handOverNotes() throws IOException {
+    catalog.catchUp();
+    Set<String> draining = catalog.draining().nodes();
+    if (draining.contains(peers.self().id()) && disk.replicas().belongsTo(catalog)) {
+      new NoteReplicator(peers, disk.notes(), tasks)
+          .handOver(
+              peers.workers().stream().filter(node -> !draining.contains(node.id())).toList());
+    }
+  }
+
+  List<String> lackingNotes(List<String> keys) throws IOException {
+    return disk.notes().lacking(keys);
   }
 
   /** Stores it on this node, and says so. */

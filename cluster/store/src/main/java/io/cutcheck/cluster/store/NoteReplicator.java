@@ -9,16 +9,21 @@ import io.cutcheck.cluster.store.StoredNotes.Dated;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Puts a note on three nodes, and waits for two that lie apart. A rebuild asks every node. */
 record NoteReplicator(Peers peers, StoredNotes own, BackgroundTasks tasks) {
   static final String PATH = "/peer/notes";
+  static final String LACKING_PATH = "/peer/lacking-notes";
 
   private static final int COPIES = 3;
   private static final int MOST_ASKED = 9;
+  private static final int KEYS_AT_ONCE = 2000;
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
   private enum Outcome {
@@ -78,6 +83,46 @@ record NoteReplicator(Peers peers, StoredNotes own, BackgroundTasks tasks) {
     }
     if (stored.isEmpty()) {
       own.add(note); // All workers are older than this node.
+    }
+  }
+
+  /**
+   * Sees to it that three of these nodes have each of this one's notes. No record says who has one,
+   * so all go by the same ranking.
+   */
+  void handOver(List<Member> nodes) throws IOException {
+    var owed = new TreeMap<Member, List<String>>(Comparator.comparing(Member::id));
+    for (var notes : own.keysByName().entrySet()) {
+      var ranked = new ArrayList<>(Peers.rank(notes.getKey(), nodes));
+      var chosen = new ArrayList<Member>();
+      while (chosen.size() < COPIES && !ranked.isEmpty()) {
+        chosen.add(Spread.farthest(chosen, ranked));
+        ranked.remove(chosen.getLast());
+      }
+      chosen.removeIf(node -> peers.isSelf(node.id()));
+      chosen.forEach(
+          node -> owed.computeIfAbsent(node, _ -> new ArrayList<>()).addAll(notes.getValue()));
+    }
+    IOException failure = null;
+    for (var keys : owed.entrySet()) {
+      try {
+        handOver(keys.getKey(), keys.getValue());
+      } catch (IOException e) {
+        failure = Transport.ErrorReply.isUnknownCall(e) ? failure : e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void handOver(Member node, List<String> keys) throws IOException {
+    for (List<String> some : keys.stream().gather(Gatherers.windowFixed(KEYS_AT_ONCE)).toList()) {
+      for (String key : peers.post(node, LACKING_PATH, some, String[].class, SILENCE)) {
+        if (own.read(key).orElse(null) instanceof Dated note) {
+          peers.post(node, PATH, note, Boolean.class, SILENCE);
+        }
+      }
     }
   }
 

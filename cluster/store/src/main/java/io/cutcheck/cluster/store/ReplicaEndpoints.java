@@ -58,7 +58,15 @@ record ReplicaEndpoints(
         PeerEndpoint.post(
             ManifestReplicator.KNOWLEDGE_PATH + "{run}",
             call -> manifests.ownKnowledgeOf(call.name("run"))),
-        PeerEndpoint.post(Unrecorded.PATH, _ -> collector.holdsUnrecorded()),
+        PeerEndpoint.post(
+            Unrecorded.PATH,
+            _ -> {
+              manifests.handOverNotes();
+              return collector.holdsUnrecorded();
+            }),
+        PeerEndpoint.post(
+            NoteReplicator.LACKING_PATH,
+            call -> manifests.lackingNotes(List.of(call.json(String[].class, MOST_BYTES)))),
         PeerEndpoint.post(FileCountAudit.PATH, this::countFiles),
         PeerEndpoint.post("/peer/review/{run}", this::review),
         PeerEndpoint.post("/peer/scrub/{run}", this::scrub));

@@ -121,6 +121,7 @@ public final class ReplicatedStore implements RunStore {
     roster.requireNoLoss();
     catalog.missing().note(collector.manifestsThatDiffer(), settings.retention());
     terms.promise();
+    folders.notes().restoreRejections(catalog, retention);
   }
 
   @Override

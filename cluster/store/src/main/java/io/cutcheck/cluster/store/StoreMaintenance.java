@@ -32,6 +32,7 @@ final class StoreMaintenance {
 
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
   private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
+  private static final Duration NOTES_EVERY = Duration.ofSeconds(15);
 
   /** Each costs the catalog a few reads, and only catches what a lost message has left stale. */
   private static final int MANIFESTS_A_ROUND = 100;
@@ -99,6 +100,7 @@ final class StoreMaintenance {
     tasks.repeat("anti-entropy scan", Duration.ofSeconds(1), this::scan);
     Duration sweepEvery = Collections.min(List.of(SWEEP_EVERY, settings.retention().dividedBy(4)));
     tasks.repeat("set-aside sweep", sweepEvery, () -> collector.sweepSetAside(retention));
+    tasks.repeat("copies of notes", NOTES_EVERY, manifests::repairNotes);
     tasks.repeat("scrub", Duration.ZERO, new Scrubber(disk, tasks)::scrubForAWhile);
     tasks.repeat("sample", Duration.ofSeconds(5), this::sample);
   }

@@ -9,20 +9,30 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Note}s on one disk or in the bucket, under the keys {@code
  * KIND/NAME/CATALOG.CLOCK.HASH}. Each stays for the retention time, as a tombstone does. The key
- * says since when, so that a sweep need not read it.
+ * says since when, and its hash begins with the note's first id, so that few have to be read.
  */
 public record StoredNotes(Shelf shelf) {
   private static final int LISTINGS = 4;
-  private static final int HASH_DIGITS = 32;
+  private static final int READS = 3;
+  private static final int HASH_DIGITS = 40;
+  private static final int ID_DIGITS = 16;
   private static final Pattern KEY =
       Pattern.compile(
           "([a-z_]+)/(%s)/([0-9a-f-]{36})\\.([0-9]{1,18})\\.[0-9a-f]{%d}"
@@ -49,12 +59,19 @@ public record StoredNotes(Shelf shelf) {
     }
 
     String key() {
-      String hash = Sha256.of(CatalogJson.toBytes(note)).hash().substring(0, HASH_DIGITS);
-      return prefix(note.kind()) + note.name() + "/" + catalog + "." + clock + "." + hash;
+      String hash =
+          Sha256.of(CatalogJson.toBytes(note)).hash().substring(0, HASH_DIGITS - ID_DIGITS);
+      long id = note.ids().isEmpty() ? 0 : note.ids().getFirst();
+      return "%s%s/%s.%s.%016x%s"
+          .formatted(prefix(note.kind()), note.name(), catalog, clock, id, hash);
     }
   }
 
-  private record Listed(String key, String name, String catalog, long clock) {}
+  private record Listed(String key, String name, String catalog, long clock) {
+    long id() {
+      return HexFormat.fromHexDigitsToLong(hashOf(key), 0, ID_DIGITS);
+    }
+  }
 
   /** Whether a note may have this key. Whatever else somebody has put there is left alone. */
   public static boolean isKey(String key) {
@@ -126,16 +143,99 @@ public record StoredNotes(Shelf shelf) {
       }
       if (!entry.catalog().equals(id) || entry.clock() > now) {
         // Another clock's reading says nothing, so its time starts anew.
-        if (shelf.read(entry.key()).orElse(null) instanceof Note note) {
+        if (readIfSound(entry).orElse(null) instanceof Note note) {
           add(new Dated(note, id, now));
           shelf.delete(entry.key());
         }
-      } else if (retention.isOver(entry.clock(), now)
-          || !deleted.isEmpty()
-              && shelf.read(entry.key()).map(Note::ids).filter(deleted::containsAll).isPresent()) {
+      } else if (retention.isOver(entry.clock(), now) || deleted.contains(entry.id())) {
         shelf.delete(entry.key());
       }
     }
+  }
+
+  /**
+   * Gives batches the rejections that the catalog has lost by going back in time. That can only
+   * keep one from passing, so it need not wait for a rebuild.
+   */
+  public void restoreRejections(Catalog catalog, RetentionPolicy retention) throws IOException {
+    List<Listed> listed = list(prefix(Note.Kind.REJECTION));
+    if (listed.isEmpty()) {
+      return;
+    }
+    catalog.catchUp();
+    String id = catalog.id();
+    long now = catalog.clock().now();
+    var batches = new HashSet<>(catalog.batches().names());
+    var byBatch =
+        listed.stream()
+            .filter(entry -> entry.catalog().equals(id) && batches.contains(entry.name()))
+            .filter(entry -> !retention.isOver(entry.clock(), now))
+            .collect(Collectors.groupingBy(Listed::name, TreeMap::new, Collectors.toList()));
+    for (var batch : byBatch.entrySet()) {
+      Set<Long> known = catalog.notes().knownRejections(batch.getKey());
+      List<Note> lost =
+          batch.getValue().stream()
+              .filter(entry -> !known.contains(entry.id()))
+              .flatMap(entry -> readIfSound(entry).stream())
+              .toList();
+      if (!lost.isEmpty()) {
+        catalog.notes().restoreRejections(batch.getKey(), lost);
+      }
+    }
+  }
+
+  /** One that is damaged must not hold up a node for good. A rebuild reports it. */
+  private Optional<Note> readIfSound(Listed entry) {
+    for (int attempt = 0; attempt < READS; attempt++) {
+      try {
+        return shelf.read(entry.key());
+      } catch (IOException e) {
+        LoggerFactory.getLogger(StoredNotes.class)
+            .warn("can't read the note {}: {}", entry.key(), e.getMessage());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** For each name that has notes, their keys. */
+  SortedMap<String, List<String>> keysByName() throws IOException {
+    var keys = new TreeMap<String, List<String>>();
+    list("")
+        .forEach(
+            entry -> keys.computeIfAbsent(entry.name(), _ -> new ArrayList<>()).add(entry.key()));
+    return keys;
+  }
+
+  /** Empty if it has gone. */
+  Optional<Dated> read(String key) throws IOException {
+    Matcher parts = KEY.matcher(key);
+    return parts.matches()
+        ? shelf
+            .read(key)
+            .map(note -> new Dated(note, parts.group(3), Long.parseLong(parts.group(4))))
+        : Optional.empty();
+  }
+
+  /** Those of another node's keys whose notes are not here, under any date. */
+  List<String> lacking(List<String> keys) throws IOException {
+    var held = new HashMap<String, Set<String>>();
+    var lacking = new ArrayList<String>();
+    for (String key : keys.stream().filter(StoredNotes::isKey).toList()) {
+      String folder = key.substring(0, key.lastIndexOf('/') + 1);
+      if (!held.containsKey(folder)) {
+        held.put(
+            folder,
+            shelf.keys(folder).stream().map(StoredNotes::hashOf).collect(Collectors.toSet()));
+      }
+      if (!held.get(folder).contains(hashOf(key))) {
+        lacking.add(key);
+      }
+    }
+    return lacking;
+  }
+
+  private static String hashOf(String key) {
+    return key.substring(key.length() - HASH_DIGITS);
   }
 
   /** Removes all of one kind. */

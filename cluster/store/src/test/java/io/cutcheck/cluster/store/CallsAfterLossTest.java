@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -303,8 +305,7 @@ class CallsAfterLossTest {
               reject(history, "twice");
               history.sleep(70);
               long before = history.backUp();
-              history.catalog().batches().delete("batch");
-              history.catalog().bindings().remove("batch");
+              history.catalog().deleteBatch("batch");
               for (String run : since) {
                 reject(history, run);
               }
@@ -377,7 +378,7 @@ class CallsAfterLossTest {
               run.uploadAgainTo("other");
             } else {
               run.leave("other");
-              history.catalog().batches().delete("other");
+              history.catalog().deleteBatch("other");
             }
             history.restore(before);
             history.sleep(joins ? 700 : 0);
@@ -426,7 +427,7 @@ class CallsAfterLossTest {
           history.upload("kept").ask();
           history.upload("deleted").delete();
           reject(history, "broken");
-          history.catalog().batches().delete("batch");
+          history.catalog().deleteBatch("batch");
           history.loseCatalog();
           history.rebuild();
           history.sleep(150);
@@ -439,6 +440,85 @@ class CallsAfterLossTest {
             history.sleep(100);
           }
           assertThat(kindsOfNotes(history)).isEmpty();
+        });
+  }
+
+  @Test
+  void aDeletionOutlivesAllTheDisksThatItWasStoredOn() {
+    for (boolean drained : List.of(true, false)) {
+      play(
+          Medium.DISKS,
+          history -> {
+            RunClient run = history.upload("run");
+            long before = history.backUp();
+            run.delete();
+            history.sleep(30);
+            for (String node : drained ? List.of("n3", "n4", "n5") : List.<String>of()) {
+              history.stores().start(node);
+            }
+            history.stores().awaitReady();
+            if (drained) {
+              history.catalog().draining().update(_ -> Set.of("n0", "n1", "n2"));
+              while (!DrainStatus.read(history.catalog(), history.cluster().node("n0").peers())
+                  .mayGo()) {
+                history.sleep(1);
+              }
+            }
+            for (String node : List.of("n0", "n1", "n2")) {
+              history.cluster().node(node).kill();
+              history.stores().wipe(node);
+              history.stores().start(node);
+              history.sleep(drained ? 0 : 60);
+            }
+            history.restore(before);
+            history.rebuild();
+
+            run.assertReadable();
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRestoredBatchHasItsRejectionsBackBeforeAnyRebuild(Medium medium) {
+    play(
+        medium,
+        history -> {
+          new RunClient(history.cluster(), history.stores(), "run").uploadInto("batch");
+          reject(history, "mended");
+          BatchTable batches = history.catalog().batches();
+          batches.forgetRejections("batch", batches.rejectionVersions("batch", List.of("mended")));
+          long before = history.backUp();
+          reject(history, "broken");
+          history.restore(before);
+          history.stores().awaitReady();
+
+          assertThat(rejected(history)).containsExactly("broken");
+        });
+  }
+
+  @Test
+  void aStaleCopyNeitherDatesALaterBatchOfTheNameNorChoosesItsQuestions() {
+    play(
+        Medium.DISKS,
+        history -> {
+          history.upload("run");
+          history.catalog().bindings().bind("batch", "suite", "suite@v1");
+          reject(history, "broken");
+          SharedRecords stale = history.catalog().archive().sharedRecords();
+          history.catalog().deleteBatch("batch");
+          history.sleep(70);
+          history.catalog().bindings().bind("batch", "suite", "suite@v2");
+          new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+          BatchTable.Batch later = history.catalog().batches().read("batch").orElseThrow();
+          history.sleep(70);
+          history.loseCatalog();
+          DurableFiles.write(
+              history.stores().diskOf(history.cluster().node("n2")).sharedRecords(), stale);
+          history.rebuild();
+
+          assertThat(history.catalog().batches().read("batch")).contains(later);
+          assertThat(history.catalog().bindings().read("batch", "suite")).contains("suite@v2");
         });
   }
 

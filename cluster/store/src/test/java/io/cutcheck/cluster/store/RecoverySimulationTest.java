@@ -78,7 +78,7 @@ class RecoverySimulationTest {
     for (Future<Void> client : work) {
       client.get();
     }
-    history.sleep(5); // Verdicts reach the manifests in the background.
+
     cluster.zooKeeper().restore(backups.get(cluster.random().nextInt(backups.size())));
     history.stores().start(absent.id());
     history.sleep(3);
@@ -94,7 +94,10 @@ class RecoverySimulationTest {
 
   private static void anyCall(SimulatedCluster cluster, RunClient run) throws InterruptedException {
     switch (run.isStored() ? cluster.random().nextInt(8) : 0) {
-      case 0, 1 -> run.step();
+      case 0, 1 -> {
+        run.step();
+        run.awaitManifest(); // A verdict that misses it is computed again, which nothing here does.
+      }
       case 2 -> run.delete();
       case 3 -> run.pin(cluster.random().nextBoolean());
       case 4 -> run.ask();

@@ -114,6 +114,14 @@ final class RunClient {
     }
   }
 
+  void awaitManifest() throws InterruptedException {
+    persist(
+        (node, _) -> {
+          node.catalog().archive().awaitManifests(List.of(name));
+          return true;
+        });
+  }
+
   /** Asks a new ad-hoc query. */
   void ask() throws InterruptedException {
     CheckId id = CheckId.adHoc(name, "q" + cluster.random().nextInt(Integer.MAX_VALUE));

@@ -141,6 +141,10 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     }
   }
 
+  void restoreRejections() throws IOException {
+    notes.restoreRejections(catalog, retention);
+  }
+
   void collectSoon(String run) {
     hints.offer(() -> collector.collect(run));
   }

@@ -85,6 +85,7 @@ public final class BucketStore implements RunStore {
     terms.follow();
     ownership.bind();
     terms.promise();
+    maintenance.restoreRejections();
   }
 
   @Override
