@@ -81,7 +81,8 @@ class RecoverySimulationTest {
 
     cluster.zooKeeper().restore(backups.get(cluster.random().nextInt(backups.size())));
     history.stores().start(absent.id());
-    history.sleep(3);
+    // A heartbeat of the former catalog may land that late, and rightly has a rebuild refused.
+    history.sleep(history.stores().bucket().isPresent() ? 30 : 3);
     pause(cluster, 90_000);
 
     assertThat(history.stores().rebuild().problems()).isEmpty();
