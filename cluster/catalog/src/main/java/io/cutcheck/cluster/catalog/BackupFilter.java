@@ -91,7 +91,7 @@ public final class BackupFilter {
   /** Only new names, and without ids, by which one could replace another or have it cleared. */
   private List<BatchTable.Rejected> believed(String batch, List<BatchTable.Rejected> saved)
       throws Unavailable {
-    Set<Long> cleared = catalog.tombstones().clearedRejections(batch);
+    Set<Long> cleared = catalog.tombstones().clearedOf(batch);
     Set<String> known =
         catalog.batches().entries(batch).stream()
             .map(BatchTable.Rejected::run)

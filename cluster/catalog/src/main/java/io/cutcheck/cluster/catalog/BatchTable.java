@@ -58,7 +58,7 @@ public final class BatchTable {
     }
 
     /** Whether whoever has cleared these has seen each time that it was refused. */
-    private boolean isAmong(Set<Long> cleared) {
+    boolean isAmong(Set<Long> cleared) {
       return !ids.isEmpty() && cleared.containsAll(ids);
     }
 
