@@ -14,8 +14,8 @@ import io.cutcheck.trace.Traces;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +27,7 @@ class EngineNameTest {
   /** Add a line for a new name. Change one only if the corpus itself has changed. */
   private static final Map<String, Long> CHECKSUMS = Map.of("2.1", 3519590737L);
 
-  private static final Map<String, Long> CHECKSUMS_OF_SEARCHES = Map.of("2.1", 2394907503L);
+  private static final Map<String, Long> CHECKSUMS_OF_SEARCHES = Map.of("2.1", 2055267270L);
 
   private static final int RUNS = 150;
   private static final int QUESTIONS_A_RUN = 8;
@@ -54,22 +54,19 @@ class EngineNameTest {
   @Test
   void budgetsRunOutWhereTheyDidForTheEngineWithThisName() throws Exception {
     Map<String, String> logs = new HashMap<>();
-    var random = new Random(1);
     for (int process = 0; process < 8; process++) {
       logs.put(
           "n" + process + ".jsonl",
-          random
-              .ints(30, 0, 1_000_000)
+          IntStream.rangeClosed(1, 30)
               .mapToObj("{\"set\":{\"x\":%d}}\n"::formatted)
               .collect(joining()));
     }
     var checker = new Checker(Traces.read(RunSource.ofLogs("run", logs)));
     for (String query :
         List.of(
-            "possibly sum(p.x for p in procs) == 7000001",
-            "definitely sum(p.x for p in procs) // 500000 % 4 == 3",
-            "highest sum(p.x for p in procs) % 10000019")) {
-      for (long budget : List.of(0L, 100_000L, 10_000_000L)) {
+            "possibly sum(p.x * p.x for p in procs) * sum(p.x for p in procs) == 1000003",
+            "definitely (sum(p.x for p in procs) + 1) // 2 % 5000 == 100")) {
+      for (long budget = 100_000; budget < 400_000; budget += budget / 25) {
         Question question = Question.adHoc(query).withBudget(budget);
         checksum.update(checker.check(question, CheckOptions.DEFAULT).withoutStats().toBytes());
       }

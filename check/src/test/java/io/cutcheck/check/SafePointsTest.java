@@ -14,7 +14,6 @@ import io.cutcheck.trace.Traces;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -90,10 +89,10 @@ class SafePointsTest {
 
   @Test
   void manyAggregatesOverManyMessagesDoNotFillTheHeap() throws Exception {
-    Trace trace = ring(4, 30_000);
-    for (String total : List.of("count(m.a > # for m in sent)", "sum(m.a * # for m in inflight)")) {
-      assertEnds(trace, "possibly " + many(1_500, " + ", total) + " == 77");
-    }
+    String each = many(1_500, " or ", "any(m.a == seq(p) + # for m in sent)");
+    var question = Question.adHoc("possibly any(" + each + " for p in procs)");
+    assertThat(new Checker(ring(4, 30_000)).check(question, CheckOptions.DEFAULT).status())
+        .isEqualTo(Status.INCOMPLETE);
   }
 
   /**
