@@ -89,8 +89,8 @@ class SafePointsTest {
 
   @Test
   void manyAggregatesOverManyMessagesDoNotFillTheHeap() throws Exception {
-    String each = many(1_500, " or ", "any(m.a == seq(p) + # for m in sent)");
-    var question = Question.adHoc("possibly any(" + each + " for p in procs)");
+    String total = many(1_500, " + ", "count(m.a == # + 0 for m in sent)");
+    var question = Question.adHoc("possibly " + total + " == 77").withBudget(0);
     assertThat(new Checker(ring(4, 30_000)).check(question, CheckOptions.DEFAULT).status())
         .isEqualTo(Status.INCOMPLETE);
   }
