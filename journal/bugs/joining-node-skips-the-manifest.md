@@ -19,3 +19,7 @@ Both stores add it in their constructors. Only binding, and no longer the heartb
 ## Cost
 
 None.
+
+## Review
+
+A pin and a deletion on nodes that had not started were tried in simulation, on disks and with a bucket, and survived the loss of the catalog (`norAPinOrADeletion`).

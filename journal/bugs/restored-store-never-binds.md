@@ -19,3 +19,7 @@ All marks are read. Any foreign one asks for a rebuild, which makes each a prede
 ## Cost
 
 None.
+
+## Review
+
+Tried in simulation: folders that come back under other node names, and folders whose runs are all set aside (`AbsentNodesTest`). Both await the rebuild, and it succeeds.

@@ -154,6 +154,43 @@ class AbsentNodesTest {
   }
 
   @Test
+  void disksThatComeBackUnderOtherNamesAreNotMissed() {
+    play(
+        history -> {
+          history.upload("run");
+          history.sleep(1);
+          kill(history, FIRST);
+          history.loseCatalog();
+          for (int i = 0; i < FIRST.size(); i++) {
+            history.stores().moveDisk(FIRST.get(i), LATER.get(i));
+          }
+          start(history, List.of("n3"));
+          assertThat(rebuild(history, false).problems().getLast()).contains("of n1, n2 failed");
+          assertClosed(history, "n3");
+          start(history, LATER);
+
+          assertThat(rebuild(history, false).problems()).isEmpty();
+          history.stores().awaitReady();
+        });
+  }
+
+  @Test
+  void aNodeWhoseRunsAreAllSetAsideAwaitsTheRebuildToo() {
+    play(
+        history -> {
+          long before = history.backUp();
+          RunClient run = history.upload("run");
+          history.restore(before);
+          history.sleep(100);
+          assertThat(history.stores().diskOf(history.cluster().node("n0")).replicas().runs()).isEmpty();
+          history.loseCatalog();
+          assertClosed(history, "n0");
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
   void aClusterThatNeverHadARunNeedsNoRebuild() {
     play(
         history -> {

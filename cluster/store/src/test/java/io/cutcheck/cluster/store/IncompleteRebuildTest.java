@@ -154,6 +154,30 @@ class IncompleteRebuildTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void norAPinOrADeletion(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient pinned = history.upload("pinned");
+          RunClient deleted = history.upload("deleted");
+          for (String node : List.of("n0", "n1", "n2")) {
+            history.stores().start(node, history.stores().bucket().orElse(null), false);
+          }
+          history.stores().awaitReady();
+          pinned.pin(true);
+          deleted.delete();
+
+          history.loseCatalog();
+          history.rebuild();
+
+          assertThat(pinned.entry().record().annotations().pinned()).isTrue();
+          assertThat(deleted.entry().exists()).isFalse();
+        });
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"catalog-0", "catalog-z"})
   void aFolderWithTheMarksOfTwoCatalogsAwaitsARebuildThatLeavesOne(String otherMark) {
     Histories.play(

@@ -57,6 +57,11 @@ final class SimulatedStores implements AutoCloseable {
     folders.put(id, disks.getPath("/disk-" + disksMade++));
   }
 
+  /** The second node's next process gets the first one's disk. */
+  void moveDisk(String from, String to) {
+    folders.put(to, folders.remove(from));
+  }
+
   /** Starts or restarts the node's store, in the order in which a real node does. */
   void start(String id) throws IOException, InterruptedException {
     start(id, bucket, true);
