@@ -24,4 +24,4 @@ A copy of a stopped cluster that starts before the original is the owner, and th
 
 ## Cost
 
-See [bucket-copy-passes-for-the-store](bucket-copy-passes-for-the-store.md). A restore takes 5 s longer, and frees no space until the rebuild. One more listing before a run's objects are deleted, and a listing and a put for each pin; not measured.
+See [bucket-copy-passes-for-the-store](bucket-copy-passes-for-the-store.md). A restore takes 5 s longer, and frees no space until the rebuild. One more listing before a run's objects are deleted, and a put for each pin; not measured.

@@ -11,7 +11,7 @@ Files were deleted before their manifests, so a rebuild adopted them, and a repe
 ## Fix
 
 Manifests are deleted first. A repeated upload puts its bytes under a new key, unless they differ from the stored tar. A restored catalog still lists such a run,
-so a pin copies the logs to a new key too, and gets 503 if they are gone. On disks it has them confirmed if a [note](rebuild-forgets-acknowledged-calls.md) tells of a deletion.
+so a pin copies the logs to a new key too, and gets 503 if they are gone. If the catalog shows no sign of a restore or a rebuild, it waits for that for only 2 s. On disks it has them confirmed if a [note](rebuild-forgets-acknowledged-calls.md) tells of a deletion.
 
 ## Test
 

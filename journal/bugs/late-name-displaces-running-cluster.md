@@ -23,4 +23,7 @@ New: `owners/`, listed when a node binds or `catalog` names another.
 
 ## Review
 
-In simulation, a displaced owner acknowledged an upload after a late put of its own name (`aDisplacedOwnerDoesNotBelieveALatePutOfItsOwnName`). It now lists `owners/` before each acknowledgement and deletion, which was not timed.
+In simulation, a displaced owner acknowledged an upload after a late put of its own name (`aDisplacedOwnerDoesNotBelieveALatePutOfItsOwnName`). Each claim now first puts `outbid/NUMBER`, for which the owner looks before each acknowledgement and deletion. That read was not timed.
+
+A simulated history also refused a rebuild as if a rival were alive. One late heartbeat of the lost cluster was enough for that, so it now takes five in 11 s, or one after 30 s (`lateHeartbeatsAndCountsOfALostStateOnlyDelayItsRebuild`).
+A rebuild that is rightly refused takes about 10 s to say so.

@@ -343,6 +343,67 @@ class WrongBucketTest {
   }
 
   @Test
+  void lateHeartbeatsAndCountsOfALostStateOnlyDelayItsRebuild() {
+    for (boolean lost : List.of(true, false)) {
+      play(
+          history -> {
+            long before = lost ? 0 : history.backUp();
+            RunClient run = history.upload("run");
+            history.sleep(5);
+            var late = new ArrayList<Runnable>();
+            history
+                .bucket()
+                .setGateway(
+                    (verb, key, effect) -> {
+                      if (verb.equals("PUT") && key.startsWith(lost ? "heartbeats/" : "counts/")) {
+                        late.add(effect);
+                        throw new Unavailable("the request timed out");
+                      }
+                    });
+            history.sleep(10);
+            history.bucket().setGateway((_, _, _) -> {});
+            Runnable first = late.getFirst();
+            Runnable last = late.getLast();
+            history.cluster().zooKeeper().restore(before);
+            history.sleep(1);
+            history
+                .cluster()
+                .clients()
+                .once(
+                    "late puts",
+                    () -> {
+                      for (Runnable put : List.of(first, last)) {
+                        history.sleep(2);
+                        put.run();
+                      }
+                    });
+
+            history.rebuild();
+            run.assertReadable();
+          });
+    }
+  }
+
+  @Test
+  void slowListingsHoldUpNoPin() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          for (SimulatedNode node : history.cluster().nodes()) {
+            new RunClient(history.cluster(), history.stores(), node.id()).tryUploadOn(node);
+          }
+          history
+              .bucket()
+              .setGateway((verb, _, _) -> history.sleep(verb.equals("LIST") ? 600 : 0));
+          long start = history.cluster().clock().nanoTime();
+
+          run.pin(true);
+
+          assertThat(history.cluster().clock().since(start)).isLessThan(Duration.ofSeconds(30));
+        });
+  }
+
+  @Test
   void aDisplacedOwnerDoesNotBelieveALatePutOfItsOwnName() {
     play(
         history -> {

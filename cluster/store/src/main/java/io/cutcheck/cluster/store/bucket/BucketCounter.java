@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store.bucket;
 
+import java.util.HashSet;
+import java.util.regex.Pattern;
 import io.cutcheck.cluster.catalog.BucketCountTable.Count;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Clock;
@@ -24,7 +26,13 @@ final class BucketCounter {
   private static final Duration FIRST_WATCH = Duration.ofSeconds(5);
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+
+  /** So many higher numbers may be late puts of the state that was lost. */
+  private static final int MOST_LATE = 3;
+
   private static final int KEPT = 50;
+  private static final int DELETED_AT_ONCE = 20;
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{12}");
 
   /** What the bucket's count has been since when, and whether it was seen to get there. */
   private record Sighting(long session, long count, long sinceNanos, boolean moved) {}
@@ -103,9 +111,15 @@ final class BucketCounter {
     }
     // A wrong listing must not let a catalog that is behind creep up.
     if (reading.count() >= reading.before().done() || read().count() == reading.count()) {
-      put(reading, 0);
+      put(reading.folder(), 0);
+      trim(reading);
     }
     return null;
+  }
+
+  /** Counts on without a listing, for a catalog that was not behind a moment ago. */
+  void advanceUnseen() throws IOException {
+    put(folder(), 0);
   }
 
   /** Null unless the catalog is behind. */
@@ -118,13 +132,13 @@ final class BucketCounter {
 
   /** Waits until it is known that no other cluster counts on, and says if the catalog is behind. */
   boolean awaitStillness() throws IOException, InterruptedException {
-    Duration still = Duration.ZERO;
+    var counts = new HashSet<Long>();
     Watch seen;
     while ((seen = look()) != null && !seen.showsNoRival()) {
-      if (seen.still().compareTo(still) < 0) {
+      counts.add(seen.count());
+      if (counts.size() > MOST_LATE + 1) {
         throw refusal(seen);
       }
-      still = seen.still();
       clock.sleep(LOOK_EVERY);
     }
     return seen != null;
@@ -133,7 +147,7 @@ final class BucketCounter {
   /** Takes the count over, so that any other cluster with this catalog's id is behind. */
   void catchUp() throws IOException {
     Reading reading = readTwice();
-    put(reading, reading.count());
+    put(reading.folder(), reading.count());
   }
 
   ForeignCatalog refusal(Watch seen) {
@@ -163,13 +177,13 @@ final class BucketCounter {
         Duration.ofNanos(Math.max(0, askedAtNanos - seen.sinceNanos())));
   }
 
-  private void put(Reading reading, long atLeast) throws IOException {
+  private void put(String folder, long atLeast) throws IOException {
     long number =
         catalog
             .bucketCount()
             .update(c -> new Count(Math.max(c.begun(), atLeast) + 1, c.done(), c.needed()))
             .begun();
-    layout.bucket().put(key(reading, number), RecordCodec.encode(number));
+    layout.bucket().put(key(folder, number), RecordCodec.encode(number));
     catalog
         .bucketCount()
         .update(
@@ -177,10 +191,13 @@ final class BucketCounter {
                 number > c.begun()
                     ? c
                     : new Count(c.begun(), Math.max(c.done(), number), c.needed()));
-    // A deletion that fails or is slow holds up nothing, and the next numbers make up for it.
-    for (long old :
-        reading.numbers().subList(0, Math.clamp(reading.numbers().size() - KEPT, 0, 2))) {
-      layout.tasks().once("an old count", () -> layout.bucket().delete(key(reading, old)));
+  }
+
+  /** A deletion that fails or is slow holds up nothing, and the next turns make up for it. */
+  private void trim(Reading reading) {
+    int surplus = Math.clamp(reading.numbers().size() - KEPT, 0, DELETED_AT_ONCE);
+    for (long old : reading.numbers().subList(0, surplus)) {
+      layout.tasks().once("an old count", () -> layout.bucket().delete(key(reading.folder(), old)));
     }
   }
 
@@ -194,12 +211,12 @@ final class BucketCounter {
   }
 
   private Reading read() throws IOException {
-    String folder = BucketLayout.COUNTS + catalog.id() + "/";
+    String folder = folder();
     Count before = catalog.bucketCount().read();
     List<Long> numbers =
         layout.checkedList(folder).stream()
             .map(object -> object.key().substring(folder.length()))
-            .filter(name -> name.matches("[0-9]{12}"))
+            .filter(NUMBER.asMatchPredicate())
             .map(Long::valueOf)
             .sorted()
             .toList();
@@ -209,7 +226,11 @@ final class BucketCounter {
     return new Reading(folder, before, numbers, catalog.bucketCount().read());
   }
 
-  private static String key(Reading reading, long number) {
-    return reading.folder() + "%012d".formatted(number);
+  private String folder() throws Unavailable {
+    return BucketLayout.COUNTS + catalog.id() + "/";
+  }
+
+  private static String key(String folder, long number) {
+    return folder + "%012d".formatted(number);
   }
 }

@@ -30,6 +30,7 @@ import java.util.regex.Pattern;
  * notes/KIND/NAME/…               a deletion, an ad-hoc query or a rejected upload
  * catalog                         the id of the catalog that all this belongs to
  * owners/NUMBER-NAME              each name that was ever written there, in order
+ * outbid/NUMBER                   says without a listing that this one is not the last
  * marks/RANDOM                    tells this bucket from one of its name at another service
  * proofs/NUMBER                   by which a new node shows that it reaches this very bucket
  * counts/CATALOG/NUMBER           how far that catalog has come
@@ -46,6 +47,7 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
   static final String CATALOG = "catalog";
 
   static final String OWNERS = "owners/";
+  static final String OUTBID = "outbid/";
   static final String MARKS = "marks/";
   static final String PROOFS = "proofs/";
   static final String COUNTS = "counts/";

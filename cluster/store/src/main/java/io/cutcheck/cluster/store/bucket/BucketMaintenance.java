@@ -67,6 +67,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final StoredNotes notes;
   private final Duration sweepEvery;
   private final BlockingQueue<BackgroundTasks.Task> hints = new LinkedBlockingQueue<>(MOST_HINTS);
+  private final Semaphore surveysWanted = new Semaphore(0);
   private final Semaphore sweepsWanted = new Semaphore(1);
   private volatile Long recalledInSession;
 
@@ -98,8 +99,8 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     updater.start();
     new DrainWatcher(catalog, peers, _ -> {}).start(tasks);
     retention.startClock(peers, tasks);
-    ownership.startCounting(terms::retention, sweepsWanted::release);
-    tasks.repeat("survey", Duration.ofSeconds(1), this::survey);
+    ownership.startCounting(terms::retention, sweepsWanted::release, surveysWanted::release);
+    tasks.repeat("survey", Duration.ZERO, this::survey);
     tasks.repeat("clean-up", Duration.ZERO, () -> hints.take().run());
     tasks.repeat("sweep", Duration.ofSeconds(1), this::sweep);
   }
@@ -246,8 +247,10 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   }
 
   /** Finds what a catalog that is behind has lost. */
-  private void survey() throws IOException {
-    if (ownership.isBehind() && peers.isCoordinator() && catalog.missing().awaitsSurvey()) {
+  private void survey() throws IOException, InterruptedException {
+    surveysWanted.acquire();
+    surveysWanted.drainPermits();
+    if (peers.isCoordinator() && catalog.missing().awaitsSurvey()) {
       List<String> runs = layout.runs();
       for (var some : runs.stream().gather(Gatherers.windowFixed(SURVEYED_AT_ONCE)).toList()) {
         var reads =

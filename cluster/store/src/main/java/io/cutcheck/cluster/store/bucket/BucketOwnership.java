@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store.bucket;
 
+import java.util.ArrayDeque;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class BucketOwnership {
   private static final Logger LOG = LoggerFactory.getLogger(BucketOwnership.class);
   private static final Duration BEAT_EVERY = Duration.ofSeconds(2);
+  private static final int STEADY_BEATS = 5;
+  private static final Duration STEADY_WITHIN = Duration.ofSeconds(11);
+  private static final Duration LATEST_PUT = Duration.ofSeconds(30);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
   /** Besides the coordinators, about so many nodes beat each time, in a cluster of any size. */
@@ -42,6 +46,9 @@ final class BucketOwnership {
 
   /** Follows the owner's id while its catalog is incomplete, and its nodes must not serve. */
   private static final String REBUILDING = " (rebuilding)";
+
+  /** The owner, when this was the number of the latest claim. */
+  private record Holding(String name, long number) {}
 
   private final Catalog catalog;
   private final Peers peers;
@@ -60,6 +67,7 @@ final class BucketOwnership {
   private volatile boolean owned;
   private volatile boolean displaced;
   private volatile boolean unreachable;
+  private volatile Holding holding;
   private volatile boolean behind;
   private volatile boolean recovering;
 
@@ -86,13 +94,17 @@ final class BucketOwnership {
   /**
    * @param retention after so long without a rival, a catalog that is behind needs no rebuild
    * @param changed hears when the catalog has fallen behind, or is so no longer
+   * @param whileBehind is called every few seconds
    */
-  void startCounting(Supplier<Duration> retention, Runnable changed) {
+  void startCounting(Supplier<Duration> retention, Runnable changed, Runnable whileBehind) {
     tasks.repeat(
         "bucket count",
         BEAT_EVERY,
         () -> {
           boolean was = behind;
+          if (was) {
+            whileBehind.run();
+          }
           countInTurn(retention.get());
           if (behind != was) {
             changed.run();
@@ -189,7 +201,9 @@ final class BucketOwnership {
 
   /** Puts every copy of the catalog behind at once, and not only with the next turn. */
   void leaveCopiesBehind() throws IOException {
-    counter.advance();
+    if (!behind) {
+      counter.advanceUnseen();
+    }
   }
 
   /**
@@ -227,6 +241,11 @@ final class BucketOwnership {
     return recovering;
   }
 
+  /** Whether a request of a lost state of the catalog may still be on its way. */
+  boolean mayHaveLostRequests() throws Unavailable {
+    return behind || catalog.wasRebuilt();
+  }
+
   /** Whether it once was, and another cluster has taken it over. */
   boolean isDisplaced() {
     return displaced;
@@ -251,6 +270,9 @@ final class BucketOwnership {
     if (!owner.equals(id)) {
       awaitSilence(owner);
       LOG.warn("{} is taken over from the catalog {}, whose cluster is silent", location, owner);
+    }
+    if (recovering) {
+      catalog.addPredecessor(owner);
     }
     if (force && !isSoundBucket()) {
       mark.replace(marked);
@@ -339,17 +361,24 @@ final class BucketOwnership {
         || tasks.random().nextInt(1 + peers.all().size()) <= RANDOM_BEATERS;
   }
 
+  /** A few heartbeats may be late puts of a cluster that is gone, so those only cost time. */
   private void awaitSilence(String owner) throws IOException, InterruptedException {
-    Observation first = monitor.look(owner);
-    for (Observation seen = first; seen.pulse() != Pulse.SILENT; seen = monitor.look(owner)) {
-      if (!seen.heartbeat().equals(first.heartbeat())) {
-        throw new ForeignCatalog(
-            refusal(Pulse.BEATING).getMessage()
-                + seen.heartbeat().map(beat -> ". One of its nodes is " + beat.node()).orElse(""));
-      }
-      if (seen.sinceNanos() != first.sinceNanos()) {
+    long start = tasks.clock().nanoTime();
+    var beats = new ArrayDeque<Long>();
+    Observation last = monitor.look(owner);
+    for (Observation seen = last; seen.pulse() != Pulse.SILENT; seen = monitor.look(owner)) {
+      if (!seen.heartbeat().equals(last.heartbeat())) {
+        beats.add(seen.sinceNanos());
+        beats.removeIf(at -> tasks.clock().hasElapsed(STEADY_WITHIN, at));
+        if (beats.size() >= STEADY_BEATS || tasks.clock().hasElapsed(LATEST_PUT, start)) {
+          throw new ForeignCatalog(
+              refusal(Pulse.BEATING).getMessage()
+                  + seen.heartbeat().map(beat -> ". One of its nodes is " + beat.node()).orElse(""));
+        }
+      } else if (seen.sinceNanos() != last.sinceNanos()) {
         throw new Unavailable(location + " is too slow to tell whether its owner is alive");
       }
+      last = seen;
       tasks.clock().sleep(LOOK_EVERY);
     }
   }
@@ -390,10 +419,13 @@ final class BucketOwnership {
    */
   private String readOwner(String id, boolean surely) throws IOException {
     Optional<String> written = name.written();
-    if (!surely && written.equals(Optional.of(id))) {
+    if (written.equals(Optional.of(id))
+        && (!surely || holding instanceof Holding own && own.name().equals(id) && !name.isOutbid(own.number()))) {
       return id;
     }
+    long latest = name.latest();
     String owner = name.resolve(written, id).orElse("");
+    holding = new Holding(owner, latest);
     if (!owner.equals(id)) {
       owned = false;
     }

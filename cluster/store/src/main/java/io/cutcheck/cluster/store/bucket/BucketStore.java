@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store.bucket;
 
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -40,6 +42,7 @@ public final class BucketStore implements RunStore {
   private static final int PREFERRED_NODES = 3;
 
   private static final int MOST_REMEMBERED = 10_000;
+  private static final Duration LONGEST_PRECAUTION = Duration.ofSeconds(2);
 
   /**
    * Logs that were confirmed for one upload, or with no upload for a pin. No clean-up takes them
@@ -136,8 +139,10 @@ public final class BucketStore implements RunStore {
         && !confirmed.contains(call)
         && (!run.record().annotations().pinned() || known.deleted() || known.mayExceedCatalog())) {
       // As for a repeated upload. An expiry leaves no note, so nothing tells that it is needless.
-      try (HashedFile copy = localCopy(run, run.record().trace())) {
-        storeTrace(run.name(), copy, Optional.empty());
+      if (known.deleted() || ownership.mayHaveLostRequests()) {
+        storeAgain(run);
+      } else {
+        storeAgainSoon(run);
       }
       remember(call);
     }
@@ -259,6 +264,30 @@ public final class BucketStore implements RunStore {
   @Override
   public RebuildSource rebuildSource() {
     return maintenance.rebuildSource();
+  }
+
+  private void storeAgain(RunEntry run) throws IOException {
+    try (HashedFile copy = localCopy(run, run.record().trace())) {
+      storeTrace(run.name(), copy, Optional.empty());
+    }
+  }
+
+  /** With no sign of a restore, it is only a precaution, and a slow store holds up no pin. */
+  private void storeAgainSoon(RunEntry run) throws IOException {
+    var ended = new CountDownLatch(1);
+    layout.tasks().once("logs for a pin", () -> {
+      try {
+        storeAgain(run);
+      } finally {
+        ended.countDown();
+      }
+    });
+    try {
+      layout.tasks().clock().<Boolean>await(LONGEST_PRECAUTION, ended::await);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the call was interrupted", e);
+    }
   }
 
   private void remember(Confirmed call) {

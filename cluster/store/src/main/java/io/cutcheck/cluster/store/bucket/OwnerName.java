@@ -63,6 +63,7 @@ record OwnerName(BucketLayout layout) {
       throw contested();
     }
     long number = highest(claims, _ -> true);
+    layout.bucket().put(BucketLayout.OUTBID + number, RecordCodec.encode(name));
     if (written.orElse(null) instanceof String old
         && !old.equals(name)
         && highest(claims, old::equals) == 0) {
@@ -73,6 +74,16 @@ record OwnerName(BucketLayout layout) {
       throw contested();
     }
     write(name);
+  }
+
+  /** The number of the latest claim. */
+  long latest() throws IOException {
+    return highest(claims(), _ -> true);
+  }
+
+  /** Whether anybody has begun to claim the bucket since that one. */
+  boolean isOutbid(long number) throws IOException {
+    return layout.read(BucketLayout.OUTBID + number, String.class).isPresent();
   }
 
   private Unavailable contested() {
