@@ -182,7 +182,8 @@ class AbsentNodesTest {
           RunClient run = history.upload("run");
           history.restore(before);
           history.sleep(100);
-          assertThat(history.stores().diskOf(history.cluster().node("n0")).replicas().runs()).isEmpty();
+          assertThat(history.stores().diskOf(history.cluster().node("n0")).replicas().runs())
+              .isEmpty();
           history.loseCatalog();
           assertClosed(history, "n0");
           history.rebuild();

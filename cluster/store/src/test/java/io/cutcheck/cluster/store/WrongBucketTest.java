@@ -392,9 +392,7 @@ class WrongBucketTest {
           for (SimulatedNode node : history.cluster().nodes()) {
             new RunClient(history.cluster(), history.stores(), node.id()).tryUploadOn(node);
           }
-          history
-              .bucket()
-              .setGateway((verb, _, _) -> history.sleep(verb.equals("LIST") ? 600 : 0));
+          history.bucket().setGateway((verb, _, _) -> history.sleep(verb.equals("LIST") ? 600 : 0));
           long start = history.cluster().clock().nanoTime();
 
           run.pin(true);

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.store.bucket;
 
-import java.util.HashSet;
-import java.util.regex.Pattern;
 import io.cutcheck.cluster.catalog.BucketCountTable.Count;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Clock;
@@ -10,8 +8,10 @@ import io.cutcheck.cluster.store.ForeignCatalog;
 import io.cutcheck.cluster.store.RecordCodec;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 
 /**
  * A count that goes up in the catalog and in the bucket together, and so tells a copy of either

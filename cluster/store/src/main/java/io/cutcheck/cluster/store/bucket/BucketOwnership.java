@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.store.bucket;
 
-import java.util.ArrayDeque;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
@@ -13,6 +12,7 @@ import io.cutcheck.cluster.store.bucket.HeartbeatMonitor.Observation;
 import io.cutcheck.cluster.store.bucket.HeartbeatMonitor.Pulse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -373,7 +373,9 @@ final class BucketOwnership {
         if (beats.size() >= STEADY_BEATS || tasks.clock().hasElapsed(LATEST_PUT, start)) {
           throw new ForeignCatalog(
               refusal(Pulse.BEATING).getMessage()
-                  + seen.heartbeat().map(beat -> ". One of its nodes is " + beat.node()).orElse(""));
+                  + seen.heartbeat()
+                      .map(beat -> ". One of its nodes is " + beat.node())
+                      .orElse(""));
         }
       } else if (seen.sinceNanos() != last.sinceNanos()) {
         throw new Unavailable(location + " is too slow to tell whether its owner is alive");
@@ -420,7 +422,10 @@ final class BucketOwnership {
   private String readOwner(String id, boolean surely) throws IOException {
     Optional<String> written = name.written();
     if (written.equals(Optional.of(id))
-        && (!surely || holding instanceof Holding own && own.name().equals(id) && !name.isOutbid(own.number()))) {
+        && (!surely
+            || holding instanceof Holding own
+                && own.name().equals(id)
+                && !name.isOutbid(own.number()))) {
       return id;
     }
     long latest = name.latest();

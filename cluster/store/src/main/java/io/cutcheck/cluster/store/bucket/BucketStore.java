@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.store.bucket;
 
-import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -23,10 +21,12 @@ import io.cutcheck.cluster.store.StoreStatus;
 import io.cutcheck.cluster.store.StoredKnowledge;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -275,13 +275,17 @@ public final class BucketStore implements RunStore {
   /** With no sign of a restore, it is only a precaution, and a slow store holds up no pin. */
   private void storeAgainSoon(RunEntry run) throws IOException {
     var ended = new CountDownLatch(1);
-    layout.tasks().once("logs for a pin", () -> {
-      try {
-        storeAgain(run);
-      } finally {
-        ended.countDown();
-      }
-    });
+    layout
+        .tasks()
+        .once(
+            "logs for a pin",
+            () -> {
+              try {
+                storeAgain(run);
+              } finally {
+                ended.countDown();
+              }
+            });
     try {
       layout.tasks().clock().<Boolean>await(LONGEST_PRECAUTION, ended::await);
     } catch (InterruptedException e) {
