@@ -52,4 +52,4 @@ Formats: one znode, and two more keys in a server's status, which 1.0 and 54240a
 - These recipes of docs/operations.md were carried out under uploads, and each acknowledged run had its verdict afterwards: an empty machine under a lost one's name,
   most servers gone, every `keeper` folder lost, two old disks against a live one, one, two and three damaged disks, a folder unreadable for five minutes,
   `--replace-keeper` and the old machine's return, from three servers to five, a reboot of all three and of all five, and two more nodes for a cluster of one.
-- Not tried: a full disk, TLS, servers of 1.0, and two old disks against a live one that has rebooted.
+- Two old disks against a live one that has rebooted: [tried later](old-keeper-disk-overthrows-catalog.md#review). Not tried: a full disk, TLS, and servers of 1.0.

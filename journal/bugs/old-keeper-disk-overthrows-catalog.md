@@ -19,3 +19,8 @@ See there. The disk is set aside as soon as the others have answered.
 ## Cost
 
 See there.
+
+## Review
+
+With real nodes, two disks from before a rebuild came back while the third server had lost its restart marker too. All three now wait, and name each history's last election.
+Once the two folders were moved away, every node gave the later run's verdict. See [what is left](keeper-from-before-a-rebuild-takes-over.md#fix).

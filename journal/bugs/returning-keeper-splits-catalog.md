@@ -19,3 +19,7 @@ See there. The two epochs have different marks.
 ## Cost
 
 See there.
+
+## Review
+
+Real nodes of 54240ace were split in this way, and then upgraded: [split-catalog-outlives-upgrade](split-catalog-outlives-upgrade.md).

@@ -21,6 +21,7 @@ Where the two had given one name to different runs, the rebuild says so.
 
 `ForeignDiskTest.aTreeThatAnEarlierVersionLeftDifferentGivesWayToTheMajority`, with real servers, and `TreeComparisonTest`.
 By hand, real nodes of 54240ace were split as in [returning-keeper-splits-catalog](returning-keeper-splits-catalog.md), and upgraded. All nodes then gave the same answers, once from the odd tree, and the rebuild brought back the other's runs.
+Under 2,504 uploads, a follower was emptied ten times. ZooKeeper logged eight passing differences, and no folder was set aside.
 
 ## Cost
 

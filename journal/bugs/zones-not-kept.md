@@ -19,3 +19,7 @@ See [copies-share-one-machine](copies-share-one-machine.md).
 ## Cost
 
 See there.
+
+## Review
+
+In the simulated cluster, a zone that was left alone took a run on two of its machines, and none on one: see [one-machine-under-two-names](one-machine-under-two-names.md).
