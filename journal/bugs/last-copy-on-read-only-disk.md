@@ -16,6 +16,7 @@ Only nodes that saw it as a member know its address.
 ## Test
 
 `UnreadableCopiesTest.theLastCopyIsFetchedFromANodeThatHasLeftForItsDisk`.
+By hand, a real node could write no byte, and the other copies of its six runs were removed. It left the cluster, all six could be read, and repair made three copies of each.
 
 ## Cost
 

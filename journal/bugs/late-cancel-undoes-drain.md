@@ -19,3 +19,7 @@ That of [late-calls-undo-later-ones](late-calls-undo-later-ones.md): starting an
 ## Cost
 
 See [late-calls-undo-later-ones](late-calls-undo-later-ones.md).
+
+## Review
+
+With real nodes, a plain cancellation was held back after its connection had been made, until a later drain had begun. It got 503, and the drain stayed ([why](held-back-call-undoes-later-ones.md)).
