@@ -19,6 +19,7 @@ import lab
 import protocol
 import races
 import record
+import statements
 import unwanted_work
 from api import Api, Transport
 from history import History
@@ -53,8 +54,11 @@ def run(options):
     nodes = options.nodes or (3 if options.short else 5)
     logging = [] if options.ceph else protocol.flags(folder / "protocol")
     with make_lab(options.cutcheck, folder, log, nodes, options.keepers, options.zones, logging) as hosts:
+        if not options.short:
+            hosts.strict = True
+            log.write(op="strict", end=record.now())
         api = _api(folder, Transport(hosts.credentials), log)
-        load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace)
+        load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace, hosts.strict)
         injector = make_faults(hosts, load, options.seed)
         with contextlib.suppress(lab.Stuck):
             hosts.await_ready()
@@ -73,7 +77,9 @@ def run(options):
         sound = not any(checker.broken(_history(folder)).values())
         if first_half:
             attacks.forge(hosts, api)
-        if options.recovery and sound:
+        if options.recovery and not sound:
+            print("The recovery deck is left out, since a promise is broken already.", flush=True)
+        elif options.recovery:
             with contextlib.suppress(lab.Stuck):
                 with load:
                     time.sleep(5)
@@ -145,6 +151,11 @@ def race(options):
     return races.run(options)
 
 
+def alone(options):
+    """Tries the promises that need no fault, with the command line and single nodes."""
+    return statements.run(options)
+
+
 def judge(options):
     """Holds the record of an earlier race against the list of promises again."""
     return races.judge(options.dir)
@@ -157,7 +168,7 @@ OPTIONS = {
     "--dir": dict(type=lambda name: Path(name).resolve(), help="the audit's folder"),
     "--seed": dict(type=int, default=1),
     "--cutcheck": dict(type=lambda name: Path(name).resolve(), default=CUTCHECK, help="the launcher"),
-    "--short": dict(action="store_true", help="three nodes and five faults; times are reported but not judged"),
+    "--short": dict(action="store_true", help="three nodes and five faults; times are reported but not judged, and more is excused"),
     "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
     "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
     "--only": dict(nargs="+", choices=races.KINDS, metavar="KIND", help="only these faults: " + " ".join(races.KINDS)),
@@ -188,6 +199,7 @@ COMMANDS = {
     check: "dirs",
     race: "--seed --only --skip --rounds --pace --patience --dir --cutcheck",
     judge: "--dir",
+    alone: "--seed --port --cutcheck",
 }
 
 parser = argparse.ArgumentParser(prog="python3 audit", description=__doc__)

@@ -114,7 +114,7 @@ class CephLab(Lab):
         for name in list(self.ceph.daemons):
             self.ceph.kill(name)
 
-    def copies(self, uploads, machines=None):
+    def copies(self, uploads, machines=None, in_use=False):
         objects = self.ceph.objects() or set()
         found = {run for run, digest, size, _ in objects if uploads.get(run, {}).get(digest) == size}
         for run, _, _, key in objects:  # A tar that was stored compressed has another hash and size.

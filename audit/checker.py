@@ -3,7 +3,7 @@ import collections
 
 from clients import ACKNOWLEDGED, UNFINISHED, is_final, is_settled, verdicts_of
 from corpus import ad_hoc_key
-from history import FOREVER
+from history import FOREVER, SUCCEEDED
 from peaks import UNLUCKY
 
 PROMISES = []
@@ -13,8 +13,13 @@ GAVE_UP, SUBMITS_PATIENCE_SECONDS = 4, 60
 # By docs/operations.md, a node needs this long to hand its work over.
 STOP_SECONDS = 30
 
-# By docs/operations.md, a rebuild may forget a check or query that was added to a stored run just before the loss.
+# Only the short form excuses a rebuild that forgets a check or query which was added to a stored run just before the loss.
 JUST_BEFORE_SECONDS = 30
+
+# The exit code of a node at its crash point, and how long after that fault the supervisor may notice it.
+HALTED, NOTICE_SECONDS = 137, 10
+
+IN_FULL, LESS = "confirmed in full", ("confirmed in part", "not confirmed")
 
 ANSWERS = {
     "put_suite": {200, 201, 409},
@@ -99,7 +104,7 @@ def a_suite_version_never_changes(history):
         known = versions.setdefault(name, call) if added else versions.get(name)
         if known and call["status"] in (200, 201, 404) and call.get("text") != known["text"]:
             # No run uses these versions, so a rebuild need only restore those in the backup that was made just before.
-            loss = history.loss_between(known["start"], call["end"])
+            loss = history.excuse_between(known["start"], call["end"])
             if not (loss and known["end"] > loss["start"] - JUST_BEFORE_SECONDS):
                 yield f"{name} was forgotten, or names two texts", call
 
@@ -135,7 +140,7 @@ def a_bare_name_is_never_swapped(history):
         # The first PUT, if repeated, changes nothing. A rebuild may lose a version that no run had used.
         edits = [call for call in definitions[suite,] if call["question"] != "first"]
         at_risk = any(loss["start"] - JUST_BEFORE_SECONDS < edit["end"] and edit["start"] < loss["end"] and loss["start"] < end
-                      for edit in edits for loss in history.losses)
+                      for edit in edits for loss in history.excused_losses)
         return _possible_values(edits, start, end, "question", "first") | ({"first"} if at_risk else set())
 
     for call in history.calls("night_report"):
@@ -204,6 +209,8 @@ def no_job_is_lost(history):
         since = history.asked[job]["end"] if job in history.asked else history.jobs.get(job, FOREVER)
         if call["status"] == 404 and since < call["start"] and not _may_be_forgotten(history, job, since, call):
             yield "404 for an acknowledged job", call
+        if history.strict and call["status"] == 404 and history.doomed_jobs.get(job, FOREVER) < call["start"] and call["end"] < history.doomed[job[0]]:
+            yield "404 for an acknowledged job, before anybody had tried to delete its run", call
         if history.is_closing(call) and is_settled(call):  # Whether it may be cancelled is for only_delete_cancels to say.
             finished.add(job)
     for job in [*history.jobs, *history.asked]:
@@ -213,7 +220,7 @@ def no_job_is_lost(history):
 
 def _may_be_forgotten(history, job, since, call):
     """Only while a rebuild is read back; the job is then asked for again. An upload's own job is never excused."""
-    loss = history.loss_between(call["start"], call["start"])
+    loss = history.excuse_between(call["start"], call["start"])
     came_with_run = any(upload["status"] == 201 and upload["suite"] == job[1] for upload in history.attempts.get(job[0], ()))
     return loss is not None and not came_with_run and since > loss["start"] - JUST_BEFORE_SECONDS
 
@@ -299,8 +306,16 @@ def held_has_a_confirmed_witness(history):
 @promise
 def decided_verdicts_are_certified(history):
     for call, run, question, verdict in _final_sightings(history):
-        if call["op"] != "summary" and verdict.get("status") in ("held", "never_held", "avoidable", "measured") and not verdict.get("certified"):
+        if call["op"] == "summary" or verdict.get("status") not in ("held", "never_held", "avoidable", "measured"):
+            continue
+        if not (words := verdict.get("certified")):
             yield f"{run} {question} does not say what the independent checker confirmed", call
+        elif history.strict and words != IN_FULL:
+            # Only the proof of a long search may be beyond the checker.
+            searched = any(sample["kind"] in ("hot", "wall") for sample in history.candidates(run))
+            by_witness = verdict["status"] == "held" and verdict["query"].startswith("possibly")
+            if by_witness or not searched or not words.startswith(LESS):
+                yield f"{run} {question} is only {words}", call
 
 
 @promise
@@ -328,7 +343,7 @@ def verdicts_are_final(history):
         since, status = first.get((run, question), (FOREVER, None))
         if verdict.get("status") in UNFINISHED:
             # A verdict that had not reached a manifest is computed again while the rebuild is read back.
-            if since < call["start"] and not history.loss_between(call["start"], call["start"]):
+            if since < call["start"] and not history.excuse_between(call["start"], call["start"]):
                 yield f"{run} {question} is {verdict['status']} after it was {status}", call
             continue
         _, status = first.setdefault((run, question), (call["end"], verdict.get("status")))
@@ -341,15 +356,15 @@ def verdicts_are_final(history):
 
 
 def _done_by(call):
-    """A call that failed, or got no answer, may still take effect at any time."""
-    return call["end"] if call["status"] in (200, 201, 202, 204) else FOREVER
+    """A call that failed, or got no answer, may still take effect: in the short form at any time, and else until it has been repeated."""
+    return call["end"] if call["status"] in SUCCEEDED else call.get("repeated_by", FOREVER)
 
 
 @promise
 def only_delete_cancels(history):
     def is_undone(cancel, job, call):
         resumed = any(_done_by(cancel) < again["start"] and _done_by(again) < call["start"] for again in history.requests[job])
-        return resumed and not history.loss_between(cancel["start"], call["end"])
+        return resumed and not history.excuse_between(cancel["start"], call["end"])
 
     for call, run, (suite, name), verdict in history.sightings():
         if verdict.get("status") == "cancelled":
@@ -365,7 +380,7 @@ def delete_stops_what_is_unfinished(history):
 
     def stands(cancel, job, call):
         resumed = any(cancel["start"] < again.get("arrived", _done_by(again)) and again["start"] < call["end"] for again in history.requests[job])
-        return _done_by(cancel) < call["start"] and not resumed and not history.loss_between(cancel["start"], call["end"])
+        return _done_by(cancel) < call["start"] and not resumed and not history.excuse_between(cancel["start"], call["end"])
 
     for call, run, (suite, name), verdict in history.sightings():
         job = run, suite or name
@@ -374,7 +389,7 @@ def delete_stops_what_is_unfinished(history):
     for job, cancels in history.cancels.items():
         asked = min(map(_done_by, history.requests[job]), default=FOREVER)
         for cancel in cancels:
-            if cancel["status"] == 404 and asked < cancel["start"] and not history.loss_between(asked, cancel["end"]):
+            if cancel["status"] == 404 and asked < cancel["start"] and not history.excuse_between(asked, cancel["end"]):
                 yield "404 for the DELETE of an acknowledged job", cancel
 
 
@@ -396,7 +411,7 @@ def summaries_are_whole(history):
 
 @promise
 def deleted_runs_stay_deleted(history):
-    for call in history.calls("logs", "report"):
+    for call in history.calls("logs", "report", *["describe"] * history.strict):
         if call["status"] == 200 and history.deleted.get(call["run"], FOREVER) < call["start"]:
             yield "a deleted run is back", call
     for deletion in history.calls("former_delete"):
@@ -422,6 +437,13 @@ def runs_expire_and_leave_the_disks(history):
     for sweep in history.calls("sweep"):
         if sweep["listed"] != 0 or sweep["on_disk"]:
             yield "expired, deleted or abandoned runs are still there", sweep
+
+
+@promise
+def pins_outlast_the_retention(history):
+    for survey in history.calls("outlasted"):
+        if survey["missing"]:
+            yield "pinned runs went with the others", survey
 
 
 @promise
@@ -472,9 +494,9 @@ def replies_follow_the_contract(history):
 def no_acknowledgement_without_a_majority(history):
     for outage in history.calls("outage"):
         for upload in history.calls("upload"):
-            if upload["status"] == 201 and outage["start"] < upload["start"] and upload["end"] < outage["end"]:
+            if upload["status"] in ACKNOWLEDGED and outage["start"] < upload["start"] and upload["end"] < outage["end"]:
                 tried_before = any(other["start"] < outage["start"] for other in history.attempts[upload["run"]])
-                if not tried_before:
+                if history.strict or upload["status"] == 201 and not tried_before:
                     yield f"acknowledged while {outage['why']}", upload
 
 
@@ -543,7 +565,7 @@ def copies_are_in_different_zones(history):
 @promise
 def overload_is_refused(history):
     for trial in history.calls("overload"):
-        if trial["taken"] > trial["limit"]:
+        if trial["taken"] - trial.get("moved", 0) > trial["limit"]:
             yield f"more {trial['what']} were taken than the limit", trial
         if trial["taken"] < 0.9 * trial["limit"]:
             yield f"{trial['what']} were refused well before the limit", trial
@@ -613,6 +635,15 @@ def copies_are_on_disk(history):
 def nodes_come_back(history):
     for entry in history.calls("stuck"):
         yield "a node did not become ready, though every fault had healed", entry
+
+
+@promise
+def no_node_exits_by_itself(history):
+    armed = [fault for fault in history.calls("fault") if fault["kind"] == "crash_point"]
+    for ending in history.calls("exit") if history.strict else ():
+        at_its_point = any(it["machine"] == ending["machine"] and it["start"] < ending["end"] < it["end"] + NOTICE_SECONDS for it in armed)
+        if ending["code"] != HALTED or not at_its_point:
+            yield f"{ending['machine']} exited with {ending['code']}", ending
 
 
 @promise

@@ -17,10 +17,10 @@ UNFINISHED = ("running", "cancelled", "failed")
 
 
 class Clients:
-    def __init__(self, api, urls, seed, cutcheck, pace=1.0):
+    def __init__(self, api, urls, seed, cutcheck, pace=1.0, strict=False):
         """`urls` may change while the clients run. `pace` stretches their pauses."""
         self.api, self.urls, self.seed, self.cutcheck, self.pace = api, urls, seed, cutcheck, pace
-        self.corpus = api.corpus
+        self.corpus, self._strict = api.corpus, strict
         self.acknowledged, self._deleted, self._versions = [], [], []
         self._tars = collections.defaultdict(dict)
         self._numbers = itertools.count()
@@ -222,7 +222,8 @@ class Clients:
         former = {**self._fresh(rng, "small"), "batch": None}
         if self.api.upload(self._any(rng), **former, op="former_upload")["status"] == 201:
             self._stopping.wait(rng.choice([0, 0, 1]))
-            if self.api.delete(self._any(rng), former["run"], op="former_delete")["status"] == 204:
+            # A DELETE that was given up and repeated must not hit the new run either.
+            if self._retry(lambda url: self.api.delete(url, former["run"], op="former_delete"), rng, 10 if self._strict else 1)["status"] == 204:
                 self._stopping.wait(rng.choice([0, 0, rng.uniform(0, 3)]))
                 self._upload(self._any(rng), **{**former, "sample": rng.choice([former["sample"], self.corpus.pick(rng, "small")])})
 

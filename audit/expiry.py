@@ -1,4 +1,4 @@
-"""After everything has been read back: the retention is cut short, new runs live it out under faults, and all must go."""
+"""After everything has been read back: the retention is cut short, new runs live it out under faults, and all must go that is not pinned."""
 import json
 import random
 import threading
@@ -9,7 +9,7 @@ from faults import Faults
 from overload import retry
 from record import now
 
-RETENTION_SECONDS, PATIENCE_SECONDS = 30, 300
+RETENTION_SECONDS, PATIENCE_SECONDS, PINS = 30, 300, 5
 KINDS = "clock_jump clock_jump kill_leader kill_all pause power_loss".split()
 
 
@@ -28,8 +28,8 @@ class Expiry:
         injector = _Untimed(self.lab, None, self.seed)
         self.lab.flags.append(f"--retention={RETENTION_SECONDS}s")
         self.lab.record.write(op="retention", end=now(), seconds=RETENTION_SECONDS)
-        for run in {call["run"] for call in history.calls("pin")}:
-            retry(lambda: self.lab.transport.send(self.lab.urls[0], "DELETE", f"/v1/runs/{run}/pin"))
+        pinned = sorted({call["run"] for call in history.calls("pin") if call["status"] == 204} - set(history.doomed))[:PINS]
+        self._unpin({call["run"] for call in history.calls("pin")}.difference(pinned))
         injector.rolling_restart(None)
         with ThreadPoolExecutor(2) as pool:
             workloads = [pool.submit(workload, random.Random(self.seed)) for workload in (self._upload, self._read)]
@@ -40,7 +40,20 @@ class Expiry:
                 self._stopping.set()
             for workload in workloads:
                 workload.result()
-        self._sweep(self.api.corpus.fingerprints(self.uploads + history.calls("upload", "former_upload", "submit")))
+        tars = self.api.corpus.fingerprints(self.uploads + history.calls("upload", "former_upload", "submit"))
+        if pinned:
+            self._sweep({run: tars[run] for run in tars if run not in pinned}, staying=len(pinned))
+            missing = [run for run in pinned if self._send("GET", f"/v1/runs/{run}/logs")[0] != 200]
+            self.lab.record.write(op="outlasted", end=now(), pinned=pinned, missing=missing)
+            self._unpin(pinned)
+        self._sweep(tars)
+
+    def _send(self, method, path):
+        return retry(lambda: self.lab.transport.send(self.lab.urls[0], method, path))
+
+    def _unpin(self, runs):
+        for run in runs:
+            self._send("DELETE", f"/v1/runs/{run}/pin")
 
     def _upload(self, rng):
         """New runs; and again those that are about to expire, or just have."""
@@ -55,11 +68,11 @@ class Expiry:
             if young := [upload for upload in self.uploads if now() - upload["start"] < 1.2 * RETENTION_SECONDS]:
                 self.api.describe(rng.choice(self.lab.urls), rng.choice(young)["run"], op="mortal_read")
 
-    def _sweep(self, tars):
+    def _sweep(self, tars, staying=0):
         start = now()
         while True:
             status, _, body = self.lab.transport.send(self.lab.urls[0], "GET", "/v1/runs")
-            listed = json.loads(body)["count"] if status == 200 else None
+            listed = json.loads(body)["count"] - staying if status == 200 else None
             on_disk = [run for run, names in self.lab.copies(tars).items() if names]
             if (listed == 0 and not on_disk) or now() > start + PATIENCE_SECONDS:
                 break

@@ -12,6 +12,8 @@ SILENCE_BAR_SECONDS = 10
 TRIED_BY = {
     "runs_are_kept_for_their_retention": "mortal_read",
     "runs_expire_and_leave_the_disks": "sweep",
+    "pins_outlast_the_retention": "outlasted",
+    "no_node_exits_by_itself": "strict",
     "proofs_are_the_verified_ones": "proofs",
     "submit_answers_as_check_does": "submit",
     "no_acknowledgement_without_a_majority": "outage",
@@ -39,6 +41,7 @@ TRIED_BY = {
     "nodes_come_back": "lab",
     "attacks_are_repelled": "attack",
     "uploads_resume_in_time": "down",
+    "every_node_resumes_in_time": "down",
 }
 
 
@@ -71,7 +74,8 @@ def report(histories, timed):
     def every(*ops):
         return [entry for history in histories for entry in history.calls(*ops)]
 
-    faults = collections.Counter(fault["kind"] for fault in every("fault"))
+    # A node that does not reach its crash point is killed.
+    faults = collections.Counter("kill" if "not reached" in str(fault.get("detail")) else fault["kind"] for fault in every("fault"))
     print(f"{faults.total()} faults:", ", ".join(f"{kind} {count}" for kind, count in sorted(faults.items())))
     points = collections.Counter(fault["detail"] for fault in every("fault") if fault["kind"] == "crash_point")
     print("crash points:", "; ".join(f"{point} {count}" for point, count in sorted(points.items())) or "none")
@@ -100,6 +104,7 @@ def report(histories, timed):
             broken[name] += cases
     if timed:
         broken["uploads_resume_in_time"] = [(f"{took:.1f} s", down) for down, took, _ in quiet if took > SILENCE_BAR_SECONDS]
+        broken["every_node_resumes_in_time"] = [(f"{took:.1f} s", down) for down, _, took in quiet if took > SILENCE_BAR_SECONDS]
     untried = [name for name, cases in broken.items() if not cases and name in TRIED_BY and not every(*TRIED_BY[name].split())]
     broken = {name: cases for name, cases in broken.items() if name not in untried}
     print("not tried:", ", ".join(untried) or "nothing")

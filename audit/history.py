@@ -5,6 +5,10 @@ import functools
 from clients import ACKNOWLEDGED, verdicts_of
 
 FOREVER = float("inf")
+SUCCEEDED = 200, 201, 202, 204
+
+# Two calls that agree in these ask for the same.
+IDENTITY = "op run sample whole suite batch tag job query question issue note".split()
 
 
 class History:
@@ -19,8 +23,13 @@ class History:
         self.deleted = {}  # run -> when its deletion was first acknowledged
         self.cancels = collections.defaultdict(list)  # (run, suite or query) -> every DELETE of it
         self.losses = self.calls("catalog_loss")  # Each lasts until the catalog has been rebuilt and read back.
+        self.strict = bool(self.calls("strict"))  # As all but the short form are.
+        self.excused_losses = [] if self.strict else self.losses
         for entry in entries:
             self._note(entry)
+        if self.strict:
+            self._note_repetitions()
+        self.doomed_jobs = {job: since for job, since in self.jobs.items() if job[0] in self.doomed}
         self.jobs = {job: since for job, since in self.jobs.items() if job[0] not in self.doomed}
         self.asked = {job: call for job, call in self.asked.items() if job[0] not in self.doomed}
 
@@ -48,6 +57,19 @@ class History:
             if status in (200, 204):
                 self.deleted.setdefault(run, entry["end"])
 
+    def _note_repetitions(self):
+        """A call that failed can take effect only until the same call, begun after it, has succeeded."""
+        failed = collections.defaultdict(list)
+        for call in self.entries:
+            if "status" in call and "start" in call:
+                alike = failed[repr([call.get(key) for key in IDENTITY])]
+                if call["status"] in (0, 503):
+                    alike.append(call)
+                elif call["status"] in SUCCEEDED:
+                    for earlier in [it for it in alike if it["end"] < call["start"]]:
+                        earlier["repeated_by"] = call["end"]
+                        alike.remove(earlier)
+
     def calls(self, *ops):
         return [entry for entry in self.entries if entry["op"] in ops]
 
@@ -67,6 +89,10 @@ class History:
     def loss_between(self, start, end):
         """The loss of the catalog, if any, that began or was being repaired at some time between these two."""
         return next((loss for loss in self.losses if loss["start"] < end and start < loss["end"]), None)
+
+    def excuse_between(self, start, end):
+        """The same, if a rebuild may forget what came just before it."""
+        return None if self.strict else self.loss_between(start, end)
 
     def members(self, batch, at):
         return [run for run, since in self.batches[batch].items() if since < at]

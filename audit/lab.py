@@ -45,7 +45,7 @@ class Lab:
         self._numbers = itertools.count(size)
         self.machines = [Machine(self, number, number < keepers, zones and f"z{number % zones}") for number in range(size)]
         self.urls = [machine.url for machine in self.machines]
-        self.flags = list(flags)
+        self.flags, self.strict = list(flags), False
         self._closed = threading.Event()
         self._supervisor = threading.Thread(target=self._supervise, daemon=True)
 
@@ -93,10 +93,10 @@ class Lab:
     def next_number(self):
         return next(self._numbers)
 
-    def cluster_command(self, machine, urls, *arguments):
+    def cluster_command(self, machine, urls, *arguments, patience_seconds=PATIENCE_SECONDS):
         """The exit code of a `cutcheck cluster` command that is run on this machine. One that exits with 4 is to be repeated."""
         access = ["--server", ",".join(urls), "--cacert", self.credentials / "ca.pem", "--token-file", self.credentials / "admin.token"]
-        deadline = now() + PATIENCE_SECONDS
+        deadline = now() + patience_seconds
         while True:
             done = machine.run("timeout", "600", self.cutcheck, "cluster", *arguments, *access)
             self.record.write(op="command", end=now(), command=arguments[0], exit=done.returncode, said=(done.stdout + done.stderr)[-600:])
@@ -122,17 +122,17 @@ class Lab:
                     raise Stuck
                 time.sleep(0.25)
 
-    def copies(self, uploads, machines=None):
+    def copies(self, uploads, machines=None, in_use=False):
         """For each run, the names of the machines whose disks have a good copy."""
         sizes = {size for tars in uploads.values() for size in tars.values()}
-        disks = {machine.name: machine.contents(sizes) for machine in machines or self.machines}
+        disks = {machine.name: machine.contents(sizes, in_use) for machine in machines or self.machines}
         return {run: {name for name, disk in disks.items() if not disk.isdisjoint(tars)} for run, tars in uploads.items()}
 
     def census(self, uploads, wanted, when, machines=None, patience_seconds=PATIENCE_SECONDS):
         """Looks at the disks until each of these runs has `wanted` good copies, and records how long that took."""
         start = now()
         while True:
-            short = [run for run, names in self.copies(uploads, machines).items() if len(names) < wanted]
+            short = [run for run, names in self.copies(uploads, machines, self.strict).items() if len(names) < wanted]
             if not short or now() >= start + patience_seconds:
                 break
             time.sleep(0.5)

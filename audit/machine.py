@@ -157,10 +157,14 @@ class Machine:
                 total += path.stat().st_size
         return total
 
-    def contents(self, sizes):
-        """The SHA-256 of the tar in each file that has one of these sizes or is compressed. Where and under what name it lies is the node's affair."""
+    def files_in_use(self):
+        """Not those in scratch, which a start removes, or set aside, which no read finds."""
+        return [path for path in self.files() if {self.data / "tmp", self.data / "store/set-aside"}.isdisjoint(path.parents)]
+
+    def contents(self, sizes, in_use):
+        """The SHA-256 of the tar in each file that has one of these sizes or is compressed. Its name is the node's affair."""
         found = set()
-        for path in self.files():
+        for path in self.files_in_use() if in_use else self.files():
             try:
                 facts = path.stat()
                 key = path, facts.st_ino, facts.st_mtime_ns, facts.st_size

@@ -1,6 +1,7 @@
 """Goes past a node's limits, as the table in docs/promises.md gives them, and notes how many calls it took on."""
 import contextlib
 import json
+import re
 import resource
 import socket
 import time
@@ -20,9 +21,9 @@ def exceed_limits(lab, corpus, machine, run):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     process = machine.process
 
-    def note(what, limit, taken, refusals):
+    def note(what, limit, taken, refusals, moved=0):
         odd = [heard[:200] for heard in refusals if not heard.startswith("HTTP/1.1 503") or "retry-after" not in heard.lower()]
-        facts = dict(what=what, limit=limit, taken=taken, refused=len(refusals), odd=odd[:5], survived=process.poll() is None)
+        facts = dict(what=what, limit=limit, taken=taken, moved=moved, refused=len(refusals), odd=odd[:5], survived=process.poll() is None)
         lab.record.write(op="overload", end=now(), machine=machine.name, **facts)
 
     def ask(number):
@@ -40,12 +41,21 @@ def exceed_limits(lab, corpus, machine, run):
         waits = [(f"GET {location}?wait=300 HTTP/1.1", "")] * (WAITING_CALLS + BEYOND)
         heard = _hold_open(lab, machine, waits)
         note("waiting calls", WAITING_CALLS, heard.count(None), [answer for answer in heard if answer is not None])
+        offsets = {node: node.log.stat().st_size for node in lab.machines}
         with ThreadPoolExecutor(8) as pool:
             answers = list(pool.map(ask, range(AD_HOC_QUERIES + BEYOND)))
         refusals = [f"HTTP/1.1 {status} {dict(headers)} {body}" for status, headers, body in answers if status != 200]
-        note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals)
+        note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals, _taken_from_the_fullest(lab, machine, offsets))
     finally:
         retry(lambda: lab.transport.send(machine.url, "DELETE", f"/v1/runs/{run}"))
+
+
+def _taken_from_the_fullest(lab, asked, offsets):
+    """The limit is for one node, which has room for one more whenever another takes one of its jobs. Only their logs tell of that."""
+    nodes = json.loads(retry(lambda: lab.transport.send(asked.url, "GET", "/v1/cluster"))[2])["nodes"]
+    fullest = max(nodes, key=lambda node: node.get("jobs") or 0)["id"]
+    logs = "".join(node.log.read_bytes()[offset:].decode(errors="replace") for node, offset in offsets.items())
+    return sum(int(count or 1) for count in re.findall(rf"took (?:(\d+) waiting jobs from|the one waiting job of) {fullest}$", logs, re.MULTILINE))
 
 
 def retry(call):

@@ -1,4 +1,4 @@
-"""The races' faults of machines and networks. Only one disk at a time is lost or old, but for `catalog_lost`."""
+"""The races' faults of machines and networks. Only one disk at a time is lost or old, but for the losses of the catalog."""
 import contextlib
 import hashlib
 import random
@@ -16,6 +16,7 @@ from race_samples import LONG
 DECK = """short_pause long_pause kill follower_cut_off leader_cut_off no_peers stalled_disk hung_disk power_loss_of_all empty_disk old_disk
 loss_and_rolling_restart replicas_cut_from_each_other crowded_deletion healthy_rebuild""".split()
 LAST = "catalog_lost"
+FURTHER_LOSSES = "catalog_lost_with_nodes_absent most_keepers_lost catalog_restored".split()
 AMBUSHES = race_clients.AMBUSHES + race_nights.AMBUSHES
 PATIENCE_SECONDS, CROWD = 120, 2100
 
@@ -269,23 +270,68 @@ class Faults:
 
     def catalog_lost(self):
         """Under load, all nodes are killed and every ZooKeeper server loses its folder. The clients go on calling."""
-        start = now()
+        with self._losing_catalog(self.lab.zookeeper_servers()):
+            self._start_and_await(self.lab.machines, b"rebuild")
+
+    def catalog_lost_with_nodes_absent(self):
+        """The operator first rebuilds without two nodes, which may be refused, and again when they are back."""
+        with self._losing_catalog(servers := self.lab.zookeeper_servers()):
+            self._start_and_await(servers, b"rebuild")
+            self.lab.cluster_command(servers[0], [server.url for server in servers], "rebuild", patience_seconds=0)
+            time.sleep(10)
+            self._start_and_await(self.lab.others(*servers))
+
+    def most_keepers_lost(self):
+        """The one ZooKeeper server that keeps its folder had been cut off."""
+        survivor, *lost = self.rng.sample(self.lab.zookeeper_servers(), 3)
+        self._isolate(survivor)
+        self._goes_on("a ZooKeeper server was cut off", survivor)
+        time.sleep(5)
+        with self._losing_catalog(lost):
+            self._heal()
+            self._start_and_await(self.lab.machines)
+            time.sleep(5)
+
+    def catalog_restored(self):
+        """One ZooKeeper server gets an old copy of its folder, and the others none."""
+        server = self.rng.choice(self.lab.zookeeper_servers())
+        server.copy_disk()
+        self._goes_on("a disk had been copied")
+        time.sleep(8)
+        with self._losing_catalog(self.lab.zookeeper_servers()):
+            shutil.copytree(server.home / "old/keeper", server.data / "keeper")
+            self._start_and_await(self.lab.machines)
+            time.sleep(5)
+
+    @contextlib.contextmanager
+    def _losing_catalog(self, servers):
+        """Kills all nodes, and deletes these ZooKeeper servers' folders. Once the nodes have been started, it rebuilds."""
+        start, code = now(), None
         for machine in self.lab.machines:
             machine.pause()
         for machine in self.lab.machines:
             machine.stop()
-        for machine in self.lab.machines:
-            shutil.rmtree(machine.data / "keeper", ignore_errors=True)
-            machine.start()
-        while now() < start + PATIENCE_SECONDS and not all(b"rebuild" in self.lab.transport.send(url, "GET", "/readyz", timeout=3)[2] for url in self.lab.urls):
-            time.sleep(0.5)
-        code = None
+        for server in servers:
+            shutil.rmtree(server.data / "keeper")
+        yield
         try:
             code = self._rebuild()
             self.lab.await_ready()
         finally:
             self.record.write(op="rebuild", lost=True, exit=code, start=start, end=now())
         time.sleep(8)
+
+    def _start_and_await(self, machines, words=None):
+        """Until each says these words. Without any, until it is ready or asks for a rebuild."""
+        def is_there(machine):
+            status, _, body = self.lab.transport.send(machine.url, "GET", "/readyz", timeout=3)
+            return words in body if words else status == 200 or b"rebuild" in body
+
+        deadline = now() + PATIENCE_SECONDS
+        for machine in machines:
+            machine.start()
+        while now() < deadline and not all(map(is_there, machines)):
+            time.sleep(0.5)
 
     def _kept(self):
         return list(self.world.kept)
@@ -302,7 +348,7 @@ class Faults:
         """Looks for these uploads' bytes on the disks themselves."""
         start, sizes = now(), {upload["bytes"] for upload in uploads}
         while True:
-            disks = [{self._hash(path, sizes) for path in machine.files() if machine.data / "tmp" not in path.parents} for machine in machines or self.lab.machines]
+            disks = [{self._hash(path, sizes) for path in machine.files_in_use()} for machine in machines or self.lab.machines]
             short = [upload["run"] for upload in uploads if sum(upload["tar"] in disk for disk in disks) < wanted]
             if not short or now() >= start + patience:
                 return self.record.write(op="census", rule=rule, when=when, wanted=wanted, runs=len(uploads), short=short[:20], start=start, end=now())

@@ -22,7 +22,7 @@ from race_judge import RULES, Judge
 from race_samples import FIXED, LONG, Samples
 
 # A rebuild could hide a loss, so all is read back before it too, and before the fault that needs it.
-LAST = [race_faults.LAST, race_operator.LAST]
+LAST = [race_faults.LAST, race_operator.LAST, *race_faults.FURTHER_LOSSES]
 KINDS = race_faults.DECK + race_operator.DECK + LAST
 EXAMPLES, LONG_CUTS = 6, 5 * 10**7
 SHOWN = "op run batch suite query text sample tag view note url status failure short answer start end".split()

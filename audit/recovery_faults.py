@@ -116,10 +116,12 @@ class RecoveryFaults(Faults):
         return not self.sets_aside_promptly or bool(_until(bool, self._set_aside))
 
     def _delete_again(self, history):
-        """A rebuild forgets deletions."""
+        """The short form excuses a rebuild that forgets deletions. The others repeat only those that were never acknowledged, and look at the rest."""
         replaced_by_nothing = {call["run"] for call in history.calls("former_delete")} - set(history.stored)
+        gone = set(history.deleted) if history.strict else set()
         with ThreadPoolExecutor(4) as pool:
-            runs = {*history.doomed, *replaced_by_nothing}
+            list(pool.map(lambda run: _until(_answered, lambda: self.operator.describe(self._any_url(), run)), gone))
+            runs = {*history.doomed, *replaced_by_nothing} - gone
             list(pool.map(lambda run: _until(_answered, lambda: self.operator.delete(self._any_url(), run)), runs))
 
     def _read_back_runs(self):

@@ -173,6 +173,9 @@ SOUND = {
     "late upload": dict(UPLOAD, run="l", batch=None, status=200, lasts_from="checked early", arrived=0),
     "still cancelled": dict(READ, op="report", run="l", reply=dict(REPORT, verdicts=[CANCELLED])),
     "overtaking delete": dict(op="delete", run="l", status=204),
+    "outlasted": dict(op="outlasted", missing=[]),
+    "crash point": dict(op="fault", kind="crash_point", machine="m0"),
+    "halted": dict(op="exit", machine="m0", code=137),
     "its logs": dict(READ, op="logs", run="e", tar="good tar", closing=True),
     "found again": dict(READ, op="report", run="e", reply=dict(REPORT, run="e"), closing=True),
     "last logs": dict(READ, op="logs", tar="good tar", closing=True),
@@ -325,6 +328,7 @@ BREACHES = {
     ],
     "runs_are_kept_for_their_retention": [("young", dict(status=404)), ("renewed", dict(status=201)), ("young again", dict(status=404))],
     "runs_expire_and_leave_the_disks": [("sweep", dict(listed=1)), ("sweep", dict(listed=None)), ("sweep", dict(on_disk=["d"]))],
+    "pins_outlast_the_retention": [("outlasted", dict(missing=["r"]))],
     "proofs_are_the_verified_ones": [("proofs", dict(proofs="forged")), ("proofs", dict(status=404))],
     "submit_answers_as_check_does": [
         ("submit", dict(status=0)),
@@ -337,7 +341,7 @@ BREACHES = {
     "healthy_replicas_keep_their_runs": [("replicas", dict(moved={"r": []})), ("replicas", dict(compared=0)), ("replicas", dict(runs=0, compared=0))],
     "a_node_whose_disk_hangs_gives_up_its_jobs": [("hung disk", change) for change in (dict(member=True), dict(jobs=["r"]), dict(successors=[]))],
     "copies_are_in_different_zones": [("zones", dict(crowded={"r": []}))],
-    "overload_is_refused": [("overload", change) for change in (dict(taken=3), dict(taken=0), dict(odd=["500"]), dict(survived=False))],
+    "overload_is_refused": [("overload", change) for change in (dict(taken=3), dict(taken=4, moved=1), dict(taken=0), dict(odd=["500"]), dict(survived=False))],
     "replies_follow_the_contract": [
         ("busy", dict(status=500)),
         ("busy", {"Content-Type": "text/html"}),
@@ -353,9 +357,36 @@ BREACHES = {
 }
 
 
+# What only the short form lets a rebuild do, and what would have been right.
+EXCUSED = {
+    "forgotten": ("no_job_is_lost", dict(status=200, reply=RUNNING)),
+    "computed again": ("verdicts_are_final", dict(reply=REPORT)),
+}
+
+# Changes that the short form passes, and the others don't.
+STRICT_BREACHES = {
+    "no_node_exits_by_itself": [{"halted": dict(code=4)}, {"halted": dict(machine="m1")}, {"crash point": dict(kind="kill")}],
+    "no_job_is_lost": [{"delete": dict(op="report", suite="s", closing=False, status=404, **PROBLEM), "read deleted": dict(op="delete", status=204)}],
+    "deleted_runs_stay_deleted": [{"report of deleted": dict(op="describe", status=200)}],
+    "no_acknowledgement_without_a_majority": [{"outage": dict(start=4.9, end=5.6)}],
+    "only_delete_cancels": [{"searching": dict(op="cancel", suite=None, job="s", status=0), "resumed": saying(status="cancelled")}],
+    "mutes_and_merges_are_kept": [{"mute": dict(status=0), "merge": dict(op="mute", issue="i", note="old"), "triaged": issues("old", None), "unmuted": issues("old", None)}],
+}
+
+
 def broken_by(changed=None, changes=None):
+    return broken_with({changed: changes or {}})
+
+
+def strictly_broken_with(changes):
+    return broken_with({**{name: right for name, (_, right) in EXCUSED.items()}, **changes}, strict=True)
+
+
+def broken_with(changes, strict=False):
     entries = {name: {"start": at, "end": at + 0.5, **copy.deepcopy(entry)} for at, (name, entry) in enumerate(SOUND.items())}
-    entries.get(changed, {}).update(changes or {})
+    entries.update({"strict": dict(op="strict")} if strict else {})
+    for name, change in changes.items():
+        entries.get(name, {}).update(change)
     for entry in entries.values():
         if "lasts_from" in entry:
             entry["start"] = list(SOUND).index(entry["lasts_from"]) - 0.1
@@ -367,11 +398,32 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(broken_by(), set())
 
     def test_every_promise_can_be_broken(self):
-        self.assertEqual(set(BREACHES), {promise.__name__ for promise in checker.PROMISES})
+        self.assertEqual({*BREACHES, *STRICT_BREACHES}, {promise.__name__ for promise in checker.PROMISES})
         for promise, breaches in BREACHES.items():
             for breach in breaches:
                 with self.subTest(promise, breach=breach):
                     self.assertIn(promise, broken_by(*breach))
+
+    def test_the_long_forms_excuse_less(self):
+        self.assertEqual(strictly_broken_with({}), set())
+        for name, (promise, _) in EXCUSED.items():
+            self.assertIn(promise, strictly_broken_with({name: {}}))
+        for promise, breaches in STRICT_BREACHES.items():
+            for breach in breaches:
+                with self.subTest(promise, breach=breach):
+                    self.assertNotIn(promise, broken_with(breach))
+                    self.assertIn(promise, strictly_broken_with(breach))
+        for words in "trust me", "confirmed in part: the checker's steps ran out":
+            self.assertIn("decided_verdicts_are_certified", strictly_broken_with({"final": saying(certified=words)}))
+
+    def test_the_long_forms_catch_all_that_the_short_one_does(self):
+        for promise, breaches in BREACHES.items():
+            for name, change in breaches:
+                with self.subTest(promise, breach=(name, change)):
+                    self.assertIn(promise, broken_with({name: change}, strict=True))
+
+    def test_a_job_that_has_moved_leaves_room_for_another(self):
+        self.assertEqual(broken_by("overload", dict(taken=3, moved=1)), set())
 
     def test_a_read_that_began_earlier_may_be_behind(self):
         self.assertEqual(broken_by("again", dict(saying(status="running"), start=0)), set())

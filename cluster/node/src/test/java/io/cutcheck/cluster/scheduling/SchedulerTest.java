@@ -116,14 +116,15 @@ class SchedulerTest {
 
   @Test
   void everyClassGetsItsShareOfAnOverloadedNode() {
-    SimulatedCluster.play(
-        0,
+    SimulatedCluster.playMany(
+        20,
         cluster -> {
           var node = new TestNode(cluster, 1);
           for (int i = 0; i < 30; i++) {
             node.start(WorkClass.RECHECK, 1, AN_UPLOAD);
           }
           SimulatedWork search = node.start(WorkClass.LONG, 1, SimulatedWork.ENDLESS);
+          node.sleep(1); // Until the others have asked for the core, it is rightly spare.
           SimulatedWork spare = node.start(WorkClass.SPARE, 0, SimulatedWork.ENDLESS);
           node.uploadFor(Duration.ofMinutes(4), 1);
 

@@ -273,9 +273,9 @@ final class RunClient {
     assertThat(run.exists()).as("%s is in the catalog", name).isEqualTo(isStored());
     if (isStored()) {
       assertThat(node.call(() -> stores.of(node).bytes(run, run.record().trace()))).isEqualTo(logs);
-      assertThat(node.catalog().batches().runs("night")).contains(name);
-      CheckRecord record =
-          cluster.nodes().getFirst().catalog().checks().read(check).orElseThrow().record();
+      Catalog caughtUp = cluster.nodes().getFirst().catalog();
+      assertThat(caughtUp.batches().runs("night")).contains(name);
+      CheckRecord record = caughtUp.checks().read(check).orElseThrow().record();
       assertThat(record.file())
           .as("the report of %s", name)
           .isEqualTo(report == null ? null : Sha256.of(report));
