@@ -24,3 +24,8 @@ same answer; that they are quicker is shown only by timing: 2 s for that list, a
 ## Cost
 
 A conjunction of over about 2,000 comparisons of a variable that some process lacks earns the warning that it was not worked out.
+
+## Review
+
+The first test failed once the count of conditions was lifted. Lists of 20,000 strings and conjunctions of 1,000 reads were among
+[the shapes that were tried](confirmation-outlasts-budget.md#review), and passed a safe point every second.

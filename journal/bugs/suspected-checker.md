@@ -14,3 +14,11 @@
 | without `--suite`, `verify` passes an edit to a parameter's name | harmless: the claim is the `expanded` query, and the line says to give `--suite`, which refuses it |
 | nodes with and without `--no-certify` share an engine's name | harmless: nodes compare outcomes, which are the same (`EngineNameTest.certifyingChangesNothingThatNodesCompare`), and each verdict shows whether it was certified |
 | a report that two engines worked on keeps the first name | real; see [upgrade-lost-report-never-returns](upgrade-lost-report-never-returns.md) |
+
+## After the last change to the engine and the checker
+
+| command | result |
+| --- | --- |
+| a healthy payments run and one with every bug, at full size, before and after | the same 49 verdicts each, byte for byte, all confirmed in full |
+| tollgate at its small size, before and after | 180 of 180 decided and confirmed in full, none wrong |
+| `oracle.py fuzz --seed 540001 --rounds 100` | 200,000 passed, none failed |

@@ -22,3 +22,10 @@ verifies them, and fails on an alarm.
 ## Cost
 
 A search that is under way during the upgrade starts again, since checkpoints carry the name. `--version` says 2.1.
+
+## Review
+
+`ProofServiceTest` failed once every engine was taken for this one, and `EngineNameTest` once witnesses were not minimized. Its runs never spent a budget, so it now has
+searches at 36 budgets too. That failed when a step's price rose by half, but not when a minor one rose by an eighth: it is a sample.
+An unfinished report of an earlier engine was shown under this one's name, and [that is mended](upgrade-lost-report-never-returns.md).
+`verify` confirmed in full a report with proofs of 1.0 and one of 2.0, and accepted four rejections of each.
