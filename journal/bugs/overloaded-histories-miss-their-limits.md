@@ -23,7 +23,8 @@ The tests' limits are as they were.
 
 `SchedulerTest.aFirstCheckEndsThoughValidationAloneFillsTheCore` and `JobStealerTest.butNotByAThiefThatComesOutOfABurst`.
 `SchedulingRulesTest` still plays the two seeds, but their histories have shifted, and now pass without the fix too.
-Of 400 further histories of the second, the longest wait was 110 s; before the fix it was 123 s, and three were over 115.
+Seeds 0 to 3999 of the first pass. In 400 histories of the second, the longest wait was 110 s; in 400 others before the fix it was 123 s.
+Three of the slowest nodes are busy for nearly all of the 120 s, so a rare history may still pass that.
 
 ## Cost
 
