@@ -20,3 +20,8 @@ A repeated upload looks whether a stored manifest says that the run was deleted.
 
 A repeated upload reads the bucket's manifests, or the node's own, and asks the replicas if they had lost the logs; not measured. The answer to `/peer/knowledge/RUN` has `deleted`.
 If nobody who knows of the deletion answers, the nonce stays, and the [token](rebuild-forgets-acknowledged-calls.md) of the repeated upload spares the run.
+
+## Review
+
+Tried in simulation: a pin when nobody who knows of the deletion can be asked, and the return of the catalog that made the deletion. Both need the
+[notes and tokens](rebuild-forgets-acknowledged-calls.md), and `CallsAfterLossTest` has them.

@@ -23,6 +23,7 @@ the clearing of a batch's rejections, an ad-hoc query, and a rejection. A rebuil
 - A node that binds to a restored catalog puts its lost rejections back at once, so that the batch does not pass until the rebuild.
 - A batch's note also names its start and its bindings, so that a stale copy does not choose the questions of the next batch of that name.
 - A cancellation comes back also if the check has got further verdicts meanwhile, and those stay.
+- Deleting a run or a batch that a restored catalog is known to lack gets 503 until the rebuild, which would undo it.
 - A note goes after `--retention`, and a query's also with its run. Its key has the catalog and the clock from which that counts; under another catalog it is dated anew.
 
 ## Test
@@ -37,4 +38,6 @@ A batch's check or cancellation writes a manifest for each unfinished run before
 and get 503 without. A deletion takes one more transaction, and a batch's takes all that for each run. A record grows by 20 bytes for each token, up to 64.
 
 Older nodes store no notes, and drop `turns`, `acks` and `ids`; such copies are not ordered, and what is in doubt stays. So does a run that returns from a disk
-which was away for longer than `--retention`, or for more than 64 repeated uploads and pins.
+which was away for longer than `--retention`, or for more than 64 repeated uploads and pins. No time was measured.
+
+Left, by reading: asking again for a check that runs only because a restore has lost its cancellation changes no record, so the rebuild cancels it. It can be resumed.

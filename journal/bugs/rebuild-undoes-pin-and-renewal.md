@@ -19,3 +19,7 @@ A pin or unpinning first asks the stored manifests for their count, and goes abo
 ## Cost
 
 Two calls to peers, or a listing and a read, for each pin; not measured. If a replica or the bucket does not answer in 2 s, the count goes up by 1,000.
+
+## Review
+
+`RecoverySimulationTest` pinned and unpinned under faults, between three lost or restored catalogs, in 300 histories on disks and 300 in a bucket. Each pin ended as it was last acknowledged.

@@ -11,6 +11,7 @@ import io.cutcheck.testkit.Machine;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,6 +55,10 @@ class RecoveryTest {
       Eventually.holds("clean-up to pass", () -> late.filesIn(node.data()).isEmpty());
 
       assertThat(api.get("/v1/cluster").json().path("set_aside").asInt()).isOne();
+      for (String lost : List.of("/v1/runs/late", "/v1/batches/night")) {
+        assertThat(api.send("DELETE", lost, BodyPublishers.noBody()).is(503).text())
+            .contains("cluster rebuild");
+      }
       assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).out())
           .startsWith("1 runs added");
       early.assertIntact(api);

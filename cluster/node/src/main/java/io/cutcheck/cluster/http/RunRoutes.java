@@ -128,6 +128,9 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
     call.change(
         CallIntent.deleteRun(run),
         () -> {
+          if (!lookup.catalog().runs().read(run).exists()) {
+            lookup.catalog().missing().requireNotLost(run); // The rebuild would bring it back.
+          }
           store.delete(run);
           return null;
         });
