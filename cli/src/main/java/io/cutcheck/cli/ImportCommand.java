@@ -1,6 +1,5 @@
 package io.cutcheck.cli;
 
-
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.ImportResult;
 import io.cutcheck.importer.InitialValue;

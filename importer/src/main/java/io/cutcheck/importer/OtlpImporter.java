@@ -184,7 +184,7 @@ public final class OtlpImporter {
     if (!cutShort.isEmpty()) {
       warnings.add(
           ("an SDK has dropped events or attributes of %d spans, so the run is not sealed; raise"
-               + " its limits, such as OTEL_SPAN_EVENT_COUNT_LIMIT. The first is %s on %s")
+                  + " its limits, such as OTEL_SPAN_EVENT_COUNT_LIMIT. The first is %s on %s")
               .formatted(cutShort.size(), cutShort.getFirst().id(), cutShort.getFirst().process()));
     }
     if (refusals > 0 || !otherLosses.isEmpty() || !cutShort.isEmpty()) {
