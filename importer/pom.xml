@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck</artifactId>
-    <version>1.0</version>
+    <version>2.1</version>
   </parent>
   <artifactId>cutcheck-importer</artifactId>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck-cluster</artifactId>
-    <version>1.0</version>
+    <version>2.1</version>
   </parent>
   <artifactId>cutcheck-catalog</artifactId>
   <description>The records of runs, checks, suites and batches, and transactions on them.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck-cluster</artifactId>
-    <version>1.0</version>
+    <version>2.1</version>
   </parent>
   <artifactId>cutcheck-coordination</artifactId>
   <description>A node's ZooKeeper session: the list of members, and the catalog's znodes.</description>
