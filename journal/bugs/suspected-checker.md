@@ -22,3 +22,4 @@
 | a healthy payments run and one with every bug, at full size, before and after | the same 49 verdicts each, byte for byte, all confirmed in full |
 | tollgate at its small size, before and after | 180 of 180 decided and confirmed in full, none wrong |
 | `oracle.py fuzz --seed 540001 --rounds 100` | 200,000 passed, none failed |
+| `CheckerBugsTest` on the rounds that CI uses | none of 4,757 planted bugs escaped |
