@@ -152,6 +152,10 @@ public record Batch(
     return result;
   }
 
+  private static long millisSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1_000_000;
+  }
+
   private RunResult checkOne(RunSource run, int ownThreads, Listener listener) throws IOException {
     long start = System.nanoTime();
     listener.working("reading " + run.name());
@@ -161,7 +165,7 @@ public record Batch(
     } catch (RejectedRun rejected) {
       return new Rejection(run.name(), rejected.problems());
     }
-    long readMillis = Checker.millisSince(start);
+    long readMillis = millisSince(start);
     HeapTrimmer trimmer = new HeapTrimmer();
     Consumer<Question> starting =
         question -> {
@@ -175,6 +179,6 @@ public record Batch(
         followUp.apply(
             trace, checker, checker.report(run.name(), suite, options, ownThreads, starting));
     return report.withStats(
-        Map.of("read_millis", readMillis, "millis", Checker.millisSince(start)));
+        Map.of("read_millis", readMillis, "millis", millisSince(start)));
   }
 }

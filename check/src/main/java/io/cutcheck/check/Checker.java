@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Answers questions about one run: fits each to the run, has it decided, and has the independent
@@ -50,8 +51,15 @@ public final class Checker {
   private final SkewAwareDetector detector;
   private final Verifier verifier;
   private final Certifier certifier;
+  private final LongSupplier nanoTime;
 
   public Checker(Trace trace) {
+    this(trace, System::nanoTime);
+  }
+
+  /** The same, with another clock for the times in a verdict's stats. */
+  public Checker(Trace trace, LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
     this.trace = trace;
     this.fitter = new Fitter(trace);
     this.detector = new SkewAwareDetector(trace);
@@ -81,7 +89,7 @@ public final class Checker {
                 throw e;
               } catch (RuntimeException | Error e) {
                 // It was stopped at an arbitrary point, so what it has cached may be half made.
-                current.set(new Checker(trace));
+                current.set(new Checker(trace, nanoTime));
                 return Verdict.of(question, Outcome.Failed.of(e), List.of());
               }
             });
@@ -95,7 +103,7 @@ public final class Checker {
    * @throws Unconfirmed if the independent checker refuses the evidence
    */
   public Verdict check(Question question, CheckOptions options) {
-    long start = System.nanoTime();
+    long start = nanoTime.getAsLong();
     Verdict verdict = answer(question, options, true);
     Map<String, Long> stats = new HashMap<>(verdict.stats());
     stats.put("millis", millisSince(start));
@@ -122,7 +130,7 @@ public final class Checker {
             fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));
     Verdict verdict = publish(question, decision, warnings(fit, decision), budget, options);
     if (explained && verdict.status() == Status.HELD && decision instanceof Decision.Held held) {
-      long start = System.nanoTime();
+      long start = nanoTime.getAsLong();
       return explainer(question, held.tuple(), options.safePoint())
           .complete(verdict, question, certifier)
           .withStats(Map.of("reason_millis", millisSince(start)));
@@ -161,8 +169,8 @@ public final class Checker {
     return warnings;
   }
 
-  static long millisSince(long startNanos) {
-    return (System.nanoTime() - startNanos) / 1_000_000;
+  private long millisSince(long startNanos) {
+    return (nanoTime.getAsLong() - startNanos) / 1_000_000;
   }
 
   /**

@@ -15,8 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -91,8 +91,10 @@ public final class BatchTable {
   private final Znodes znodes;
   private final TombstoneTable tombstones;
   private final List<CatalogListener> listeners;
+  private final RandomGenerator random;
 
-  BatchTable(Znodes znodes, TombstoneTable tombstones, List<CatalogListener> listeners) {
+  BatchTable(Znodes znodes, TombstoneTable tombstones, List<CatalogListener> listeners, RandomGenerator random) {
+    this.random = random;
     this.tombstones = tombstones;
     this.listeners = listeners;
     this.znodes = znodes;
@@ -173,7 +175,7 @@ public final class BatchTable {
    * is stored.
    */
   public Rejected reject(String batch, Rejected rejected) throws Unavailable {
-    long id = UUID.randomUUID().getLeastSignificantBits() & ID_BITS;
+    long id = random.nextLong() & ID_BITS;
     return put(batch, rejected.with(List.of(id)), true);
   }
 

@@ -2,11 +2,13 @@ package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +22,7 @@ public final class Catalog {
   /** The location of a store that is on the nodes' own disks. */
   public static final String DISKS = "the nodes' disks";
 
+  private final RandomGenerator random;
   private final Znodes znodes;
   private final ReadBarrier barrier;
   private final RunTable runs;
@@ -33,6 +36,12 @@ public final class Catalog {
   private final List<CatalogListener> listeners = new CopyOnWriteArrayList<>();
 
   public Catalog(ZnodeTree tree, Clock time) {
+    this(tree, time, new SecureRandom());
+  }
+
+  /** The same, with ids that a simulation can repeat. */
+  public Catalog(ZnodeTree tree, Clock time, RandomGenerator random) {
+    this.random = random;
     znodes = new Znodes(tree);
     barrier = new ReadBarrier(znodes, time);
     checks = new CheckTable(znodes, time);
@@ -42,7 +51,7 @@ public final class Catalog {
     runs = new RunTable(znodes, checks, tombstones, listeners);
     queues = new QueueTable(znodes);
     suites = new SuiteTable(znodes, listeners);
-    batches = new BatchTable(znodes, tombstones, listeners);
+    batches = new BatchTable(znodes, tombstones, listeners, random);
   }
 
   /** Lays out a new catalog if there is none, and returns the id that tells it from any other. */
@@ -55,7 +64,8 @@ public final class Catalog {
       var operations = new ArrayList<ZnodeOp>();
       paths.forEach(path -> operations.add(znodes.create(path, null)));
       operations.add(znodes.create(CatalogPaths.CLOCK, 0L));
-      operations.add(znodes.create(CatalogPaths.ID, UUID.randomUUID().toString()));
+      var id = new UUID(random.nextLong(), random.nextLong());
+      operations.add(znodes.create(CatalogPaths.ID, id.toString()));
       znodes.commit(operations);
     }
     // These came later, so a catalog may have all the rest without them.

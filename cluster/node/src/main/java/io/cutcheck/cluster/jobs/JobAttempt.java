@@ -108,11 +108,11 @@ final class JobAttempt {
     synchronized (this) {
       header = Report.of(run.name(), trace, List.of());
     }
-    var checker = new Checker(trace);
+    var checker = new Checker(trace, clock::nanoTime);
     for (int at; (at = next()) >= 0 && !isStopped(); ) {
       if (!decide(at, checker, options)) {
         // It was stopped at an arbitrary point, so what it has cached may be half made.
-        checker = new Checker(trace);
+        checker = new Checker(trace, clock::nanoTime);
       }
     }
     return null;

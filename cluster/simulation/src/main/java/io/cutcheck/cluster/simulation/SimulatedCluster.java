@@ -30,6 +30,7 @@ public final class SimulatedCluster {
   private final SimulatedZooKeeper zooKeeper;
   private final SimulatedNetwork network = new SimulatedNetwork(this);
   private final SortedMap<String, SimulatedNode> nodes = new TreeMap<>();
+  private final OrderedThreads clientThreads;
   private final BackgroundTasks clients;
   private final AtomicReference<Throwable> firstBug;
 
@@ -38,13 +39,12 @@ public final class SimulatedCluster {
     scheduler = new VirtualTimeScheduler(random);
     zooKeeper = new SimulatedZooKeeper(scheduler);
     firstBug = new AtomicReference<>();
-    clients =
-        new BackgroundTasks(
-            scheduler,
+    clientThreads =
+        new OrderedThreads(
             VirtualTimeScheduler.threadsRunBy(scheduler::execute)
                 .uncaughtExceptionHandler(this::reportBug)
-                .factory(),
-            random);
+                .factory());
+    clients = new BackgroundTasks(scheduler, clientThreads, random);
   }
 
   private SimulatedCluster(SimulatedCluster sameHistory) {
@@ -52,6 +52,7 @@ public final class SimulatedCluster {
     scheduler = sameHistory.scheduler;
     zooKeeper = new SimulatedZooKeeper(scheduler);
     firstBug = sameHistory.firstBug;
+    clientThreads = sameHistory.clientThreads;
     clients = sameHistory.clients;
   }
 
@@ -101,6 +102,7 @@ public final class SimulatedCluster {
     if (!story.isDone()) {
       reportBug(null, new AssertionError("the scenario did not end in " + LONGEST_HISTORY));
     }
+    clientThreads.interruptAll();
     clients.close();
     var ended = new AtomicBoolean();
     scheduler.after(Duration.ofSeconds(1), () -> ended.set(true));

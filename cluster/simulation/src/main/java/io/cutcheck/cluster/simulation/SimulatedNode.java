@@ -20,6 +20,7 @@ public final class SimulatedNode {
   private final String id;
   private final VirtualTimeScheduler scheduler;
   private final ThreadFactory threads;
+  private final OrderedThreads taskThreads;
   private final BackgroundTasks tasks;
   private final SimulatedSession session;
   private final Peers peers;
@@ -36,7 +37,8 @@ public final class SimulatedNode {
         VirtualTimeScheduler.threadsRunBy(step -> scheduler.execute(() -> run(step)))
             .uncaughtExceptionHandler(cluster::reportBug)
             .factory();
-    tasks = new BackgroundTasks(scheduler, threads, cluster.random());
+    taskThreads = new OrderedThreads(threads);
+    tasks = new BackgroundTasks(scheduler, taskThreads, cluster.random());
     int slash = machine.indexOf('/');
     String kernel = machine.substring(0, Math.max(0, slash));
     String host = machine.substring(slash + 1);
@@ -45,7 +47,7 @@ public final class SimulatedNode {
         new SimulatedSession(
             new Member(id, 0, url, zone, false, kernel, slash < 0 ? "" : host), this, cluster);
     peers = new Peers(session, cluster.network().transportOf(this), tasks);
-    catalog = new Catalog(session, scheduler);
+    catalog = new Catalog(session, scheduler, cluster.random());
     endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));
     session.renew();
   }
@@ -108,6 +110,7 @@ public final class SimulatedNode {
   public void kill() throws InterruptedException {
     killed = true;
     session.lapse();
+    taskThreads.interruptAll();
     tasks.close();
     resume();
     scheduler.sleep(Duration.ofNanos(1));

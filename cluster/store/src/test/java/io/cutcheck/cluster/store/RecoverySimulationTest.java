@@ -2,9 +2,11 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.simulation.Replays;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,8 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,27 +32,41 @@ class RecoverySimulationTest {
   @ParameterizedTest
   @EnumSource
   void eachRebuildGivesBackExactlyWhatWasAcknowledged(Medium medium) {
-    SimulatedCluster.playMany(
-        30,
-        cluster -> {
-          int nodes = cluster.random().nextInt(3, 6);
-          try (var stores = new SimulatedStores(cluster, medium, nodes, Histories.FORTNIGHT)) {
-            var history = new Histories(cluster, stores);
-            List<RunClient> runs =
-                IntStream.range(0, 3)
-                    .mapToObj(i -> new RunClient(cluster, stores, "run" + i))
-                    .toList();
-            var backups = new ArrayList<>(List.of(0L));
-            for (int round = 0; round < ROUNDS; round++) {
-              playRound(history, runs, backups);
-            }
-            history.sleep(medium == Medium.DISKS ? 700 : 1250);
-            for (RunClient run : runs) {
-              run.assertAsAcknowledged();
-              run.assertTidy();
-            }
-          }
-        });
+    SimulatedCluster.playMany(30, cluster -> play(cluster, medium));
+  }
+
+  @Test
+  void aSeedGivesTheSameHistoryInAnotherJvm(@TempDir Path folder) throws Exception {
+    assertThat(Replays.inAnotherJvm(OnBothMedia.class, 2, folder))
+        .isEqualTo(Replays.here(OnBothMedia.class, 2));
+  }
+
+  /** A history on disks, and then one in a bucket. */
+  private static final class OnBothMedia implements SimulatedCluster.Scenario {
+    @Override
+    public void play(SimulatedCluster cluster) throws Exception {
+      for (Medium medium : Medium.values()) {
+        RecoverySimulationTest.play(cluster.another(), medium);
+      }
+    }
+  }
+
+  private static void play(SimulatedCluster cluster, Medium medium) throws Exception {
+    int nodes = cluster.random().nextInt(3, 6);
+    try (var stores = new SimulatedStores(cluster, medium, nodes, Histories.FORTNIGHT)) {
+      var history = new Histories(cluster, stores);
+      List<RunClient> runs =
+          IntStream.range(0, 3).mapToObj(i -> new RunClient(cluster, stores, "run" + i)).toList();
+      var backups = new ArrayList<>(List.of(0L));
+      for (int round = 0; round < ROUNDS; round++) {
+        playRound(history, runs, backups);
+      }
+      history.sleep(medium == Medium.DISKS ? 700 : 1250);
+      for (RunClient run : runs) {
+        run.assertAsAcknowledged();
+        run.assertTidy();
+      }
+    }
   }
 
   private static void playRound(Histories history, List<RunClient> runs, List<Long> backups)
@@ -89,6 +107,7 @@ class RecoverySimulationTest {
 
     history.stores().awaitReady();
     for (RunClient run : runs) {
+      run.computeAgainIfLost();
       run.assertAsAcknowledged();
     }
   }
@@ -97,7 +116,9 @@ class RecoverySimulationTest {
     switch (run.isStored() ? cluster.random().nextInt(8) : 0) {
       case 0, 1 -> {
         run.step();
-        run.awaitManifest(); // A verdict that misses it is computed again, which nothing here does.
+        if (run.hasVerdict() && cluster.random().nextBoolean()) {
+          run.awaitManifest(); // From now on it must come back as it is.
+        }
       }
       case 2 -> run.delete();
       case 3 -> run.pin(cluster.random().nextBoolean());

@@ -44,6 +44,7 @@ final class RunClient {
   private String batch = "night";
   private byte[] logs;
   private byte[] report;
+  private boolean reportIsInManifest;
   private boolean isPinned;
   private final Map<String, String> tagged = new TreeMap<>();
   private final Set<String> otherBatches = new TreeSet<>();
@@ -67,6 +68,10 @@ final class RunClient {
 
   boolean isStored() {
     return logs != null;
+  }
+
+  boolean hasVerdict() {
+    return report != null;
   }
 
   /** The next step of upload, verdict, and perhaps deletion. */
@@ -120,6 +125,7 @@ final class RunClient {
           node.catalog().archive().awaitManifests(List.of(name));
           return true;
         });
+    reportIsInManifest = true;
   }
 
   /** Asks a new ad-hoc query. */
@@ -209,7 +215,25 @@ final class RunClient {
   }
 
   void publish() throws InterruptedException {
-    byte[] verdicts = ("report " + cluster.random().nextLong()).getBytes(UTF_8);
+    publish(("report " + cluster.random().nextLong()).getBytes(UTF_8));
+  }
+
+  /**
+   * A verdict reaches the manifests in the background. If a rebuild lacks one that was not known to
+   * be there, its job must be queued, and gives the same result.
+   */
+  void computeAgainIfLost() throws IOException, InterruptedException {
+    Catalog catalog = cluster.nodes().getFirst().catalog();
+    catalog.catchUp();
+    JobClaim job = catalog.checks().read(check).map(it -> it.record().claim()).orElse(null);
+    if (report != null && !reportIsInManifest && job != null) {
+      assertThat(catalog.queues().of(job.owner())).anyMatch(queued -> queued.id().equals(check));
+      publish(report);
+    }
+  }
+
+  private void publish(byte[] verdicts) throws InterruptedException {
+    reportIsInManifest = false;
     persist(
         (node, store) -> {
           RunEntry run = node.catalog().runs().read(name);

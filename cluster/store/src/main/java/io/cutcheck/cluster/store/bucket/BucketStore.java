@@ -72,7 +72,7 @@ public final class BucketStore implements RunStore {
       throws IOException {
     this.catalog = catalog;
     this.peers = peers;
-    scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes());
+    scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes(), tasks.clock());
     terms = new ClusterTerms(catalog, peers, settings, tasks);
     layout = new BucketLayout(bucket, tasks);
     reader = new BucketReader(layout, scratch);
