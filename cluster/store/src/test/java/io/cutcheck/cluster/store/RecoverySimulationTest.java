@@ -6,6 +6,7 @@ import io.cutcheck.cluster.simulation.Replays;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Isolated
 class RecoverySimulationTest {
   private static final int ROUNDS = 3;
+  private static final Duration LATEST_REQUEST = Duration.ofSeconds(30);
 
   @ParameterizedTest
   @EnumSource
@@ -99,17 +101,31 @@ class RecoverySimulationTest {
 
     cluster.zooKeeper().restore(backups.get(cluster.random().nextInt(backups.size())));
     history.stores().start(absent.id());
-    // A heartbeat of the former catalog may land that late, and rightly has a rebuild refused.
-    history.sleep(history.stores().bucket().isPresent() ? 30 : 3);
-    pause(cluster, 90_000);
+    long restoredAt = cluster.clock().nanoTime();
+    history.sleep(3);
+    pause(cluster, cluster.random().nextBoolean() ? 10_000 : 90_000);
 
-    assertThat(history.stores().rebuild().problems()).isEmpty();
+    assertThat(rebuild(history, restoredAt).problems()).isEmpty();
 
     history.stores().awaitReady();
     for (RunClient run : runs) {
       run.computeAgainIfLost();
       run.assertAsAcknowledged();
     }
+  }
+
+  /** While requests of the former catalog may still land, they may pass for a rival's. */
+  private static RebuildReport rebuild(Histories history, long restoredAtNanos)
+      throws IOException, InterruptedException {
+    while (history.stores().bucket().isPresent()
+        && !history.cluster().clock().hasElapsed(LATEST_REQUEST, restoredAtNanos)) {
+      try {
+        return history.stores().rebuild();
+      } catch (ForeignCatalog refused) {
+        history.sleep(1);
+      }
+    }
+    return history.stores().rebuild();
   }
 
   private static void anyCall(SimulatedCluster cluster, RunClient run) throws InterruptedException {
