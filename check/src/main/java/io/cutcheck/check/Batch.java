@@ -178,7 +178,6 @@ public record Batch(
     Report report =
         followUp.apply(
             trace, checker, checker.report(run.name(), suite, options, ownThreads, starting));
-    return report.withStats(
-        Map.of("read_millis", readMillis, "millis", millisSince(start)));
+    return report.withStats(Map.of("read_millis", readMillis, "millis", millisSince(start)));
   }
 }

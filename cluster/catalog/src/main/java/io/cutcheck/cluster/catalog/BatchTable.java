@@ -93,7 +93,11 @@ public final class BatchTable {
   private final List<CatalogListener> listeners;
   private final RandomGenerator random;
 
-  BatchTable(Znodes znodes, TombstoneTable tombstones, List<CatalogListener> listeners, RandomGenerator random) {
+  BatchTable(
+      Znodes znodes,
+      TombstoneTable tombstones,
+      List<CatalogListener> listeners,
+      RandomGenerator random) {
     this.random = random;
     this.tombstones = tombstones;
     this.listeners = listeners;
