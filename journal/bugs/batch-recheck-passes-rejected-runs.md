@@ -44,6 +44,14 @@ A second review found four more ways to pass, and mended them:
   (`BatchGateTest.aBatchHearsOfLogsThatCouldNotEvenBePacked`).
 - Nor did the batch hear of logs that a node may not fetch from a bucket, or does not find there (`BatchGateTest.andOfLogsThatCouldNotBeFetched`).
 - Ten mended rejections kept the next from being copied before its answer (`SharedRecordsAfterLossTest.soDoARejectionAndWarningsThatFollowManyMendedOnes`). From its eleventh entry on, each rejection now lists the batch; that was not timed.
-- By reading, a rejection after 25,000 others was dropped, though those could all be mended. It now leaves `further+uploads`, which nothing mends.
+- By reading, a rejection after 25,000 others was dropped, though those could all be mended. It now leaves `further+uploads`, which nothing mends (`BatchTableTest`).
 
-A call that is refused for its form, its token or its suite, or that never gets an answer, leaves nothing in the batch. Only its sender knows of it.
+A third found two more, whose tests failed first:
+
+- A later gate passed after an upload had got 400 or 404 for a tag, its suite or its `from`. The batch now hears of each (`BatchGateTest.andOfAnUploadThatWasRefusedForItsSuiteOrItsForm`).
+  Such an answer now waits for the note, and is 503 without it.
+- A batch could never pass again if its rejection went by `RUN`, and `submit` called the mended logs `RUN@BATCH`, or the other way round. Either name now mends the other
+  (`aRejectionIsMendedThoughSubmitNowChoosesTheRunsOtherName`), unless the longer has over 128 characters and is shortened.
+
+A call that has no right to write, or no legal name for its run or its batch, is no upload to that batch, and leaves nothing there: else any stranger could fail a night, and nothing could mend an illegal name.
+Its sender fails, as does one that stops before it sends. A gate says what became of the runs that the batch was sent. No node can know how many it should have been sent.

@@ -27,3 +27,8 @@ Such an upload waits for two disks or the bucket, and gets 503 without them. Rea
 The number `rejected` in the list of batches counts these entries, as it does mended rejections. An older node shows one as a rejection once its run is deleted.
 
 It was tried beside two nodes of 54240ace, and two of 1.0. They listed no rejection, and the entry outlived an upload through them. A gate that asks a node of 54240ace does not get the warning.
+
+## Review
+
+Where the warnings took the place of a mended rejection, the batch's cached counts still had the run as passed. That is mended
+(`BatchGateTest.theWarningsOfARunThatWasOnceRejectedReachTheBatchsCounts`, which failed first).

@@ -35,3 +35,6 @@ In Python, a clock that raises, a wrong keyword, and a refused value in a field,
 In Java, five programs that never closed their log lost an event and were sealed: by an `Error` from the clock, a failure in `setAll` or `reset`, an unended event before another, and one before
 an ordinary exit. All are mended (`ProcessLogTest.soDoesOneThatWasLostToAnErrorOrLeftBehindByItsThread`, `aProgramThatExitsWithAnEventUnendedStopsTheSealWithoutClosingItsLog`).
 An open log now has a shutdown hook, which waits up to 2 s for unended events. A process that is killed inside two nested events leaves the mark too. Python's test now names the one error of each refused value.
+
+That hook took the log's lock, so a program that called `System.exit` while it held that lock, with an event unended, never exited. It now takes only the file's own
+(`ProcessLogTest.andItsExitDoesNotWaitForALockThatItHoldsOnTheLog`, which hung first).

@@ -20,3 +20,8 @@ Fifteen cases of `DefinitionsTest.isRefusedEvenIfUnused`. `aDefinitionThatCanBeU
 ## Cost
 
 A file with such an error is now refused, also by `verify --suite`, and when it is stored again. So is one whose unused definitions expand beyond the limits of a query or a suite. Parsing them was not timed.
+
+## Review
+
+No suite of this repository, nor any of the examples, is refused by the new check. An unused `p.x + p` hides no question: its fault is one of kinds, and a use with a process, a message or a key
+refuses the suite (`DefinitionsTest.oneThatTakesItsArgumentForTwoKindsOfThingIsRefusedByAnyUse`).

@@ -23,3 +23,9 @@ The witness of a `definitely` must be confirmed whatever its proof admits.
 ## Cost
 
 Verifying such a verdict takes a check more. A true one that needs a larger budget than `verify` is given, and that the checker can't finish, exits 3 where it exited 0.
+
+## Review
+
+One way round it was left. Without `--suite`, a refusal became "not confirmed", and exit 0, whenever the query used as a key a name that the run lacks, however false the verdict.
+Now the checker must confirm it in full with such names as integers, or as strings; otherwise `verify` exits 3 and asks for the suite
+(`VerifyCommandTest.butOneThatIsFalseWhateverThatTypeDoesNotPass`, which failed first). So a true verdict that needs names of both types exits 3 without `--suite`.

@@ -322,6 +322,54 @@ class BatchGateTest {
   }
 
   @Test
+  void andOfAnUploadThatWasRefusedForItsSuiteOrItsForm() throws Exception {
+    Path suite = suite("form", "x");
+    submit(suite, "form-1", run("form-a"));
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.of(run("form-b", "x")), tar);
+    api.put("/v1/runs/form-b?batch=form-1&suite=from", tar.toByteArray()).is(404);
+    api.put("/v1/runs/form-c?batch=form-1&suite=.form", tar.toByteArray()).is(400);
+    api.put("/v1/runs/form-d?batch=form-1&tag=nothing", tar.toByteArray()).is(400);
+    api.put("/v1/runs/form-e?batch=form-1&from=s3://logs/e", tar.toByteArray()).is(400);
+
+    Ran gate = submit(suite, "form-1");
+
+    assertThat(gate.exit()).isEqualTo(2);
+    assertThat(gate.out()).contains("form-b", "form-c", "form-d", "form-e", "no suite from");
+    Object[] mended = {run("form-b"), run("form-c"), run("form-d"), run("form-e"), GATE};
+    assertThat(submit(suite, "form-1", mended).exit()).isZero();
+  }
+
+  @Test
+  void aRejectionIsMendedThoughSubmitNowChoosesTheRunsOtherName() throws IOException {
+    Path suite = suite("alias", "x");
+    Path broken = run("broken/alias-a");
+    Files.writeString(broken.resolve("a.jsonl"), "{\"recv\":[\"never-sent\"]}\n");
+    Path sound = run("alias-a");
+    assertThat(submit(suite, "alias-1", broken).exit()).isEqualTo(2);
+    assertThat(submit(suite, "alias-2", sound).exit()).isZero();
+    assertThat(submit(suite, "alias-3", broken).out()).contains("alias-a@alias-3");
+
+    assertThat(submit(suite, "alias-1", run("other/alias-a", "y"), GATE).exit()).isZero();
+    assertThat(submit(suite, "alias-3", sound, GATE).exit()).isZero();
+  }
+
+  @Test
+  void theWarningsOfARunThatWasOnceRejectedReachTheBatchsCounts() throws Exception {
+    Path suite = suite("once", "x");
+    api.put("/v1/runs/once-a?batch=once-1", "no tar").is(422);
+    Path run = run("once-a");
+    submit(suite, "once-1", run);
+    String results = "/v1/batches/once-1/checks/once/results";
+    assertThat(api.get(results).json().path("passed").asInt()).isOne();
+
+    Files.createFile(run.resolve("c.jsonl.tmp"));
+    submit(suite, "once-1", run);
+
+    assertThat(api.get(results).json().path("passed").asInt()).isZero();
+  }
+
+  @Test
   void aNightIsNotComparedWithItself() throws Exception {
     Path suite = suite("itself", "x");
     Path run = run("itself-a", "x");

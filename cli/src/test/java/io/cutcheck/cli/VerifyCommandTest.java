@@ -189,10 +189,25 @@ class VerifyCommandTest {
     Path suite = Files.writeString(run.resolve("suite.toml"), question + "unset = { key = '' }");
     String report = report(run);
     assertThat(verify(run, report).out()).contains("not confirmed", "give --suite");
+    assertThat(verify(run, report).exit()).isZero();
     assertThat(verify(run, report, "--strict").exit()).isNotZero();
     assertThat(verify(run, report, "--strict", "--suite=" + suite).exit()).isZero();
     Files.writeString(suite, question + "unset = { key = 0 }");
     assertThat(verify(run, report, "--suite=" + suite).out()).contains("REFUSED");
+  }
+
+  @Test
+  void butOneThatIsFalseWhateverThatTypeDoesNotPass() throws IOException {
+    Path run = runOfOneEvent();
+    Files.writeString(run.resolve("n1.jsonl"), "{\"set\":{\"m\":{\"a\":true}}}");
+    String question = "[q]\nquery = 'possibly any(p.m[p.key] for p in procs)'\n";
+    Files.writeString(run.resolve("suite.toml"), question + "unset = { key = '' }");
+    String sound = report(run);
+    assertThat(verify(run, sound).exit()).isZero();
+
+    String forged = sound.replace("p.m[p.key]", "p.m[p.key] or true");
+
+    assertThat(verify(run, forged).exit()).isEqualTo(3);
   }
 
   @Test

@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** Appends lines to a log file, with one system call each. For one thread at a time. */
+/** Appends lines to a log file, with one system call each. */
 final class LogAppender {
   static final String SUFFIX = ".jsonl";
 
@@ -41,7 +41,7 @@ final class LogAppender {
     }
   }
 
-  void append(Map<String, ?> line) {
+  synchronized void append(Map<String, ?> line) {
     text.setLength(0);
     MiniJsonWriter.write(line, text);
     try {
@@ -51,7 +51,7 @@ final class LogAppender {
     }
   }
 
-  void requireOpen() {
+  synchronized void requireOpen() {
     requireComplete();
     if (closed) {
       throw new IllegalStateException(path + " is closed");
@@ -59,7 +59,7 @@ final class LogAppender {
   }
 
   /** Refuses all further lines, the last one too, because an event is missing. */
-  void abandon(Throwable why) {
+  synchronized void abandon(Throwable why) {
     if (failure == null && !closed) {
       failure = why;
       try {
@@ -71,7 +71,7 @@ final class LogAppender {
   }
 
   /** Says whether an event is missing for now, in case this program is killed. */
-  void markWhile(boolean missing) {
+  synchronized void markWhile(boolean missing) {
     try {
       if (marked != missing) {
         IncompleteMark.set(path, missing);
@@ -82,7 +82,7 @@ final class LogAppender {
     }
   }
 
-  void close(Map<String, ?> lastLine) {
+  synchronized void close(Map<String, ?> lastLine) {
     boolean wasOpen = !closed;
     closed = true;
     try (out) {

@@ -219,7 +219,8 @@ public final class ProcessLog implements AutoCloseable {
     }
   }
 
-  private synchronized void abandonForUnendedEvent() {
+  /** Not under this log's lock, which the thread that waits for the exit may hold. */
+  private void abandonForUnendedEvent() {
     file.abandon(
         new IllegalStateException("an event was begun, but never ended with log() or send()"));
   }

@@ -206,6 +206,31 @@ class ProcessLogTest {
     assertThat(folder.resolve("a.jsonl.lacks-an-event")).doesNotExist();
   }
 
+  @Test
+  void andItsExitDoesNotWaitForALockThatItHoldsOnTheLog() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    Process program =
+        new ProcessBuilder(java, "-cp", classes, Hasty.class.getName(), folder + "").start();
+    try {
+      assertThat(program.waitFor(2, TimeUnit.MINUTES)).isTrue();
+    } finally {
+      program.destroyForcibly();
+    }
+
+    assertThatThrownBy(() -> RunLog.seal(folder)).hasMessageContaining("a.jsonl.lacks-an-event");
+  }
+
+  static final class Hasty {
+    public static void main(String[] arguments) {
+      ProcessLog log = ProcessLog.open(Path.of(arguments[0]), "a", Map.of());
+      synchronized (log) {
+        log.event().set("leader", true);
+        System.exit(0);
+      }
+    }
+  }
+
   static final class Forgetful {
     public static void main(String[] arguments) {
       ProcessLog.open(Path.of(arguments[0]), "a", Map.of()).set("leader", true);

@@ -145,6 +145,15 @@ class DefinitionsTest {
         .hasMessageContaining(message);
   }
 
+  @ParameterizedTest
+  @CsvSource({"p for p in procs", "m for m in sent", "k for k in proc(\"a\").t"})
+  void oneThatTakesItsArgumentForTwoKindsOfThingIsRefusedByAnyUse(String use) {
+    String toml =
+        "[define]\n\"f(p)\" = 'p.x + p'\n[q]\nquery = 'possibly any(f(%c) > 0%s)'"
+            .formatted(use.charAt(0), use.substring(1));
+    assertThatThrownBy(() -> Suite.parse(toml)).isInstanceOf(SuiteError.class);
+  }
+
   /** Each is first shown to have a use. */
   @ParameterizedTest
   @CsvSource(

@@ -160,10 +160,14 @@ public record ReportVerifier(
         finding = second.get().of(validator.questionOf(verdict), verdict, finding);
       }
       if (finding.isRefused() && restsOnUnknownType(verdict, objection, run)) {
+        var strings = UnsetKeys.asStrings(Queries.parse(verdict.expanded()).predicate(), run);
+        String note =
+            "a name that the run lacks is used as a key, and only its type says which key that"
+                + " is (give --suite)";
         finding =
-            Finding.unconfirmed(
-                "a name that the run lacks is used as a key, and only its type says which key that"
-                    + " is (give --suite)");
+            verifier.verify(verdict, report.proofs(), strings).level() == Finding.Level.IN_FULL
+                ? Finding.unconfirmed(note)
+                : Finding.unsupported(note);
       }
       if (suite.isEmpty() && !finding.isRefused() && !verdict.query().equals(verdict.expanded())) {
         String note = " (as expanded; give --suite to check its parameters and definitions)";

@@ -6,6 +6,7 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.verify.run.Run;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -18,6 +19,18 @@ public record UnsetKeys(Run run, Predicate<String> isString) {
   /** Whether the predicate's meaning depends on the type of a name that the run lacks. */
   static boolean matterTo(Expr predicate, Run run) {
     return !new UnsetKeys(run, _ -> true).resolved(predicate, false).equals(predicate);
+  }
+
+  /** Declares a string each name whose type matters to the predicate's meaning. */
+  static Map<String, UnsetType> asStrings(Expr predicate, Run run) {
+    Map<String, UnsetType> strings = new HashMap<>();
+    Predicate<String> declare =
+        name -> {
+          strings.put(name, UnsetType.plain(ValueType.STRING));
+          return true;
+        };
+    new UnsetKeys(run, declare).resolved(predicate, false);
+    return strings;
   }
 
   /** The question as any evaluator of the checker must be given it. */

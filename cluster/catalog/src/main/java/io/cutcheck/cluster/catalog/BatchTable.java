@@ -232,7 +232,12 @@ public final class BatchTable {
       }
       Rejected old = found.as(Rejected.class);
       Rejected both = isNew || entry.isLaterThan(old) ? entry.after(old) : old.after(entry);
-      if (isFull || both.equals(old) || znodes.commit(znodes.set(path, both, found.version()))) {
+      var change = new ArrayList<>(List.of(znodes.set(path, both, found.version())));
+      if (both.warnings().isEmpty() != old.warnings().isEmpty()) {
+        // The batch's counts change, and only a child that comes or goes moves its membersVersion.
+        change.addAll(znodes.expectNone(parent + "/+"));
+      }
+      if (isFull || both.equals(old) || znodes.commit(change)) {
         return isFull ? old : both;
       }
     }

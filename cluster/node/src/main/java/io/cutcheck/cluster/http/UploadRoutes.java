@@ -22,12 +22,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 
 /** {@code PUT /v1/runs/{run}}. */
 public final class UploadRoutes {
   /** Each holds a buffer and a scratch file. */
   private static final int MOST_UPLOADS = 1024;
+
+  /** For its form, its suite or its source. The batch must not pass without that run either. */
+  private static final Set<Integer> REFUSALS = Set.of(400, 403, 404);
 
   private final ResourceLookup lookup;
   private final RunStore store;
@@ -59,10 +63,24 @@ public final class UploadRoutes {
 
   private void upload(HttpCall call) throws IOException, InterruptedException {
     call.drainUpTo(mostTarBytes);
-    long arrivedAt = stages.now();
     String run = call.name("run");
-    String asked = call.nameParameter("suite").orElse(null);
     String batch = call.nameParameter("batch").orElse(null);
+    try {
+      upload(call, run, batch);
+    } catch (HttpProblem why) {
+      if (REFUSALS.contains(why.status())) {
+        String message = "the upload was refused: " + why.getMessage();
+        var problem = new Problem(Problem.Code.MALFORMED, message, null, 0);
+        tellBatch(call, run, batch, UploadReceipt.rejected(run, new RejectedRun(List.of(problem))));
+      }
+      throw why;
+    }
+  }
+
+  private void upload(HttpCall call, String run, String batch)
+      throws IOException, InterruptedException {
+    long arrivedAt = stages.now();
+    String asked = call.nameParameter("suite").orElse(null);
     Map<String, String> tags = call.tags();
     String likely = asked == null ? null : lookup.likelySuite(asked, batch).storedName();
     if (call.length() > mostTarBytes) {
@@ -74,7 +92,7 @@ public final class UploadRoutes {
     }
     UploadReceipt receipt;
     String reportName;
-    try (ReceivedUpload received = receive(call, run, batch)) {
+    try (ReceivedUpload received = receive(call)) {
       stages.end(Stage.RECEIVING, arrivedAt);
       // Only now is the name bound in the batch, since a late call must not do that either.
       String suite =
@@ -122,7 +140,7 @@ public final class UploadRoutes {
   }
 
   /** The request's body or, with {@code from}, what lies there. */
-  private ReceivedUpload receive(HttpCall call, String run, String batch)
+  private ReceivedUpload receive(HttpCall call)
       throws IOException, RejectedRun {
     Optional<S3Location> from = SourceRoutes.location(call, "from");
     if (from.isEmpty()) {
@@ -136,19 +154,8 @@ public final class UploadRoutes {
           .fetch(from.get(), mostTarBytes)
           .orElseThrow(() -> HttpProblem.notFound("tar or folder of logs at " + from.get()));
     } catch (SourceBuckets.NotAllowed e) {
-      throw unfetched(call, run, batch, new HttpProblem(403, e.getMessage()));
-    } catch (HttpProblem absent) {
-      throw unfetched(call, run, batch, absent);
+      throw new HttpProblem(403, "the logs could not be fetched: " + e.getMessage());
     }
-  }
-
-  /** The batch must not pass without that run either. */
-  private HttpProblem unfetched(HttpCall call, String run, String batch, HttpProblem why)
-      throws IOException {
-    String message = "the logs could not be fetched: " + why.getMessage();
-    var problem = new Problem(Problem.Code.MALFORMED, message, null, 0);
-    tellBatch(call, run, batch, UploadReceipt.rejected(run, new RejectedRun(List.of(problem))));
-    return why;
   }
 
   /** For logs that get no further than this. Their batch hears of them as of any others. */

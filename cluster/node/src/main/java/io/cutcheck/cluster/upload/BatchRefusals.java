@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.common.NameRule;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,10 @@ record BatchRefusals(Catalog catalog) {
       List<String> names = List.of(sentAgain(run), otherLogs(received));
       mended.putAll(catalog.batches().rejectionVersions(batch, names));
       mended.putAll(catalog.batches().versionOfOldWarnings(batch, run));
+      String alias = otherName(run, batch);
+      if (NameRule.isValid(alias) && !catalog.batches().has(batch, alias)) {
+        mended.putAll(catalog.batches().rejectionVersions(batch, List.of(alias)));
+      }
     }
     return mended;
   }
@@ -63,6 +68,12 @@ record BatchRefusals(Catalog catalog) {
 
   private void add(String batch, String name, ObjectNode problem) throws Unavailable {
     catalog.batches().rejectAndCopy(batch, new Rejected(name, problem, catalog.clock().now()));
+  }
+
+  /** Whether {@code submit} says RUN or RUN@BATCH depends on what other batches have just then. */
+  private static String otherName(String run, String batch) {
+    String suffix = "@" + batch;
+    return run.endsWith(suffix) ? run.substring(0, run.length() - suffix.length()) : run + suffix;
   }
 
   private static String sentAgain(String run) {
