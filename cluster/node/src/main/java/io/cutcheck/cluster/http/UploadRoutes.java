@@ -140,8 +140,7 @@ public final class UploadRoutes {
   }
 
   /** The request's body or, with {@code from}, what lies there. */
-  private ReceivedUpload receive(HttpCall call)
-      throws IOException, RejectedRun {
+  private ReceivedUpload receive(HttpCall call) throws IOException, RejectedRun {
     Optional<S3Location> from = SourceRoutes.location(call, "from");
     if (from.isEmpty()) {
       return store.scratch().upload(call.body(), mostTarBytes);
