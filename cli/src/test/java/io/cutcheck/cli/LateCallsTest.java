@@ -4,12 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.testkit.Eventually;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.http.HttpClient;
+import java.net.http.HttpClient.Version;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -128,6 +133,35 @@ class LateCallsTest {
       awaitEnd(socket);
     }
     cluster.api(0).persist(at(run)).is(200);
+  }
+
+  /**
+   * {@link Api} repeats such a refusal, so only this would notice if it were the rule. A node that
+   * has just stood still may rightly refuse, which is why there may be several rounds.
+   */
+  @Test
+  void plainCallsThatUndoEachOtherAreServedAtOnceOnOldAndNewConnections() throws Exception {
+    String pin = at(stored("plain", "")) + "/pin";
+    Api api = cluster.api(1);
+    try (HttpClient kept = HttpClient.newBuilder().version(Version.HTTP_1_1).build()) {
+      kept.send(api.request("/healthz").build(), BodyHandlers.discarding());
+      Thread.sleep(1500); // Long enough for a first request to count as held back.
+      Eventually.holds(
+          "an unpin on an old connection",
+          () -> {
+            put(pin, "").make();
+            HttpRequest unpin = api.request(pin).DELETE().build();
+            return kept.send(unpin, BodyHandlers.discarding()).statusCode() == 204;
+          });
+    }
+    Eventually.holds(
+        "a pin on a new connection",
+        () -> {
+          delete(pin).make();
+          try (Socket fresh = begin(1, put(pin, ""), false)) {
+            return new String(fresh.getInputStream().readAllBytes(), UTF_8).contains(" 204 ");
+          }
+        });
   }
 
   @Test

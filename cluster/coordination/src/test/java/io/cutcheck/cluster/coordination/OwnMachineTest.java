@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,27 @@ class OwnMachineTest {
   }
 
   @Test
+  void namesDecideWhereNothingElseTellsTheNodesApart() {
+    List<Member> nodes = List.of(named("a", "boot"), named("a", "boot"), named("b", "boot"));
+    assertThat(nodes.stream().map(Member.machinesOf(nodes))).containsExactly("a", "a", "b");
+  }
+
+  @Test
+  void theAddressThatDebianGivesEveryOwnNameIsNoHost() {
+    var node = new Member("n", 1, URI.create("http://a:1"), "", false, "boot", "127.0.1.1");
+    assertThat(Member.hostsOf(List.of(node)).apply(node)).isEqualTo("a");
+  }
+
+  @Test
+  void aKernelOrANameMakesOneMachineOfTwoNodes() {
+    List<Member> nodes =
+        List.of(named("a", "1"), named("b", "2"), named("b", "1"), named("c", "3"));
+    List<String> machines = nodes.stream().map(Member.machinesOf(nodes)).toList();
+    assertThat(machines.subList(0, 3)).containsOnly(machines.getFirst());
+    assertThat(machines.getLast()).isNotEqualTo(machines.getFirst());
+  }
+
+  @Test
   void theOthersAreToldAndOlderVersionsAreUnderstood() throws IOException {
     Member node = at("127.0.0.11");
     assertThat(node.kernel()).isNotEmpty();
@@ -28,6 +50,11 @@ class OwnMachineTest {
     assertThat(MemberNames.encode(MemberNames.decode(older))).isEqualTo(older);
     List<Member> mixed = List.of(node, MemberNames.decode(older));
     assertThat(mixed.stream().map(Member.machinesOf(mixed)).distinct()).hasSize(1);
+  }
+
+  /** On a machine whose own name means loopback to it. */
+  private static Member named(String host, String kernel) {
+    return new Member("n", 1, URI.create("http://" + host + ":1"), "", false, kernel, "127.0.0.1");
   }
 
   private static Member at(String host) throws IOException {

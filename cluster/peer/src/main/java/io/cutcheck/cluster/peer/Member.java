@@ -1,8 +1,10 @@
 package io.cutcheck.cluster.peer;
 
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -25,28 +27,66 @@ public record Member(
     boolean runsZooKeeper,
     String kernel,
     String address) {
+  /** What its own name means to every machine that runs Debian or Ubuntu. */
+  private static final String OWN_NAME = "127.0.1.1";
+
   public Member(String id, long incarnation, URI url, String zone, boolean runsZooKeeper) {
     this(id, incarnation, url, zone, runsZooKeeper, "", "");
   }
 
   /**
-   * What tells the machines of these nodes apart: their kernels or, if they have only one, their
-   * hosts. Whoever gives such nodes different addresses means them to be lost separately.
+   * What tells the machines of these nodes apart. Those that share a kernel or a host name are on
+   * one, since containers may have either to themselves. If that leaves only one machine, whatever
+   * differs decides: whoever gives such nodes different hosts means them to be lost separately.
    */
   public static Function<Member, String> machinesOf(List<Member> nodes) {
-    return allTellTheirKernel(nodes)
-            && nodes.stream().anyMatch(node -> !node.kernel.equals(nodes.getFirst().kernel))
-        ? Member::kernel
-        : hostsOf(nodes);
+    if (!allTellTheirKernel(nodes)) {
+      return Member::hostName;
+    }
+    if (differ(nodes, Member::kernel)) {
+      Function<Member, String> joined = kernelsJoinedByName(nodes);
+      return differ(nodes, joined) ? joined : Member::kernel;
+    }
+    return differ(nodes, Member::host) ? Member::host : Member::hostName;
+  }
+
+  private static Function<Member, String> kernelsJoinedByName(List<Member> nodes) {
+    var parents = new HashMap<String, String>();
+    var firstByName = new HashMap<String, String>();
+    for (Member node : nodes) {
+      String first = root(parents, firstByName.computeIfAbsent(node.hostName(), _ -> node.kernel));
+      String own = root(parents, node.kernel);
+      if (!own.equals(first)) {
+        parents.put(own, first);
+      }
+    }
+    return node -> root(parents, node.kernel);
+  }
+
+  private static String root(Map<String, String> parents, String kernel) {
+    String root = kernel;
+    while (parents.containsKey(root)) {
+      root = parents.get(root);
+    }
+    return root;
+  }
+
+  /** Whether that tells any two of the nodes apart. */
+  public static boolean differ(List<Member> nodes, Function<Member, String> place) {
+    return nodes.stream().map(place).distinct().limit(2).count() > 1;
   }
 
   /** Their addresses, since one may have several names. Older versions tell only the name. */
   public static Function<Member, String> hostsOf(List<Member> nodes) {
-    return allTellTheirKernel(nodes) ? Member::address : Member::hostName;
+    return allTellTheirKernel(nodes) ? Member::host : Member::hostName;
   }
 
   public static boolean allTellTheirKernel(List<Member> nodes) {
     return nodes.stream().noneMatch(node -> node.kernel.isEmpty());
+  }
+
+  private String host() {
+    return OWN_NAME.equals(address) ? hostName() : address;
   }
 
   public String hostName() {

@@ -91,6 +91,17 @@ public final class ClusterTerms {
     return (int) Math.max(seconded, Math.min(values.getFirst(), possible));
   }
 
+  /** For an error: why more copies are needed than this node's flag says, if that is so. */
+  String whyMoreCopies() {
+    String advice =
+        ". %s promised --copies %d. To go on with %d, start a node once with that and each such --id";
+    return recorded.copies().stream()
+        .filter(promise -> promise.value() > own.copies() && copies() > own.copies())
+        .max(Comparator.comparingLong(Promise::value))
+        .map(it -> advice.formatted(String.join(", ", it.nodes()), it.value(), own.copies()))
+        .orElse("");
+  }
+
   /** For ever, while some member's promise is not known. */
   public Duration retention() {
     return unasked().isEmpty() ? Duration.ofMillis(longestRetention()) : FOR_EVER;
@@ -130,12 +141,24 @@ public final class ClusterTerms {
   /** Records this node's flags. Called once it is known to be in the right cluster. */
   public void promise() throws Unavailable {
     String id = catalog.id();
+    if (recorded.kernels().isEmpty()) {
+      hearAnotherKernel(); // So that a second machine is remembered before it is ready.
+    }
     record();
     promisedTo = id;
     if (own.copies() < USUAL_COPIES) {
       unasked().forEach(this::ask); // Before this node takes an upload that was promised more.
     }
     refresh();
+  }
+
+  private void hearAnotherKernel() {
+    for (Member node : KnownMachines.onOtherKernels(peers).limit(USUAL_COPIES).toList()) {
+      ask(node);
+      if (answers.containsKey(node)) {
+        return;
+      }
+    }
   }
 
   void refresh() throws Unavailable {
@@ -156,7 +179,7 @@ public final class ClusterTerms {
                     revised(all.copies(), own.copies()),
                     revised(all.retentionMillis(), own.retentionMillis()),
                     KnownMachines.revisedHosts(all.machines(), peers),
-                    KnownMachines.revisedKernels(all.kernels(), peers)));
+                    KnownMachines.revisedKernels(all.kernels(), peers, answers.keySet())));
   }
 
   private void keepCurrent() throws Unavailable, InterruptedException {

@@ -27,10 +27,24 @@ public final class KnownMachines {
     return revised(known, peers, peers.workers(), Member.hostsOf(peers.workers()));
   }
 
-  static List<Machine> revisedKernels(List<Machine> known, Peers peers) {
+  /**
+   * Sessions outlast a reboot for a while, so a second kernel counts only once it has answered.
+   *
+   * @param answered the members that have answered this node in their present session
+   */
+  static List<Machine> revisedKernels(List<Machine> known, Peers peers, Set<Member> answered) {
+    if (known.isEmpty() && onOtherKernels(peers).noneMatch(answered::contains)) {
+      return known;
+    }
     List<Member> telling =
         peers.workers().stream().filter(node -> !node.kernel().isEmpty()).toList();
     return revised(known, peers, telling, Member::kernel);
+  }
+
+  static Stream<Member> onOtherKernels(Peers peers) {
+    String own = peers.self().kernel();
+    return peers.workers().stream()
+        .filter(node -> !node.kernel().isEmpty() && !node.kernel().equals(own));
   }
 
   /** What to remember now. Nodes that see the same members agree, and keep what is still true. */
@@ -52,11 +66,15 @@ public final class KnownMachines {
 
   /** If these nodes are on one machine, those that were last seen on the cluster's others. */
   public static List<String> awaited(Promises known, List<Member> nodes) {
-    Stream<String> byHost = elsewhere(known.machines(), nodes, Member.machinesOf(nodes));
+    boolean told = Member.allTellTheirKernel(nodes);
+    boolean severalMachines =
+        told && Member.differ(nodes, Member::kernel) && Member.differ(nodes, Member::hostName);
+    Stream<String> byHost =
+        severalMachines
+            ? Stream.empty()
+            : elsewhere(known.machines(), nodes, Member.hostsOf(nodes));
     Stream<String> byKernel =
-        Member.allTellTheirKernel(nodes)
-            ? elsewhere(known.kernels(), nodes, Member::kernel)
-            : Stream.empty();
+        told ? elsewhere(known.kernels(), nodes, Member::kernel) : Stream.empty();
     return Stream.concat(byHost, byKernel).distinct().toList();
   }
 

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
@@ -8,6 +9,9 @@ import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.time.Duration;
 import java.util.List;
+import io.cutcheck.cluster.common.Blob;
+import java.util.Set;
+import java.util.Optional;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -130,6 +134,36 @@ class ClusterTermsTest {
                             "/v1/cluster", _ -> Map.of("replicas", Map.of("wanted", 3)))));
             start(cluster, stores, "n0", 1, LONG);
             assertThat(stores.of(cluster.node("n0")).copies()).isEqualTo(3);
+          }
+        });
+  }
+
+  @Test
+  void aRefusalNamesTheNodeThatHasPromisedMoreCopiesAndTheWayOutWorks() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, LONG)) {
+            var one = new StoreSettings(1, LONG, Duration.ofSeconds(10), 0);
+            stores.start("n0", "", "host", one);
+            stores.start("n1", "", "host", new StoreSettings(3, LONG, one.repairAfter(), 0));
+            stores.awaitReady();
+            cluster.node("n1").kill();
+            cluster.clock().sleep(AMPLE);
+            SimulatedNode node = cluster.node("n0");
+            Replicator replicator = ((ReplicatedStore) stores.of(node)).replicator();
+            var trace = new Blob("0".repeat(64), 1);
+            assertThatThrownBy(
+                    () ->
+                        node.call(() -> replicator.place("run", trace, Optional.empty(), Set.of())))
+                .hasMessageContaining("n1 promised --copies 3");
+
+            stores.wipe("n1");
+            stores.start("n1", "", "host", one);
+            stores.awaitReady();
+            cluster.node("n1").kill();
+            cluster.clock().sleep(AMPLE);
+            assertThat(replicasOfANewRun(cluster, stores, "run")).containsExactly("n0");
           }
         });
   }

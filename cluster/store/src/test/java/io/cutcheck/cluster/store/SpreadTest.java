@@ -33,6 +33,8 @@ class SpreadTest {
     MACHINE,
     /** A machine on which each node has a host name of its own, as containers do. */
     KERNEL,
+    /** A machine on which each node has a kernel of its own, as some containers pretend to. */
+    HOST,
     ZONE
   }
 
@@ -152,7 +154,7 @@ class SpreadTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"MACHINE", "KERNEL"})
+  @EnumSource(names = {"MACHINE", "KERNEL", "HOST"})
   void nothingIsAcknowledgedOnOneMachineWhileTheOthersAreAway(Place place) {
     play(
         place,
@@ -245,6 +247,26 @@ class SpreadTest {
   }
 
   @Test
+  void norWhileASessionFromBeforeItsRebootLasts() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, FLAGS.retention())) {
+            stores.start("a2", "", "boot/a2", FLAGS);
+            stores.awaitReady();
+            cluster.node("a2").kill();
+            for (String id : List.of("a0", "a1")) {
+              stores.start(id, "", "reboot/" + id, FLAGS);
+            }
+            assertThat(cluster.node("a0").peers().find("a2")).isPresent();
+            stores.awaitReady();
+            cluster.clock().sleep(Duration.ofSeconds(60));
+            assertThat(isAcknowledged(cluster, stores, "run")).isTrue();
+          }
+        });
+  }
+
+  @Test
   void theFirstUpgradedNodeOfManyStoresASuite() {
     SimulatedCluster.playMany(
         3,
@@ -287,6 +309,7 @@ class SpreadTest {
     switch (place) {
       case MACHINE -> stores.start(id, "", letter, flags);
       case KERNEL -> stores.start(id, "", letter + "/" + id, flags);
+      case HOST -> stores.start(id, "", id + "/" + letter, flags);
       case ZONE -> stores.start(id, letter, id, flags);
     }
   }
