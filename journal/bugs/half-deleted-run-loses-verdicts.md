@@ -21,3 +21,8 @@ The checks are cleared away by the same node, by the next upload of the name, or
 
 One more transaction for such a run, and one more read to list or count runs (not measured). A doomed record has the least `clock`, and an entry under `/doomed`.
 Until it is cleared away an older node still sees a run there, which it takes for one to expire. An upload or a pin through such a node can keep it, as before.
+
+## Review
+
+With real nodes, a run with 3,100 verdicts was deleted, and the deleting node paused halfway. A pin got 404, and other logs got 201 under the name. None of 443 old queries was served for them.
+Asked again, each had the new logs' verdict, and kept it when the paused node went on.

@@ -33,3 +33,11 @@ that refused it would refuse that client for ever. To date a later request by th
 
 One more round trip and one more barrier for each write of these clients (not measured). `GET /v1/cluster/position` and the header are new. Older nodes answer 404 and ignore the header, and are written to as before.
 A proxy that opens connections ahead of need may get one 503, for a call that could undo one which came since.
+
+## Review
+
+With real nodes, 400 plain calls that undid each other through three nodes were all served, and so were calls on reused connections, and on ones that had been open and unused for 25 s.
+A first request on a connection that was opened 2 s before the run was stored got the one 503, and was served when repeated. A batch that was so refused stayed whole.
+
+The tests' client `Api.send` now repeats a "could undo" once, with the header. That was **less strict**: no test with real nodes would have noticed if plain calls were refused as a rule, for instance on each reused connection.
+The repetition stays, since a node that has stood still refuses rightly. `LateCallsTest.plainCallsThatUndoEachOtherAreServedAtOnceOnOldAndNewConnections` now demands what it had given up, and `ArrivalClockTest` says when a call is dated back.

@@ -21,3 +21,7 @@ Reviews, which free the space of deleted runs, could wait in the throttle too. T
 ## Cost
 
 Two more small calls for each repair; not measured. A run of which only one replica has some report or checkpoint is not throttled either.
+
+## Review
+
+Of five busy real nodes, two came back empty, one after the other, so that all three replicas were members. The six runs that were down to one copy had a second within 4 s.

@@ -19,3 +19,7 @@ The same. It covers every call between nodes, so reports, manifests, the census 
 ## Cost
 
 See there.
+
+## Review
+
+With real nodes, a dead node's port was taken while its session lasted: by another cluster's node with the same `--id`, and by a node of 54240ace with another. All uploads got 503.

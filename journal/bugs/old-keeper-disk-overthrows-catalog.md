@@ -24,3 +24,6 @@ See there.
 
 With real nodes, two disks from before a rebuild came back while the third server had lost its restart marker too. All three now wait, and name each history's last election.
 Once the two folders were moved away, every node gave the later run's verdict. See [what is left](keeper-from-before-a-rebuild-takes-over.md#fix).
+
+Where the old disks win all the same, for a clock that was set back, no answer is wrong. Two real servers were given their disks from before a rebuild, and the third none.
+The nodes' `store` folders were of the later catalog, so all three answered 503 and asked for a rebuild, which brought the later run back.

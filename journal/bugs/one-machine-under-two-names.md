@@ -25,3 +25,12 @@ By hand, five real nodes were given three boot ids, with three addresses under t
 ## Cost
 
 Two more parts in the name of a member's znode, which older nodes ignore; one that is rolled back to them can't remove its last session, which then lasts for its timeout. `kernels` in `/terms`. Speed was not measured.
+
+## Review
+
+Real nodes were given boot ids in mount namespaces. Two attacks worked, and both are mended.
+
+- **Containers with a boot id each** and one `--host` counted as several machines: 6 of 40 runs had all three copies on one. Nodes that share a kernel *or* a name are now one machine.
+  Where they differ only in their names, as when each name means loopback to its own machine, the names decide again. `SpreadTest` with `HOST`, and `OwnMachineTest`.
+- **The only machine refused uploads after its reboot**, if one of its nodes stayed down. That node's session had outlasted the reboot, and its kernel was remembered as a second machine.
+  A second kernel now counts once it has answered, for which a starting node asks up to three members. `SpreadTest.norWhileASessionFromBeforeItsRebootLasts`.

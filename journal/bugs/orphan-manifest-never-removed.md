@@ -19,3 +19,7 @@ Of two workers that reviewed one run, the second wrote the manifest after the fi
 ## Cost
 
 None.
+
+## Review
+
+Five real nodes took 411 rounds of uploads, pins and deletions, while two were paused and killed in turn so that copies moved. Once all runs were deleted, no disk had a manifest or a file of one.

@@ -26,3 +26,11 @@ Under 2,504 uploads, a follower was emptied ten times. ZooKeeper logged eight pa
 ## Cost
 
 A leader asks the others for their status every 5 s, which has one more key. Speed was not measured.
+
+## Review
+
+No sound server was set aside. Three real servers took 161,000 transactions that created and deleted the same parents, children and ephemeral znodes, with a snapshot every 100, while one or all were killed 14 times.
+ZooKeeper logged passing differences on each. Nor was one set aside by `scripts/test-upgrade`, from 1.0 and from 54240ace.
+
+Real nodes of 54240ace were split, with a failed run in each half, and upgraded with the odd server first, and with it last. Each tree won once. Both times the batch of the other half's run got 503 from every node, until the rebuild gave it back.
+So it does not matter which tree wins. But that rests on a new session: see [healed-split-hides-its-runs](healed-split-hides-its-runs.md).

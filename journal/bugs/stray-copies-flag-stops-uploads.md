@@ -21,3 +21,8 @@ Three always binds, since that is what clients are promised. So a cluster of one
 ## Cost
 
 The first node that is restarted with more copies may acknowledge with fewer than its flag says, if the cluster is too small for those.
+
+## Review
+
+With real nodes, such a cluster of one said only "fewer than 2 nodes can store". The 503 now names the node that has promised more, and the way out.
+That works with an empty folder too, so the other machine is not needed: `ClusterTermsTest.aRefusalNamesTheNodeThatHasPromisedMoreCopiesAndTheWayOutWorks`, and by hand.

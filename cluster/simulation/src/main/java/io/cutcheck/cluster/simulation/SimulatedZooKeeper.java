@@ -61,6 +61,11 @@ public final class SimulatedZooKeeper {
     List.copyOf(sessions).forEach(SimulatedSession::expire);
   }
 
+  /** The same while all sessions go on, as when a server with other znodes gives way. */
+  public void replaceTree(long backup) {
+    tree.rollBack(backup);
+  }
+
   /** Takes the other's present state, before any node has started. */
   public void copy(SimulatedZooKeeper original) {
     tree.copy(original.tree);
