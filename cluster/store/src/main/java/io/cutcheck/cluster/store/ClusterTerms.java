@@ -94,7 +94,8 @@ public final class ClusterTerms {
   /** For an error: why more copies are needed than this node's flag says, if that is so. */
   String whyMoreCopies() {
     String advice =
-        ". %s promised --copies %d. To go on with %d, start a node once with that and each such --id";
+        ". %s promised --copies %d. To go on with %d, start a node once with that and each such"
+            + " --id";
     return recorded.copies().stream()
         .filter(promise -> promise.value() > own.copies() && copies() > own.copies())
         .max(Comparator.comparingLong(Promise::value))

@@ -216,7 +216,8 @@ public final class Replicator {
             asked.size() < majority
                 ? "fewer than " + majority + " nodes"
                 : "only one machine or zone";
-        throw new Unavailable(what + " can store " + request.run() + " now " + failures + terms.whyMoreCopies());
+        throw new Unavailable(
+            what + " can store " + request.run() + " now " + failures + terms.whyMoreCopies());
       }
       if (tasks.isClosed()) {
         throw new Unavailable("the node is stopping");
