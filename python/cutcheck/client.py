@@ -116,11 +116,11 @@ class Client:
 
     def _call(self, method, url, body=b"", content_type="application/json"):
         deadline = time.monotonic() + self._timeout
-        silence = _SILENCE_SECONDS
+        silence, patience = _SILENCE_SECONDS, _SOCKET_TIMEOUT_SECONDS
         while True:
             pause = 0.2
             try:
-                return self._send(method, url, body, content_type, silence)
+                return self._send(method, url, body, content_type, silence, patience)
             except urllib.error.HTTPError as error:
                 failure = ClusterError(error.code, _problem(error))
                 if error.code not in _RETRIED_STATUSES:
@@ -132,14 +132,16 @@ class Client:
             except (OSError, http.client.HTTPException) as error:
                 failure = error
                 silence = min(silence + _SILENCE_SECONDS, _MOST_SILENCE_SECONDS)  # It may be only slow.
+                if isinstance(error, socket.timeout):  # A node drops an upload whose client has gone, so it starts anew.
+                    patience *= 2
             if time.monotonic() + pause > deadline:
                 raise TimeoutError(f"{method} {url}: no server took it: {failure}") from failure
             self._current = (self._current + 1) % len(self._servers)
             time.sleep(pause)
 
-    def _send(self, method, url, body, content_type, silence):
+    def _send(self, method, url, body, content_type, silence, patience):
         server = self._servers[self._current]
-        watchdog = _Watchdog(server, self._ssl_context, silence)
+        watchdog = _Watchdog(server, self._ssl_context, silence, patience)
         request = self._request(method, server + url)
         if method != "GET" and (position := self._position(server, silence)):
             request.add_header("Cutcheck-Sent-At", position)
@@ -173,9 +175,10 @@ class Client:
 class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
     """Makes one call, and breaks it off if the node stops answering probes. A call itself may rightly take minutes."""
 
-    def __init__(self, server, ssl_context, silence_seconds):
+    def __init__(self, server, ssl_context, silence_seconds, patience_seconds=_SOCKET_TIMEOUT_SECONDS):
         super().__init__(context=ssl_context)
         self._probe = dict(url=server + "/healthz", timeout=silence_seconds, context=ssl_context)
+        self._patience = patience_seconds
         self._socket = None
 
     def answer(self, request):
@@ -193,7 +196,7 @@ class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
         class Connection(http_class):
             def connect(self):
                 super().connect()
-                self.sock.settimeout(_SOCKET_TIMEOUT_SECONDS)
+                self.sock.settimeout(watchdog._patience)
                 watchdog._socket = self.sock
 
         return super().do_open(Connection, req, **arguments)

@@ -3,6 +3,7 @@
 import http.server
 import json
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -93,6 +94,28 @@ def test_each_attempt_at_a_write_says_at_which_position_it_is_sent(is_older, exp
         Client(f"http://127.0.0.1:{node.server_port}").cancel("r", "s")
         node.shutdown()
     assert stated == expected
+
+
+def test_a_call_that_takes_longer_than_its_first_attempt_waits_is_answered(monkeypatch):
+    """A node drops an upload whose client hangs up, so every attempt takes as long as the first."""
+    monkeypatch.setattr("cutcheck.client._SOCKET_TIMEOUT_SECONDS", 0.2)
+
+    class Node(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b"{}")
+
+        def do_DELETE(self):
+            if not select.select([self.connection], [], [], 1)[0]:
+                self.do_GET()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        try:
+            Client(f"http://127.0.0.1:{node.server_port}", timeout=30).cancel("r", "s")
+        finally:
+            node.shutdown()
 
 
 def test_no_error_quotes_a_token(monkeypatch):

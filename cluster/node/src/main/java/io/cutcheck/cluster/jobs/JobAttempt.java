@@ -128,13 +128,15 @@ final class JobAttempt {
     var limits =
         TimeLimits.forQuestion(
             job.usualClass(), run.record().events(), Math.max(0, job.turnsOf(at)));
-    Optional<Duration> slice = timeBeforeSwitching(at, limits);
+    boolean othersAreUntried = areOthersUntried(at);
+    Optional<Duration> slice = timeBeforeSwitching(othersAreUntried, limits);
     BooleanSupplier timeIsUp =
         () -> slice.isPresent() && permit.questionTime().compareTo(slice.get()) >= 0;
     SafePoint safePoint =
         () -> {
           WorkerThread.SAFE_POINT.reach();
-          if (timeIsUp.getAsBoolean()) {
+          // Protection is for getting through a stretch with no checkpoint, so no turn cuts it up.
+          if (timeIsUp.getAsBoolean() && (othersAreUntried || !permit.isProtected())) {
             throw new CancellationException("another question's turn");
           }
         };
@@ -157,9 +159,12 @@ final class JobAttempt {
     }
   }
 
+  private synchronized boolean areOthersUntried(int at) {
+    return open.stream().anyMatch(other -> other != at && job.turnsOf(other) < 0);
+  }
+
   /** Empty if no other question is open. */
-  private synchronized Optional<Duration> timeBeforeSwitching(int at, TimeLimits limits) {
-    boolean untried = open.stream().anyMatch(other -> other != at && job.turnsOf(other) < 0);
+  private synchronized Optional<Duration> timeBeforeSwitching(boolean untried, TimeLimits limits) {
     Duration time =
         untried ? limits.shortPhase().multipliedBy(PATIENCE_IN_SHORT_PHASES) : limits.turn();
     return open.size() > 1 ? Optional.of(time) : Optional.empty();

@@ -32,7 +32,7 @@ public final class SuiteCache {
   /** An older suite may be heavier. If it were not kept, each check would hold a copy. */
   private static final int MOST_WEIGHT = 9 << 18;
 
-  /** For the suites that readers' calls have. Heavy ones may not take the last quarter. */
+  /** For the suites that readers' calls have. Only two heavy ones may take the last quarter. */
   private static final int LENT_WEIGHT = 2 * CACHED_WEIGHT;
 
   private static final int HEAVY_FROM = CACHED_WEIGHT / 16;
@@ -41,7 +41,11 @@ public final class SuiteCache {
   /** The name is a suite's, or else the text of an ad-hoc query, which no name can equal. */
   private record Key(long session, String name) {}
 
-  private record Parsed(Suite suite, int weight) {}
+  private record Parsed(Suite suite, int weight) {
+    boolean isHeavy() {
+      return weight >= HEAVY_FROM;
+    }
+  }
 
   private record Loan(Parsed parsed, int calls) {}
 
@@ -111,8 +115,10 @@ public final class SuiteCache {
   private synchronized Parsed lend(Key key, Parsed parsed) throws Unavailable {
     Loan loan = lent.getOrDefault(key, new Loan(parsed, 0));
     if (loan.calls() == 0) {
-      if (lentWeight + parsed.weight()
-          > (parsed.weight() < HEAVY_FROM ? LENT_WEIGHT : LENT_WEIGHT / 4 * 3)) {
+      // A digest needs two at once: tonight's, and one of an earlier night.
+      boolean leavesRoom =
+          parsed.isHeavy() && lent.values().stream().filter(it -> it.parsed().isHeavy()).count() > 1;
+      if (lentWeight + parsed.weight() > (leavesRoom ? LENT_WEIGHT / 4 * 3 : LENT_WEIGHT)) {
         throw new Unavailable("this node is reading the checks of too many large suites");
       }
       lentWeight += parsed.weight();

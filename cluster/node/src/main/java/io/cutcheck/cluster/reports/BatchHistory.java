@@ -9,6 +9,8 @@ import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckTiming;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.SuiteLoans;
+import io.cutcheck.cluster.reports.IssueService.SuiteSource;
 import io.cutcheck.view.digest.BatchResults;
 import io.cutcheck.view.digest.NightVersions;
 import io.cutcheck.view.digest.NightVersions.Wordings;
@@ -36,7 +38,7 @@ public final class BatchHistory {
    * @param askedAt the transaction in which it was asked of the batch by name; zero if it was not,
    *     or of only a part
    */
-  record NightVersion(NamedSuite suite, long askedAt) {}
+  record NightVersion(String storedName, String displayName, long askedAt) {}
 
   private record Key(Class<?> type, String batch, List<String> versions) {}
 
@@ -110,22 +112,23 @@ public final class BatchHistory {
 
   /** Under these versions, the preferred first. Opens reports for at most {@code patience}. */
   NightFailures failures(
-      Batch batch, List<NightVersion> versions, Wordings wordings, Duration patience)
+      Batch batch, List<NightVersion> versions, SuiteSource suites, Wordings wordings, Duration patience)
       throws Unavailable, InterruptedException {
     String counting = versions.size() > 1 ? " " + wordings : "";
     return reused(
         NightFailures.class,
         batch,
         versions.stream()
-            .map(it -> it.suite().displayName() + " " + it.askedAt() + counting)
+            .map(it -> it.displayName() + " " + it.askedAt() + counting)
             .toList(),
         night -> night.unread() == 0,
-        open -> count(batch.name(), versions, wordings, patience, open));
+        open -> count(batch.name(), versions, suites, wordings, patience, open));
   }
 
   private NightFailures count(
       String batch,
       List<NightVersion> versions,
+      SuiteSource suites,
       Wordings wordings,
       Duration patience,
       OpenChecks open)
@@ -134,13 +137,15 @@ public final class BatchHistory {
     List<String> runs = catalog.batches().runs(batch);
     var joined = new NightVersions();
     for (NightVersion version : versions) {
-      BatchChecks read = open.note(BatchChecks.read(catalog, version.suite(), runs));
+      SuiteLoans.briefly(() -> {
+      NamedSuite suite = suites.storedSuite(version.storedName());
+      BatchChecks read = open.note(BatchChecks.read(catalog, suite, runs));
       BatchChecks own = BatchChecks.of(read.suite(), ownChecks(batch, version, read));
       if (!own.runs().isEmpty()) {
         joined.add(
             own.suite().displayName(),
             digests.accumulate(own, 0, patience.minus(clock.since(start))));
-      }
+      }});
     }
 
     NightFailures night = joined.join(batch, wordings);

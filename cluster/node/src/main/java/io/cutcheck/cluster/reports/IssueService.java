@@ -100,11 +100,11 @@ public record IssueService(
     for (String name : stored) {
       boolean whole =
           bound.containsKey(name) && !catalog.bindings().wasAskedInPart(batch.name(), name);
-      asked.add(new NightVersion(suites.storedSuite(name), whole ? bound.get(name) : 0));
+      asked.add(new NightVersion(name, versions.displayName(name), whole ? bound.get(name) : 0));
     }
     return asked.isEmpty()
         ? Optional.empty()
-        : Optional.of(history.failures(batch, asked, wordings, patience))
+        : Optional.of(history.failures(batch, asked, suites, wordings, patience))
             .filter(night -> night.runs() > 0);
   }
 

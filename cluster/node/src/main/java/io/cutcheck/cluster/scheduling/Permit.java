@@ -168,7 +168,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   }
 
   /** Whether it has lost so much that it must be left alone for now. See {@link Protection}. */
-  boolean isProtected() {
+  public boolean isProtected() {
     return admitted
         && stop == null
         && protection.holds()

@@ -107,6 +107,30 @@ class SuiteCacheTest {
         });
   }
 
+  /** A digest has tonight's version and an earlier night's. */
+  @Test
+  void twoOfTheHeaviestSuitesCanBeReadAtOnce() {
+    String heaviest =
+        "[define]\nd0 = '1'\n"
+            + lines(100, n -> "d%d = 'd%d'".formatted(n + 1, n))
+            + questions(6, "d100+".repeat(1500) + "1", "");
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          catalog.suites().put("a", heaviest);
+          catalog.suites().put("b", heaviest);
+          var suites = new SuiteCache(catalog);
+
+          SuiteLoans.during(
+              () -> {
+                assertThat(suites.suite("a")).isPresent();
+                assertThat(suites.suite("b")).isPresent();
+              });
+        });
+  }
+
   @Test
   void questionsShareTheirFilesUnsetNames() throws SuiteError {
     var asked = new SuiteCache(null).parseNew("unset.u = 0\n" + questions(2, "1", "")).questions();

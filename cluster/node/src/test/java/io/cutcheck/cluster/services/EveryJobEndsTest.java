@@ -130,6 +130,24 @@ class EveryJobEndsTest {
         });
   }
 
+  /** The first question is begun twice, since the second has not been tried yet. */
+  @Test
+  void aProtectedJobIsNotCutOffByTheTurnsOfItsOwnQuestions() {
+    var times = new Times(Duration.ofMillis(100), Duration.ofSeconds(200));
+    Duration onTheSlowestCore = Duration.ofSeconds(330);
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          try (var night = new SimulatedNight(cluster, 3, FOR_ONE_CHECK, times, 2)) {
+            night.store(1);
+            var claim = new JobClaim("n0", BACKGROUND, 0, null).havingLost(400);
+            CheckId job = night.assign("stored-0", claim);
+
+            assertThat(night.endWithin(onTheSlowestCore.multipliedBy(3), List.of(job))).isTrue();
+          }
+        });
+  }
+
   @Test
   void aLongJobEndsThoughNewerOnesKeepComingAndGoing() {
     playNewerOnes(4);
