@@ -20,7 +20,7 @@ Jobs and `OnDemandWork` both pass through there. Protected work has half of its 
 Waiting is bounded too. Work that has waited for 30 s and eight times its loss goes first, and holds back what takes its room. At most seven
 newcomers become long ahead of a line that has stood for 30 s. The job whose turn it is by round robin gives way to no arrival.
 
-The bound is for one question. A suite's long questions also take turns with each other, which double as before, and begin at 30 s again on another node.
+The bound is for one question. A suite's long questions also take turns with each other, which double as before, and begin at 30 s again on another node, but [not while the job is protected](turns-cut-up-protected-work.md).
 Crashes and restarts are not counted.
 
 ## Test

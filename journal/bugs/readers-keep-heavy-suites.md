@@ -10,7 +10,7 @@ The cache holds one such suite. Each call parsed a copy of its own, and kept it 
 
 ## Fix
 
-Whatever suite a reader's call is given counts until the call ends (`SuiteLoans`), and all calls share one copy. Beyond about 100 MB the answer is 503, and heavy suites may take only three quarters of that.
+Whatever suite a reader's call is given counts until the call ends (`SuiteLoans`), and all calls share one copy. Beyond about 100 MB the answer is 503, and more than two heavy suites may take only three quarters of that.
 A job's memory includes its suite, and a `PUT` keeps only the number of questions.
 
 ## Test
@@ -19,4 +19,4 @@ A job's memory includes its suite, and a `PUT` keeps only the number of question
 
 ## Cost
 
-Only two of the heaviest suites can be read at once on a node, so a night that was checked against three such versions has no digest. Speed was not measured.
+Only two of the heaviest suites can be read at once on a node. Speed was not measured.
