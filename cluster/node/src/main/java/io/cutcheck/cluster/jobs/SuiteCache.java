@@ -117,7 +117,8 @@ public final class SuiteCache {
     if (loan.calls() == 0) {
       // A digest needs two at once: tonight's, and one of an earlier night.
       boolean leavesRoom =
-          parsed.isHeavy() && lent.values().stream().filter(it -> it.parsed().isHeavy()).count() > 1;
+          parsed.isHeavy()
+              && lent.values().stream().filter(it -> it.parsed().isHeavy()).count() > 1;
       if (lentWeight + parsed.weight() > (leavesRoom ? LENT_WEIGHT / 4 * 3 : LENT_WEIGHT)) {
         throw new Unavailable("this node is reading the checks of too many large suites");
       }

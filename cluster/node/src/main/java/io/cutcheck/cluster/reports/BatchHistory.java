@@ -112,15 +112,17 @@ public final class BatchHistory {
 
   /** Under these versions, the preferred first. Opens reports for at most {@code patience}. */
   NightFailures failures(
-      Batch batch, List<NightVersion> versions, SuiteSource suites, Wordings wordings, Duration patience)
+      Batch batch,
+      List<NightVersion> versions,
+      SuiteSource suites,
+      Wordings wordings,
+      Duration patience)
       throws Unavailable, InterruptedException {
     String counting = versions.size() > 1 ? " " + wordings : "";
     return reused(
         NightFailures.class,
         batch,
-        versions.stream()
-            .map(it -> it.displayName() + " " + it.askedAt() + counting)
-            .toList(),
+        versions.stream().map(it -> it.displayName() + " " + it.askedAt() + counting).toList(),
         night -> night.unread() == 0,
         open -> count(batch.name(), versions, suites, wordings, patience, open));
   }
@@ -137,15 +139,17 @@ public final class BatchHistory {
     List<String> runs = catalog.batches().runs(batch);
     var joined = new NightVersions();
     for (NightVersion version : versions) {
-      SuiteLoans.briefly(() -> {
-      NamedSuite suite = suites.storedSuite(version.storedName());
-      BatchChecks read = open.note(BatchChecks.read(catalog, suite, runs));
-      BatchChecks own = BatchChecks.of(read.suite(), ownChecks(batch, version, read));
-      if (!own.runs().isEmpty()) {
-        joined.add(
-            own.suite().displayName(),
-            digests.accumulate(own, 0, patience.minus(clock.since(start))));
-      }});
+      SuiteLoans.briefly(
+          () -> {
+            NamedSuite suite = suites.storedSuite(version.storedName());
+            BatchChecks read = open.note(BatchChecks.read(catalog, suite, runs));
+            BatchChecks own = BatchChecks.of(read.suite(), ownChecks(batch, version, read));
+            if (!own.runs().isEmpty()) {
+              joined.add(
+                  own.suite().displayName(),
+                  digests.accumulate(own, 0, patience.minus(clock.since(start))));
+            }
+          });
     }
 
     NightFailures night = joined.join(batch, wordings);

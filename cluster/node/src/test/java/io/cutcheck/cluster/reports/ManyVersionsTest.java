@@ -13,8 +13,8 @@ import io.cutcheck.cluster.jobs.SuiteLoans;
 import io.cutcheck.cluster.jobs.SuiteVersion;
 import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
-import io.cutcheck.view.issues.NightFailures;
 import io.cutcheck.view.digest.NightVersions.Wordings;
+import io.cutcheck.view.issues.NightFailures;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -63,7 +63,8 @@ class ManyVersionsTest {
   private static void addCheckedRun(Catalog catalog, String run, String batch, String suite)
       throws Unavailable {
     var record =
-        new RunRecord(Sha256.of(new byte[1]), List.of("a"), List.of(batch), 1, 1, 1, true, "", 0, 1);
+        new RunRecord(
+            Sha256.of(new byte[1]), List.of("a"), List.of(batch), 1, 1, 1, true, "", 0, 1);
     var passed = new CheckRecord(null, null, Sha256.of(new byte[2]), "n", false);
     var change = catalog.change(catalog.runs().read(run)).put(record);
     assertThat(change.add(new CheckId(run, suite), passed).commit()).isTrue();
