@@ -11,7 +11,7 @@ Each aggregate's groups of messages were not counted. An `EventLoop` also held o
 ## Fix
 
 The groups have a limit of their own, of 256 MiB, at which the query is too large to write out. The loop lets go of its members. A join's columns have a
-limit too, in proportion to the run; no query was seen to fill the heap with those, and that limit has no test.
+limit too, in proportion to the run; no query was seen to fill the heap with those, and that limit was [at first too low](join-limit-loses-verdicts.md).
 
 The limits count entries, and arrays grow in leaps, so the heap may be up to three times as large: 600 sums over a map of 30,000 changes a process
 still ran out of 700 MB, and 200 fitted in 1 GiB.

@@ -107,9 +107,12 @@ public final class EngineLimits {
 
   private EngineLimits() {}
 
-  /** The changes of value that one join's columns may have, at 12 to 50 bytes each. */
-  public static long joinColumnSteps(int states) {
-    return (4 << 20) + 8L * states;
+  /**
+   * The changes of value that one join's columns may have, at 12 to 50 bytes each. There is room to
+   * read all the run's variables, and to compute with them.
+   */
+  public static long joinColumnSteps(int states, long assignments) {
+    return (16 << 20) + 16L * states + 4 * assignments;
   }
 
   /** How long a join may look for an earlier match after its first. */

@@ -32,6 +32,7 @@ public final class ColumnStore {
   /** By the expression without its names, so that {@code p.term} and {@code q.term} share. */
   private final Map<Object, StepColumn> columns = new HashMap<>();
 
+  private final long mostSteps;
   private long keptSteps;
 
   public ColumnStore(RunIndexes indexes, StringCodes codes, Meter meter) {
@@ -40,6 +41,8 @@ public final class ColumnStore {
     this.processes = origins.length - 1;
     this.codes = codes;
     this.meter = meter;
+    long assignments = trace.variables().values().stream().mapToLong(it -> it.first(processes)).sum();
+    this.mostSteps = EngineLimits.joinColumnSteps(origins[processes], assignments);
   }
 
   public StringCodes codes() {
@@ -66,7 +69,7 @@ public final class ColumnStore {
     if (column == null) {
       column = compute(scalar);
       keptSteps += column.steps().size() + (origins[processes] >> 5);
-      if (keptSteps > EngineLimits.joinColumnSteps(origins[processes])) {
+      if (keptSteps > mostSteps) {
         // The join ends here, as it does when its steps are spent.
         meter.allowOnly(0);
         meter.charge(1);
