@@ -23,3 +23,8 @@ still ran out of 700 MB, and 200 fitted in 1 GiB.
 ## Cost
 
 A query with more than about six million groups of messages in all is `incomplete`, unless a join decides it.
+
+## Review
+
+Forty questions on 480,000 events and 240,000 messages were held against 54240ace, with up to 1,500 operands, 24 variables and 40 aggregates. [The join's limit lost six verdicts](join-limit-loses-verdicts.md), which is mended.
+The limit on groups costs two: a sum of 40 aggregates, in each of which nearly every message is a group of its own, is `incomplete` at any budget, where 54240ace decided it in a heap of 4 GiB. A sum of 10 is decided.
