@@ -41,7 +41,8 @@ public final class ColumnStore {
     this.processes = origins.length - 1;
     this.codes = codes;
     this.meter = meter;
-    long assignments = trace.variables().values().stream().mapToLong(it -> it.first(processes)).sum();
+    long assignments =
+        trace.variables().values().stream().mapToLong(it -> it.first(processes)).sum();
     this.mostSteps = EngineLimits.joinColumnSteps(origins[processes], assignments);
   }
 
