@@ -141,19 +141,22 @@ public final class RunTable {
    */
   public void raiseOwnFence(String run) throws Unavailable {
     String path = CatalogPaths.run(run);
-    // Versions start again with a new run of this name, but its predecessor's deletion shows here.
-    RunEntry entry = read(run);
-    Optional<Znode> record = znodes.read(path);
-    boolean raised =
-        entry.exists()
-            && record.filter(znode -> znode.version() == entry.version()).isPresent()
-            && znodes.commit(
-                List.of(
-                    znodes.expect(CatalogPaths.shardOf(run), entry.fence()),
-                    new ZnodeOp(ZnodeOp.Type.SET, path, record.get().data(), entry.version())));
-    if (!raised) {
-      raiseFence(run);
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      // Versions start again with a new run of this name, but the former's deletion shows here.
+      RunEntry entry = read(run);
+      if (!entry.exists()) {
+        break;
+      }
+      Optional<Znode> record = znodes.read(path);
+      if (record.filter(znode -> znode.version() == entry.version()).isPresent()
+          && znodes.commit(
+              List.of(
+                  znodes.expect(CatalogPaths.shardOf(run), entry.fence()),
+                  new ZnodeOp(ZnodeOp.Type.SET, path, record.get().data(), entry.version())))) {
+        return;
+      }
     }
+    raiseFence(run);
   }
 
   /**

@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -339,6 +340,30 @@ class WrongBucketTest {
           } while (!catalog.change(entry).put(store.preparePin(entry, true)).commit());
 
           assertThat(puts).hasValue(2);
+        });
+  }
+
+  @Test
+  void nodesThatCleanUpOneRunAtOnceLeaveItsShardAlone() {
+    play(
+        history -> {
+          int fence = history.upload("run").entry().fence();
+          var raised = new ArrayList<Future<Void>>();
+          for (SimulatedNode node : history.cluster().nodes()) {
+            raised.add(
+                node.tasks()
+                    .submit(
+                        () -> {
+                          node.catalog().catchUp();
+                          node.catalog().runs().raiseOwnFence("run");
+                          return null;
+                        }));
+          }
+          for (Future<Void> one : raised) {
+            one.get();
+          }
+
+          assertThat(history.catalog().runs().read("run").fence()).isEqualTo(fence);
         });
   }
 
