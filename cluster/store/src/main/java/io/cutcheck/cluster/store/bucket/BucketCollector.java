@@ -42,6 +42,7 @@ record BucketCollector(
 
   private boolean collect(String name, boolean mayRepeat) throws IOException {
     List<RunObject> listed = layout.objectsOf(name);
+    catalog.catchUp(); // For a run that only seems absent, the whole shard would be fenced.
     catalog.runs().raiseOwnFence(name);
     RunEntry run = catalog.runs().read(name);
     var needed = new HashSet<>(run.exists() ? catalog.runs().files(run) : List.<Blob>of());
