@@ -7,7 +7,7 @@ compared: 27 of 288 differed in `cluster/node`, and 1 of 979 in `cluster/store`.
 
 ## Cause
 
-- Killing a node shut its executor down, which interrupts threads in the order of their identity hashes. That order went into the scheduler's choice of the next thread.
+- Killing a node shut its executor down, which interrupts threads in the order of their hashes, which depend on all that the JVM has run before. That order went into the scheduler's choice of the next thread.
 - A verdict's `stats` had the real time that it took. So a report's hash and size changed, and with its size the time to copy it.
 - A catalog's id and a rejection's came from `UUID.randomUUID()`, and a bucket's scratch folder read the real clock. These were found by reading.
 
@@ -23,3 +23,11 @@ The first failed without the order of interrupts, the second with the real clock
 ## Cost
 
 None on a real node. A new catalog's id has the form of a UUID, without its version bits. All seeds with a node in them give other histories than before.
+
+## Other seeds
+
+After the fix, 1,363 histories (up to 10 of each test in `cluster/store` and `cluster/node`) ended alike in two JVMs with different identity hashes. No thread was woken from outside the simulation.
+
+About 50,000 histories on other seeds, most of them short ones of the scheduler and the job tables, gave two failures. One is [clean-up-fences-a-whole-shard](clean-up-fences-a-whole-shard.md).
+The other was the test's: `SchedulingRulesTest` allowed a stopping node 14 s for each check that it had begun, and nothing for an upload that it had passed on to a slower peer, which `Handover`
+is meant to wait for (14.1 s, about 1 history in 300). The 14 s stay. Beyond them the node may have no job under way and use no core, and must be gone within 1 s of its last upload's answer.

@@ -32,6 +32,18 @@ the clearing of a batch's rejections, an ad-hoc query, and a rejection. A rebuil
 `JobSubmitterTest.aCheckAndItsCancellationAreInTheManifestWhenTheyReturn`, `aQueryIsInANoteWhenItReturns`, `CatalogArchiveTest.theLaterOfACancellationAndAResumptionComesBack`,
 `aCancellationComesBackThoughTheCheckHasGotFurtherVerdictsSince`, and on a real node `RecoveryTest.deletionsQueriesAndTagsThatARestoreHasLostAreMadeAgain`.
 
+## The waits in `RecoverySimulationTest`
+
+Two waits were added after early seeds had failed. Neither hid a broken promise, but each left something untested, so both were replaced.
+
+- It waited for the manifest after every upload and verdict. A verdict that misses its manifest is computed again, as docs/operations.md said before this fix too. Now it waits after half of the verdicts only,
+  and those must come back. Any other must come back unchanged, or its job must be in a queue. That the second result is the same is for `DeterminismTest`: here the client publishes it again.
+  By reading, it could differ only if the catalog is lost in that moment and another engine version then decides it.
+- On a bucket it waited 30 s before a rebuild, because late heartbeats can have one refused. So no late request ever landed during a rebuild. Now it rebuilds after 3 s or more,
+  and repeats a rebuild that is refused for a rival only if that began in the first 30 s.
+
+In this form 300 histories passed on each medium.
+
 ## Cost
 
 A batch's check or cancellation writes a manifest for each unfinished run before it answers. A deletion, a new ad-hoc query and a rejection wait for two synced files or one put,
