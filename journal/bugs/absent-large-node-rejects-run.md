@@ -23,3 +23,9 @@ The limits of an older node are not known. Up to four are tried, and one that le
 
 A znode for each node under `/limits`, which older nodes ignore, and which are all read for each run that is too large. A lower `--max-*` option on one node no longer keeps a run out of the cluster.
 A run that fits no node gets 503 and not 422 while a node with higher limits is away. Speed was not measured.
+
+## Review
+
+On four real nodes, of which one allowed more processes: a first, a repeated and a conflicting upload at a small node got 201, 200 and 409. With the large node killed that run got 503,
+sound and malformed ones their usual answers, and after its drain 422. Two small nodes passed a large run to one of 1.0, and to one of 2.0, and answered 503 once that was killed. Nothing broke.
+By reading, a drain needs `--copies` nodes that stay, so one of three must be replaced first. The simulations passed on 15 other seeds.

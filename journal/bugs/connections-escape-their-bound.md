@@ -23,3 +23,7 @@ Half as many as there may be strangers stay open between calls, and the others e
 ## Cost
 
 Beyond 256 clients on a node with 1 GiB and TLS, or 2,048 without, each call takes a new connection; not measured. `FewHeadersFactory` extends a class of Jetty's that has no stable API.
+
+## Review
+
+2,000 honest keep-alive clients made two calls each on a real node without TLS. All were answered, 800 kept their connections, and an upload went through meanwhile. `ManyConnectionsTest` passed six times on a loaded machine. TLS was not attacked again.

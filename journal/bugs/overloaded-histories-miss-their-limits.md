@@ -29,3 +29,9 @@ Three of the slowest nodes are busy for nearly all of the 120 s, so a rare histo
 ## Cost
 
 On a node whose checks are two minutes late, validating takes up to a third longer. After a burst a run may be read once more. Neither was measured on real nodes.
+
+## Review
+
+With both fixes taken out, the two tests that are named first fail, on their seeds as they are. The stop's own test can't show the second: in 300 histories its longest wait was 115 s without the fixes, and 113 s with them.
+Those were played before [a seed determined its history](histories-differ-between-runs.md). Afterwards, seeds 0 to 399 all kept the limit of 120 s, the closest with 119.1 s; the three nodes that stayed had then computed for 101 to 117 s.
+So a change that shifts the histories may still meet one that is beyond the nodes' capacity. The limit is as it was.

@@ -20,3 +20,7 @@ A job's memory includes its suite, and a `PUT` keeps only the number of question
 ## Cost
 
 Only two of the heaviest suites can be read at once on a node. Speed was not measured.
+
+## Review
+
+The bound [refused sound digests for good](digest-refused-for-many-versions.md), which is mended. After that, real nodes gave the digest and the issues of 14 nights with a version of 400 KB each.

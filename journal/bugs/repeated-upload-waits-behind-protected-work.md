@@ -19,3 +19,7 @@ Only a first upload was passed on. One with other bytes than the stored run's mu
 ## Cost
 
 A transfer for each such upload, and a read of the run's record for each that a peer takes.
+
+## Review
+
+The code was read, and `TakenNameTest` played on 15 other seeds. Repeated and conflicting uploads got 200 and 409 beside a node of 1.0 and of 2.0, though with no protected work. Nothing broke.

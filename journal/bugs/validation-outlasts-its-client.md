@@ -20,3 +20,8 @@ A node that has passed the upload on hangs up, and the peer notices that in the 
 ## Cost
 
 A client, or a proxy, that gives up before validation ends no longer finds the run stored when it tries again. A peer of an older version still goes on.
+
+## Review
+
+On a real node, a client that closes only its sending half is answered when it reads, and gets 503 when it uploads, as [documented](../../docs/http.md). `VanishingClientsTest` passed on 15 other seeds.
+The fix had broken [the Python client's slow uploads](python-client-drops-slow-upload.md), which is mended.
