@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.Note;
+import io.cutcheck.cluster.catalog.RunAnnotations;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
@@ -520,6 +523,173 @@ class CallsAfterLossTest {
           assertThat(history.catalog().batches().read("batch")).contains(later);
           assertThat(history.catalog().bindings().read("batch", "suite")).contains("suite@v2");
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norDoesADeletedBatchThatARestoreHasBroughtBack(Medium medium) {
+    for (int seconds : List.of(0, 70)) {
+      play(
+          medium,
+          history -> {
+            RunClient shared = history.upload("run");
+            history.catalog().bindings().bind("batch", "suite", "suite@v2");
+            shared.uploadAgainTo("batch");
+            long before = history.backUp();
+            shared.leave("batch");
+            history.catalog().deleteBatch("batch");
+            history.sleep(70);
+            history.catalog().bindings().bind("batch", "suite", "suite");
+            new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+            BatchTable.Batch later = history.catalog().batches().read("batch").orElseThrow();
+            history.restore(before);
+            history.sleep(seconds);
+            for (int times = 0; times < 2; times++) {
+              history.rebuild();
+              assertThat(history.catalog().batches().read("batch")).contains(later);
+              assertThat(history.catalog().bindings().read("batch", "suite")).contains("suite");
+            }
+          });
+    }
+  }
+
+  @Test
+  void norTheStaleManifestOfARunThatHasLeftIt() {
+    play(
+        Medium.DISKS,
+        history -> {
+          RunClient shared = history.upload("run");
+          shared.uploadAgainTo("batch");
+          history.sleep(1);
+          history.cluster().node("n2").kill();
+          shared.leave("batch");
+          history.catalog().deleteBatch("batch");
+          history.sleep(70);
+          new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+          BatchTable.Batch later = history.catalog().batches().read("batch").orElseThrow();
+          history.loseCatalog();
+          history.stores().start("n2");
+          history.sleep(3);
+          history.rebuild();
+          assertThat(history.catalog().batches().read("batch")).contains(later);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anUploadThatWasRejectedVeryOftenGoesWithItsBatch(Medium medium) {
+    play(
+        medium,
+        history -> {
+          for (int i = 0; i < 70; i++) {
+            reject(history, "broken");
+          }
+          history.catalog().deleteBatch("batch");
+          new RunClient(history.cluster(), history.stores(), "run").uploadInto("batch");
+          history.stores().start("n0");
+          history.stores().awaitReady();
+          assertThat(rejected(history)).isEmpty();
+          history.loseCatalog();
+          history.rebuild();
+          assertThat(rejected(history)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aQueryThatIsAskedAgainAndAgainKeepsOneNote(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          for (int i = 0; i < 4; i++) {
+            for (String key : List.of("a", "b")) {
+              history.catalog().notes().awaitQuery(run.entry(), CheckId.adHoc("run", key), key);
+            }
+            history.sleep(70);
+          }
+          history.sleep(700);
+          for (SimulatedNode node : history.cluster().nodes()) {
+            assertThat(history.stores().of(node).rebuildSource().notes().of(Note.Kind.QUERY, "run"))
+                .extracting(Note::question)
+                .containsExactlyInAnyOrder("a", "b");
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDeletionSparesARunThatAnOlderVersionHasAcknowledgedSince(Medium medium) {
+    for (String call : List.of("none", "pin", "upload", "tag")) {
+      play(
+          medium,
+          history -> {
+            RunClient run = history.upload("run");
+            long before = history.backUp();
+            history.catalog().deleteRun("run");
+            history.catalog().notes().awaitDeletions();
+            history.restore(before);
+            RunRecord record = run.entry().record();
+            RunAnnotations said = record.annotations();
+            rewriteAsOlderVersion(
+                history,
+                switch (call) {
+                  case "pin" -> record.with(said.withPinned(true));
+                  case "upload" -> record.renewed(record.clock() + 60_000, null);
+                  case "tag" -> record.with(said.withTags(Map.of("key", "value")));
+                  default -> record;
+                });
+            history.rebuild();
+            assertThat(run.entry().exists()).as(call).isEqualTo(!"none".equals(call));
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void butAnOlderVersionsCopyNeverTakesThePlaceOfALaterRun(Medium medium) {
+    for (boolean successor : List.of(true, false)) {
+      play(
+          medium,
+          history -> {
+            RunClient run = history.upload("run");
+            rewriteAsOlderVersion(history, run.entry().record());
+            long before = history.backUp();
+            if (successor) {
+              rewriteAsOlderVersion(history, run.entry().record().renewed(60_000, null));
+            }
+            run.pin(true);
+            run.delete();
+            if (successor) {
+              run.upload();
+            }
+            history.restore(before);
+            history.rebuild();
+            run.assertAsAcknowledged();
+          });
+    }
+  }
+
+  /** It keeps no tokens. */
+  private static void rewriteAsOlderVersion(Histories history, RunRecord record)
+      throws IOException {
+    var older =
+        new RunRecord(
+            record.trace(),
+            record.replicas(),
+            record.batches(),
+            record.processes(),
+            record.events(),
+            record.memoryBytes(),
+            record.sealed(),
+            record.uploaded(),
+            record.clock(),
+            record.nonce(),
+            record.annotations(),
+            null);
+    while (!history.catalog().change(history.catalog().runs().read("run")).put(older).commit()) {
+      history.catalog().catchUp();
+    }
   }
 
   private static void play(Medium medium, Histories.Scenario scenario) {
