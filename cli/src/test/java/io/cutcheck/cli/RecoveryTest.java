@@ -127,6 +127,8 @@ class RecoveryTest {
           List.of("deleted", "member?batch=old", "kept?batch=old&tag=build=1", "kept?batch=new")) {
         assertThat(api.persist("PUT", "/v1/runs/" + run, tar).status()).isIn(200, 201);
       }
+      api.persist("PUT", "/v1/runs/pinned?batch=spare", tar);
+      api.persist("PUT", "/v1/runs/joined?batch=spare", tar);
       api.persist("PUT", "/v1/runs/broken?batch=old", "no tar".getBytes(UTF_8)).is(422);
       node.kill();
       Path old = node.copyDisk();
@@ -135,6 +137,8 @@ class RecoveryTest {
       api.persist("DELETE", "/v1/runs/deleted", new byte[0]).is(204);
       api.persist("DELETE", "/v1/batches/old", new byte[0]).is(200);
       api.persist("PUT", "/v1/runs/kept?tag=build=2", tar).is(200);
+      api.persist("PUT", "/v1/runs/pinned/pin", new byte[0]).is(204);
+      api.persist("PUT", "/v1/runs/joined?batch=release", tar).is(200);
       api.persist("PUT", "/v1/runs/broken?batch=new", "no tar".getBytes(UTF_8)).is(422);
       byte[] query = "{\"query\": \"possibly true\"}".getBytes(UTF_8);
       Api.Answer asked = api.persist("POST", "/v1/runs/kept/queries", query);
@@ -143,11 +147,16 @@ class RecoveryTest {
       Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
       Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
       node.start();
+      cluster.awaitReady(0);
+      api.persist("DELETE", "/v1/batches/spare", new byte[0]).is(200);
       Eventually.holds(
           "the rebuild",
           () -> cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit() == 0);
       cluster.awaitReady(0);
 
+      assertThat(api.get("/v1/runs/pinned/logs").is(200).bytes()).isEqualTo(tar);
+      assertThat(api.get("/v1/runs/joined/logs").is(200).bytes()).isEqualTo(tar);
+      assertThat(api.get("/v1/batches/release").is(200).json().path("runs")).hasSize(1);
       api.get("/v1/runs/deleted").is(404);
       api.get("/v1/runs/member").is(404);
       api.get("/v1/batches/old").is(404);

@@ -392,22 +392,47 @@ public final class BatchTable {
         && znodes.commit(paths(batch).reversed().stream().map(p -> znodes.delete(p, -1)).toList());
   }
 
-  /** Gives a batch that a rebuild has made anew the time at which it really began. */
+  /**
+   * Gives a batch that a rebuild has made anew the time at which it really began. That is the
+   * earliest that any copy has, unless that one is of a deleted batch of its name.
+   */
   void restoreStart(String name, String started) throws Unavailable {
-    if (read(name)
-        .filter(batch -> Instant.parse(started).isBefore(Instant.parse(batch.created())))
-        .isPresent()) {
-      znodes.commit(znodes.set(CatalogPaths.batch(name), started, -1));
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      Znode batch = znodes.read(CatalogPaths.batch(name)).orElse(null);
+      if (batch == null
+          || !isBetter(name, started, startOf(batch))
+          || znodes.commit(znodes.set(CatalogPaths.batch(name), started, batch.version()))) {
+        return;
+      }
     }
+    throw Catalog.contended(name);
+  }
+
+  private boolean isBetter(String name, String saved, String known) throws Unavailable {
+    if (saved.equals(known)) {
+      return false;
+    }
+    Set<Long> cleared = tombstones.clearedOf(name);
+    boolean isDeleted = cleared.contains(SharedRecords.idOf(name, known));
+    return isDeleted == cleared.contains(SharedRecords.idOf(name, saved))
+        ? Instant.parse(saved).isBefore(Instant.parse(known))
+        : isDeleted;
   }
 
   /** Whether it was absent. */
   boolean createIfAbsent(String batch) throws Unavailable {
+    return createIfAbsent(batch, null);
+  }
+
+  /**
+   * @param started null if it begins now
+   */
+  boolean createIfAbsent(String batch, String started) throws Unavailable {
     if (znodes.read(CatalogPaths.batch(batch)).isPresent()) {
       return false;
     }
     List<ZnodeOp> operations =
-        paths(batch).stream().map(path -> znodes.create(path, null)).toList();
+        paths(batch).stream().map(path -> znodes.create(path, path.equals(CatalogPaths.batch(batch)) ? started : null)).toList();
     znodes.commit(operations);
     return true;
   }

@@ -131,11 +131,16 @@ public final class CatalogArchive {
     RunEntry run = catalog.runs().read(manifest.run());
     for (var batch : manifest.batchStarts().entrySet()) {
       if (!run.exists() || !run.record().hasJoined(batch.getKey())) {
-        catalog.batches().createIfAbsent(batch.getKey());
+        catalog.batches().createIfAbsent(batch.getKey(), batch.getValue());
       } else if (!run.record().batches().contains(batch.getKey())) {
         continue; // It was deleted, and a batch of its name is a later one.
       }
       catalog.batches().restoreStart(batch.getKey(), batch.getValue());
+      Set<Long> cleared = catalog.tombstones().clearedOf(batch.getKey());
+      if (!cleared.isEmpty()
+          && !cleared.contains(SharedRecords.idOf(batch.getKey(), batch.getValue()))) {
+        catalog.bindings().replaceCleared(batch.getKey(), manifest.suites().keySet(), cleared);
+      }
     }
   }
 

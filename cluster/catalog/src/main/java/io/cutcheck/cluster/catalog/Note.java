@@ -24,7 +24,7 @@ public record Note(
     SharedRecords rejection) {
   /** Which call it was. */
   public enum Kind {
-    /** Its ids are the run's {@linkplain RunRecord#identities identities}. */
+    /** Its ids are the run's {@linkplain RunRecord#calls calls}. */
     RUN_DELETED,
     /** Its ids are those of the rejections that were mended, or of all that went with the batch. */
     BATCH_CLEARED,

@@ -2,6 +2,8 @@ package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +33,7 @@ public final class NoteArchive {
     String path = CatalogPaths.deleting(run.name() + "," + record.identity());
     var owed =
         new Owed(
-            Note.of(Note.Kind.RUN_DELETED, run.name(), record.identities()), record.replicas());
+            Note.of(Note.Kind.RUN_DELETED, run.name(), record.calls()), record.replicas());
     return znodes.read(path).isEmpty() ? znodes.create(path, owed) : znodes.set(path, owed, -1);
   }
 
@@ -103,10 +105,18 @@ public final class NoteArchive {
     return ids;
   }
 
+  /**
+   * @param notes those that the batch may lack, and those that it has cleared
+   */
   public void restoreRejections(String batch, List<Note> notes) throws Unavailable {
     Set<Long> cleared = catalog.tombstones().clearedOf(batch);
+    List<Long> gone = withEarlier(cleared, notes);
+    if (gone.size() > cleared.size()) {
+      catalog.tombstones().clearOf(batch, gone);
+    }
+    var skipped = new HashSet<>(gone);
     for (Note note : notes) {
-      catalog.batches().restore(batch, note.rejection(), cleared);
+      catalog.batches().restore(batch, note.rejection(), skipped);
     }
     // One of them may have been cleared just now.
     catalog.catchUp();
@@ -116,12 +126,29 @@ public final class NoteArchive {
     }
   }
 
+  /**
+   * A rejection recalls only its latest ids. Their notes name the earlier ones, which went with
+   * them. Those come first.
+   */
+  private static List<Long> withEarlier(Set<Long> cleared, List<Note> notes) {
+    var earlier = new HashMap<Long, List<Long>>();
+    notes.stream()
+        .filter(note -> !note.ids().isEmpty())
+        .forEach(note -> earlier.put(note.ids().getFirst(), note.ids()));
+    var all = new ArrayList<>(cleared);
+    var seen = new HashSet<>(cleared);
+    for (int i = 0; i < all.size(); i++) {
+      earlier.getOrDefault(all.get(i), List.of()).stream().filter(seen::add).forEach(all::add);
+    }
+    return all.reversed();
+  }
+
   private void deleteRun(String name, List<Long> identities) throws Unavailable {
     catalog.tombstones().recall(name, identities);
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
       if (!run.exists()
-          || !identities.contains(run.record().identity())
+          || !identities.contains(run.record().lastCall())
           || catalog.runs().deleteAgain(run)) {
         return;
       }

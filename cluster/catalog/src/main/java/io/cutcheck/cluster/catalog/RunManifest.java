@@ -106,6 +106,11 @@ public record RunManifest(
         && record.annotations().pinChanges() >= other.annotations().pinChanges();
   }
 
+  /** Whether a rebuild would put the run into a batch that the record is not in. */
+  public boolean hasBatchThatIsLostIn(RunRecord other) {
+    return !other.batches().containsAll(new RecordMerger(other, record).merged(0).batches());
+  }
+
   /** Whether nothing is forgotten if the other takes its place. */
   public boolean isSupersededBy(RunManifest other) {
     return isCoveredBy(other) && !mayBeRenewedSince(other);

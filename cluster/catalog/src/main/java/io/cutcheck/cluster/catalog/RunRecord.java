@@ -5,6 +5,7 @@ import io.cutcheck.cluster.common.Blob;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -171,7 +172,7 @@ public record RunRecord(
   /** Acknowledged by one more call, for which the random token stands. */
   public RunRecord acknowledged(long token) {
     if (acks == null) {
-      return with(new Acknowledgements(token, List.of(token), null, null));
+      return with(new Acknowledgements(token, List.of(token, state()), null, null));
     }
     var tokens = Stream.concat(Stream.of(token), acks.tokens().stream()).toList();
     return with(new Acknowledgements(origin(), tokens, acks.tags(), acks.batches()));
@@ -198,6 +199,26 @@ public record RunRecord(
     return acks == null
         ? List.of(nonce)
         : Stream.concat(acks.tokens().stream(), Stream.of(nonce, origin())).distinct().toList();
+  }
+
+  /**
+   * What a deletion must have seen to hit this copy. An older version acknowledges a run again with
+   * no token, so then it is all that such a call changes.
+   */
+  long lastCall() {
+    return acks == null ? state() : identity();
+  }
+
+  /** What a deletion of this record has seen. */
+  List<Long> calls() {
+    return Stream.concat(identities().stream(), Stream.of(state())).distinct().toList();
+  }
+
+  private long state() {
+    var joined = new TreeSet<>(batches);
+    joined.addAll(annotations.leftBatches());
+    return SharedRecords.idOf(
+        nonce + " " + clock + " " + annotations.pinChanges(), joined + " " + annotations.tags());
   }
 
   long origin() {

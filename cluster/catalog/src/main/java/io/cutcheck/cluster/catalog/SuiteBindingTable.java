@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -134,6 +135,30 @@ public final class SuiteBindingTable {
     for (var binding : exported.entrySet()) {
       if (znodes.read(CatalogPaths.batch(batchOf(binding.getKey()))).isPresent()) {
         create(binding.getKey(), binding.getValue());
+      }
+    }
+  }
+
+  /**
+   * A restore may bring back a deleted batch, and a rebuild then makes a later one of its name of
+   * it. A name that was bound before that gets the version which that one's run was asked.
+   */
+  void replaceCleared(String batch, Set<String> asked, Set<Long> cleared) throws Unavailable {
+    long redated =
+        znodes
+            .read(CatalogPaths.batch(batch))
+            .filter(found -> found.version() > 0)
+            .map(Znode::changed)
+            .orElse(0L);
+    for (String stored : asked) {
+      String key = batch + SEPARATOR + stored.replaceFirst("@v[0-9]+$", "");
+      if (znodes.read(path(key)).orElse(null) instanceof Znode found
+          && found.changed() < redated
+          && !asked.contains(found.as(Binding.class).stored())
+          && cleared.contains(SharedRecords.idOf(key, found.as(Binding.class).stored()))
+          && znodes.commit(
+              znodes.set(path(key), new Binding(stored, clock.now()), found.version()))) {
+        listeners.forEach(CatalogListener::suitesChanged);
       }
     }
   }

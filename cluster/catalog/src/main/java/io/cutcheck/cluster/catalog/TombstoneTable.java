@@ -46,14 +46,26 @@ public final class TombstoneTable {
 
   /** A recalled deletion is of another history, so it spares a run that was acknowledged since. */
   public boolean contains(String run, RunRecord record) throws Unavailable {
-    return nonces(run).contains(record.nonce()) || nonces(SEEN + run).contains(record.identity());
+    if (nonces(run).contains(record.nonce())) {
+      return true;
+    }
+    List<Long> seen = nonces(SEEN + run);
+    return seen.contains(record.lastCall())
+        || record.acks() == null && seen.contains(succeeded(record.nonce()));
+  }
+
+  /** Stands for all copies without tokens, once a later run is known to have had the name. */
+  private static long succeeded(long nonce) {
+    return SharedRecords.idOf("succeeded", Long.toString(nonce));
   }
 
   /** Puts back the deletions that the manifest knows of, but for those that a note tells better. */
   public void restore(RunManifest manifest) throws Unavailable {
     var deleted = new ArrayList<>(manifest.deletedBefore());
     if (!deleted.isEmpty()) {
-      deleted.removeAll(nonces(SEEN + manifest.run()));
+      List<Long> noted = deleted.stream().filter(nonces(SEEN + manifest.run())::contains).toList();
+      deleted.removeAll(noted);
+      recall(manifest.run(), noted.stream().map(TombstoneTable::succeeded).toList());
       addAll(manifest.run(), deleted, MOST_NONCES);
     }
   }
@@ -64,7 +76,7 @@ public final class TombstoneTable {
         || nonces(SEEN + deletion.name()).containsAll(deletion.ids());
   }
 
-  /** Puts back a deletion that had seen these {@linkplain RunRecord#identities identities}. */
+  /** Puts back a deletion that had seen these {@linkplain RunRecord#calls calls}. */
   void recall(String run, List<Long> identities) throws Unavailable {
     addAll(SEEN + run, identities, MOST_SEEN_OF_A_RUN);
   }
@@ -76,7 +88,7 @@ public final class TombstoneTable {
     addAll(SEEN + BATCH + batch, ids, MOST_SEEN_OF_A_BATCH);
   }
 
-  Set<Long> clearedOf(String batch) throws Unavailable {
+  public Set<Long> clearedOf(String batch) throws Unavailable {
     return Set.copyOf(nonces(SEEN + BATCH + batch));
   }
 

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.MarkTable;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.store.StoredKnowledge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -123,15 +124,25 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
       if (!record.batches().contains(batch)) {
         return Fate.LEFT;
       }
-      if (record.batches().size() > 1) {
+      boolean isShared = record.batches().size() > 1;
+      if (!isShared && record.annotations().pinned()) {
+        return Fate.PINNED;
+      }
+      if (!isShared) {
+        // A restored catalog may have lost the pin or the batch that keeps the run.
+        StoredKnowledge stored = store.prepareDeletion(run);
+        if (stored.pinLost() && !stored.batchLost()) {
+          return Fate.PINNED;
+        }
+        isShared = stored.batchLost();
+      }
+      if (isShared) {
         var leaving = CallIntent.removeFromBatch(batch, name, false);
         if (catalog
             .marks()
             .guarded(arrival, leaving, catalog.change(run).put(record.without(batch))::commit)) {
           return Fate.LEFT;
         }
-      } else if (record.annotations().pinned()) {
-        return Fate.PINNED;
       } else if (catalog
           .marks()
           .guarded(

@@ -83,12 +83,15 @@ public final class DisposalRule {
       for (RunManifest manifest : stored) {
         if (manifest.record().trace().equals(current.record().trace())
             && !catalog.tombstones().contains(manifest)) {
+          boolean isSameRun = manifest.record().nonce() == current.record().nonce();
           knowledge =
               knowledge.and(
                   new StoredKnowledge(
                       !manifest.isSupersededBy(current),
                       manifest.record().annotations().pinChanges(),
-                      false));
+                      false,
+                      isSameRun && manifest.hasPinThatIsLostIn(current.record()),
+                      isSameRun && manifest.hasBatchThatIsLostIn(current.record())));
         }
         if (manifest.deletedBefore().contains(current.record().nonce())) {
           knowledge = knowledge.and(new StoredKnowledge(false, 0, true));

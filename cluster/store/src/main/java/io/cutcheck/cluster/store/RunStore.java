@@ -50,6 +50,11 @@ public interface RunStore extends StoredKnowledge.Source {
    */
   RunRecord preparePin(RunEntry run, boolean pinned) throws IOException, InterruptedException;
 
+  /** What must be known before a run goes with its batch, for which nobody has named it. */
+  default StoredKnowledge prepareDeletion(RunEntry run) throws IOException {
+    return knowledgeOf(run);
+  }
+
   /** Stores a small file of a recorded run durably. */
   Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException;
 

@@ -12,12 +12,19 @@ import java.util.random.RandomGenerator;
  * @param pinChanges the most changes of the pin that one may have counted
  * @param deleted whether a note, or the manifest of a later run of this name, says that this run
  *     was deleted
+ * @param pinLost whether one has a pin of this very run that the catalog has lost
+ * @param batchLost the same, for a batch that it has joined
  */
-public record StoredKnowledge(boolean mayExceedCatalog, int pinChanges, boolean deleted) {
+public record StoredKnowledge(
+    boolean mayExceedCatalog, int pinChanges, boolean deleted, boolean pinLost, boolean batchLost) {
   static final StoredKnowledge NONE = new StoredKnowledge(false, 0, false);
 
   /** How many changes of a pin a restore is taken to have lost, if nobody can say. */
   private static final int UNSEEN_CHANGES = 1000;
+
+  StoredKnowledge(boolean mayExceedCatalog, int pinChanges, boolean deleted) {
+    this(mayExceedCatalog, pinChanges, deleted, false, false);
+  }
 
   /** The record with its pin set or taken off, later than any change that a restore has lost. */
   public RunRecord withPin(RunRecord run, boolean pinned, RandomGenerator random) {
@@ -51,6 +58,8 @@ public record StoredKnowledge(boolean mayExceedCatalog, int pinChanges, boolean 
     return new StoredKnowledge(
         mayExceedCatalog || other.mayExceedCatalog,
         Math.max(pinChanges, other.pinChanges),
-        deleted || other.deleted);
+        deleted || other.deleted,
+        pinLost || other.pinLost,
+        batchLost || other.batchLost);
   }
 }

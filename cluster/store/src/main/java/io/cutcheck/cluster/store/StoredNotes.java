@@ -118,7 +118,7 @@ public record StoredNotes(Shelf shelf) {
     return new StoredKnowledge(false, 0, deleted);
   }
 
-  /** Removes those whose time is up, and the queries of deleted runs. */
+  /** Removes those whose time is up, the queries of deleted runs, and all but the last of equals. */
   public void sweep(Catalog catalog, RetentionPolicy retention) throws IOException {
     for (Note.Kind kind : Note.Kind.values()) {
       List<Listed> listed = list(prefix(kind));
@@ -136,6 +136,10 @@ public record StoredNotes(Shelf shelf) {
     long now = catalog.clock().now();
     String run = null;
     List<Long> deleted = List.of();
+    var latest = new HashMap<String, Long>();
+    listed.stream()
+        .filter(entry -> entry.catalog().equals(id) && entry.clock() <= now)
+        .forEach(entry -> latest.merge(hashOf(entry.key()), entry.clock(), Math::max));
     for (Listed entry : listed) {
       if (kind == Note.Kind.QUERY && !entry.name().equals(run)) {
         run = entry.name();
@@ -147,7 +151,7 @@ public record StoredNotes(Shelf shelf) {
           add(new Dated(note, id, now));
           shelf.delete(entry.key());
         }
-      } else if (retention.isOver(entry.clock(), now) || deleted.contains(entry.id())) {
+      } else if (retention.isOver(entry.clock(), now) || deleted.contains(entry.id()) || entry.clock() < latest.get(hashOf(entry.key()))) {
         shelf.delete(entry.key());
       }
     }
@@ -173,13 +177,16 @@ public record StoredNotes(Shelf shelf) {
             .collect(Collectors.groupingBy(Listed::name, TreeMap::new, Collectors.toList()));
     for (var batch : byBatch.entrySet()) {
       Set<Long> known = catalog.notes().knownRejections(batch.getKey());
-      List<Note> lost =
-          batch.getValue().stream()
-              .filter(entry -> !known.contains(entry.id()))
-              .flatMap(entry -> readIfSound(entry).stream())
-              .toList();
-      if (!lost.isEmpty()) {
-        catalog.notes().restoreRejections(batch.getKey(), lost);
+      var notes = new ArrayList<Note>();
+      var lacking = batch.getValue().stream().filter(entry -> !known.contains(entry.id())).toList();
+      lacking.forEach(entry -> readIfSound(entry).ifPresent(notes::add));
+      if (!notes.isEmpty()) {
+        // Those that were cleared tell which earlier ones went with them.
+        Set<Long> cleared = catalog.tombstones().clearedOf(batch.getKey());
+        batch.getValue().stream()
+            .filter(entry -> cleared.contains(entry.id()))
+            .forEach(entry -> readIfSound(entry).ifPresent(notes::add));
+        catalog.notes().restoreRejections(batch.getKey(), notes);
       }
     }
   }

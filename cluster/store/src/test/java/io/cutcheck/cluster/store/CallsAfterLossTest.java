@@ -670,6 +670,40 @@ class CallsAfterLossTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void theStoreTellsOfThePinOrTheBatchThatWouldKeepARestoredRun(Medium medium) {
+    for (int seconds : List.of(0, 700)) {
+      play(
+          medium,
+          history -> {
+            List<RunClient> runs =
+                List.of(history.upload("pinned"), history.upload("joined"), history.upload("free"));
+            runs.get(2).pin(true);
+            runs.get(2).uploadAgainTo("other");
+            history.sleep(1);
+            history.cluster().node("n2").kill();
+            runs.get(2).pin(false);
+            runs.get(2).leave("other");
+            long before = history.backUp();
+            runs.get(0).pin(true);
+            runs.get(1).uploadAgainTo("other");
+            runs.get(2).tag(Map.of("key", "value"));
+            history.restore(before);
+            history.stores().start("n2");
+            history.stores().awaitReady();
+            history.sleep(seconds);
+            for (SimulatedNode node : history.cluster().nodes()) {
+              for (RunClient run : runs) {
+                StoredKnowledge known = history.stores().of(node).prepareDeletion(run.entry());
+                assertThat(known.pinLost()).isEqualTo("pinned".equals(run.name()));
+                assertThat(known.batchLost()).isEqualTo("joined".equals(run.name()));
+              }
+            }
+          });
+    }
+  }
+
   /** It keeps no tokens. */
   private static void rewriteAsOlderVersion(Histories history, RunRecord record)
       throws IOException {

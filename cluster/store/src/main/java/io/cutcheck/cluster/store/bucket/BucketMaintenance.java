@@ -142,6 +142,10 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     }
   }
 
+  StoredKnowledge awaitKnowledgeOf(RunEntry run) throws IOException {
+    return collector.knowledgeOf(run);
+  }
+
   void restoreRejections() throws IOException {
     notes.restoreRejections(catalog, retention);
   }

@@ -150,6 +150,12 @@ public final class BucketStore implements RunStore {
   }
 
   @Override
+  public StoredKnowledge prepareDeletion(RunEntry run) throws IOException {
+    // After a restore, a listing that is slow or fails must not pass for one without a pin.
+    return ownership.isBehind() ? maintenance.awaitKnowledgeOf(run) : knowledgeOf(run);
+  }
+
+  @Override
   public Blob save(RunEntry run, byte[] bytes) throws IOException {
     ownership.requireLastKnown();
     Blob file = Sha256.of(bytes);
