@@ -142,12 +142,17 @@ public final class Catalog {
 
   /** Deletes the run with all its records. Returns it as it was, or empty if there was none. */
   public Optional<RunEntry> deleteRun(String name) throws Unavailable {
+    return deleteRun(name, List.of());
+  }
+
+  /** The same, and its note also names these calls, which only the store knows of. */
+  public Optional<RunEntry> deleteRun(String name, List<Long> lostCalls) throws Unavailable {
     RunEntry deleted = null;
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       catchUp();
       RunEntry run = runs.read(name);
       deleted = run.exists() ? run : deleted; // An attempt may succeed, and its reply be lost.
-      if (!run.exists() || runs.deleteForClient(run)) {
+      if (!run.exists() || runs.deleteForClient(run, lostCalls)) {
         return Optional.ofNullable(deleted);
       }
     }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Hands {@link Note}s to the store, and makes their calls again in a catalog that lacks them. */
 public final class NoteArchive {
@@ -28,12 +29,11 @@ public final class NoteArchive {
   }
 
   /** The step of a transaction that deletes the run for a client. */
-  static ZnodeOp owe(Znodes znodes, RunEntry run) throws Unavailable {
+  static ZnodeOp owe(Znodes znodes, RunEntry run, List<Long> lostCalls) throws Unavailable {
     RunRecord record = run.record();
     String path = CatalogPaths.deleting(run.name() + "," + record.identity());
-    var owed =
-        new Owed(
-            Note.of(Note.Kind.RUN_DELETED, run.name(), record.calls()), record.replicas());
+    List<Long> seen = Stream.concat(record.calls().stream(), lostCalls.stream()).distinct().toList();
+    var owed = new Owed(Note.of(Note.Kind.RUN_DELETED, run.name(), seen), record.replicas());
     return znodes.read(path).isEmpty() ? znodes.create(path, owed) : znodes.set(path, owed, -1);
   }
 

@@ -111,6 +111,11 @@ public record RunManifest(
     return !other.batches().containsAll(new RecordMerger(other, record).merged(0).batches());
   }
 
+  /** What a deletion of the record must name besides, or it would spare this copy. */
+  public List<Long> callsThatAreLostIn(RunRecord other) {
+    return other.calls().contains(record.lastCall()) ? List.of() : record.calls();
+  }
+
   /** Whether nothing is forgotten if the other takes its place. */
   public boolean isSupersededBy(RunManifest other) {
     return isCoveredBy(other) && !mayBeRenewedSince(other);

@@ -169,9 +169,13 @@ public final class RunTable {
     return delete(run, List.of(tombstoneOf(run)));
   }
 
-  /** The same, for a client, who is answered after {@link NoteArchive#awaitDeletionsOf}. */
-  public boolean deleteForClient(RunEntry run) throws Unavailable {
-    return delete(run, List.of(tombstoneOf(run), NoteArchive.owe(znodes, run)));
+  /**
+   * The same, for a client, who is answered after {@link NoteArchive#awaitDeletionsOf}.
+   *
+   * @param lostCalls those on this run that only the store knows of
+   */
+  public boolean deleteForClient(RunEntry run, List<Long> lostCalls) throws Unavailable {
+    return delete(run, List.of(tombstoneOf(run), NoteArchive.owe(znodes, run, lostCalls)));
   }
 
   /** The same, for a deletion that was {@linkplain TombstoneTable#recall recalled}. */

@@ -128,27 +128,23 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
       if (!isShared && record.annotations().pinned()) {
         return Fate.PINNED;
       }
-      if (!isShared) {
-        // A restored catalog may have lost the pin or the batch that keeps the run.
-        StoredKnowledge stored = store.prepareDeletion(run);
-        if (stored.pinLost() && !stored.batchLost()) {
-          return Fate.PINNED;
-        }
-        isShared = stored.batchLost();
-      }
-      if (isShared) {
+      // A restored catalog may have lost the pin or the batch that keeps the run.
+      StoredKnowledge stored = isShared ? StoredKnowledge.NONE : store.prepareDeletion(run);
+      if (isShared || stored.batchLost()) {
         var leaving = CallIntent.removeFromBatch(batch, name, false);
         if (catalog
             .marks()
             .guarded(arrival, leaving, catalog.change(run).put(record.without(batch))::commit)) {
           return Fate.LEFT;
         }
+      } else if (stored.pinLost()) {
+        return Fate.PINNED;
       } else if (catalog
           .marks()
           .guarded(
               arrival,
               CallIntent.removeFromBatch(batch, name, true),
-              () -> catalog.runs().deleteForClient(run))) {
+              () -> catalog.runs().deleteForClient(run, stored.lostCalls()))) {
         try {
           catalog.notes().awaitDeletionsOf(name);
         } finally {

@@ -1,16 +1,20 @@
 package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +78,46 @@ class JobSubmitterTest {
         assertThat(Files.readString(notes.findFirst().orElseThrow())).contains("its text");
       }
     }
+  }
+
+  /** Expected to fail: see {@code journal/bugs/rebuild-cancels-check-asked-again.md}. */
+  @Test
+  void aCheckThatIsAskedAgainAfterARestoreOutlivesItsLostCancellation(@TempDir Path folder)
+      throws Exception {
+    try (var node = LoneStore.start(folder.resolve("lost"));
+        var restored = LoneStore.start(folder.resolve("restored"))) {
+      var id = new CheckId("run", "suite");
+      for (LoneStore each : List.of(node, restored)) {
+        each.store().bind();
+        each.catalog().suites().put("suite", "[q]\nquery = 'possibly true'");
+        each.record(each.catalog().runs().read("run"), each.keep("run", "logs"));
+        check(each);
+      }
+      var peers = LoneStore.peers(node.coordination());
+      new JobCanceller(node.catalog(), peers, new SuiteCache(node.catalog())).cancel(List.of(id));
+      RunManifest cancelled = node.catalog().archive().manifest("run").orElseThrow();
+
+      check(restored);
+      Catalog catalog = restored.catalog();
+      if (catalog
+              .archive()
+              .restoreSome(catalog.runs().read("run"), cancelled, Set.of(), restored.self())
+              .orElse(null)
+          instanceof RunTransaction rebuild) {
+        rebuild.commit();
+      }
+
+      if (catalog.checks().read(id).orElseThrow().record().finished()) {
+        abort("an open bug: the rebuild has cancelled it");
+      }
+    }
+  }
+
+  private static void check(LoneStore node) throws Unavailable {
+    var peers = LoneStore.peers(node.coordination());
+    var owners = new OwnerSelector(peers, node.store()::nodesFor, new Random());
+    new JobSubmitter(node.catalog(), owners, Long.MAX_VALUE, Clock.SYSTEM)
+        .check(List.of("run"), "suite");
   }
 
   private static boolean ask(JobSubmitter orders, String question) {

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,7 +92,8 @@ public final class DisposalRule {
                       manifest.record().annotations().pinChanges(),
                       false,
                       isSameRun && manifest.hasPinThatIsLostIn(current.record()),
-                      isSameRun && manifest.hasBatchThatIsLostIn(current.record())));
+                      isSameRun && manifest.hasBatchThatIsLostIn(current.record()),
+ isSameRun ? manifest.callsThatAreLostIn(current.record()) : List.of()));
         }
         if (manifest.deletedBefore().contains(current.record().nonce())) {
           knowledge = knowledge.and(new StoredKnowledge(false, 0, true));

@@ -169,6 +169,41 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     }
   }
 
+  /**
+   * What this node and a majority of the run's replicas know, which is all that was acknowledged.
+   * Those that are down are not waited for, since they may be gone for good.
+   */
+  StoredKnowledge knowledgeOfMajority(RunEntry run) throws IOException {
+    StoredKnowledge all = ownKnowledgeOf(run.name());
+    var silent = new ArrayList<>(peers.trustedFirst(peers.live(run.record().replicas())));
+    int spare = Math.max(0, silent.size() - run.record().replicas().size() / 2 - 1);
+    silent.removeIf(replica -> peers.isSelf(replica.id()));
+    for (Duration patience : List.of(Peers.POLL_TIMEOUT, Peers.POLL_TIMEOUT.multipliedBy(5))) {
+      for (Member replica : List.copyOf(silent)) {
+        if (silent.size() > spare
+            && ask(replica, run, patience).orElse(null) instanceof StoredKnowledge theirs) {
+          all = all.and(theirs);
+          silent.remove(replica);
+        }
+      }
+    }
+    if (silent.size() > spare) {
+      throw new Unavailable("too few replicas of " + run.name() + " say whether it is pinned");
+    }
+    return all;
+  }
+
+  private Optional<StoredKnowledge> ask(Member replica, RunEntry run, Duration patience) {
+    try {
+      return Optional.of(
+          peers.post(replica, KNOWLEDGE_PATH + run.name(), "", StoredKnowledge.class, patience));
+    } catch (IOException e) {
+      return Transport.ErrorReply.isUnknownCall(e)
+          ? Optional.of(StoredKnowledge.NONE)
+          : Optional.empty();
+    }
+  }
+
   StoredKnowledge ownKnowledgeOf(String run) throws IOException {
     return collector.knowledgeOf(run);
   }

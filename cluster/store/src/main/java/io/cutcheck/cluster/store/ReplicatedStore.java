@@ -276,6 +276,11 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public StoredKnowledge prepareDeletion(RunEntry run) throws IOException {
+    return manifests.knowledgeOfMajority(run);
+  }
+
+  @Override
   public Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException {
     try (HashedFile spool = scratch.spool(new ByteArrayInputStream(bytes), bytes.length)) {
       disk.keep(run.name(), spool);
@@ -308,7 +313,9 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public void delete(String name) throws IOException {
-    Optional<RunEntry> deleted = catalog.deleteRun(name);
+    RunEntry run = catalog.runs().read(name);
+    List<Long> lost = run.exists() ? knowledgeOf(run).lostCalls() : List.of();
+    Optional<RunEntry> deleted = catalog.deleteRun(name, lost);
     deleted.ifPresent(_ -> LOG.info("{} is deleted", name));
     try {
       catalog.notes().awaitDeletionsOf(name);

@@ -50,10 +50,8 @@ public interface RunStore extends StoredKnowledge.Source {
    */
   RunRecord preparePin(RunEntry run, boolean pinned) throws IOException, InterruptedException;
 
-  /** What must be known before a run goes with its batch, for which nobody has named it. */
-  default StoredKnowledge prepareDeletion(RunEntry run) throws IOException {
-    return knowledgeOf(run);
-  }
+  /** What a restore has lost of a run that is to go with its batch. It fails if it can't tell. */
+  StoredKnowledge prepareDeletion(RunEntry run) throws IOException;
 
   /** Stores a small file of a recorded run durably. */
   Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException;

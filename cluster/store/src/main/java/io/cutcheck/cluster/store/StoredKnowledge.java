@@ -3,7 +3,9 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import java.io.IOException;
+import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * What a run's stored manifests know, which outlives a restore of the catalog.
@@ -14,16 +16,21 @@ import java.util.random.RandomGenerator;
  *     was deleted
  * @param pinLost whether one has a pin of this very run that the catalog has lost
  * @param batchLost the same, for a batch that it has joined
+ * @param lostCalls the tokens of this very run's lost acknowledgements, for its deletion to name
  */
 public record StoredKnowledge(
-    boolean mayExceedCatalog, int pinChanges, boolean deleted, boolean pinLost, boolean batchLost) {
-  static final StoredKnowledge NONE = new StoredKnowledge(false, 0, false);
+    boolean mayExceedCatalog, int pinChanges, boolean deleted, boolean pinLost, boolean batchLost, List<Long> lostCalls) {
+  public static final StoredKnowledge NONE = new StoredKnowledge(false, 0, false);
 
   /** How many changes of a pin a restore is taken to have lost, if nobody can say. */
   private static final int UNSEEN_CHANGES = 1000;
 
+  public StoredKnowledge {
+    lostCalls = lostCalls == null ? List.of() : List.copyOf(lostCalls);
+  }
+
   StoredKnowledge(boolean mayExceedCatalog, int pinChanges, boolean deleted) {
-    this(mayExceedCatalog, pinChanges, deleted, false, false);
+    this(mayExceedCatalog, pinChanges, deleted, false, false, List.of());
   }
 
   /** The record with its pin set or taken off, later than any change that a restore has lost. */
@@ -60,6 +67,7 @@ public record StoredKnowledge(
         Math.max(pinChanges, other.pinChanges),
         deleted || other.deleted,
         pinLost || other.pinLost,
-        batchLost || other.batchLost);
+        batchLost || other.batchLost,
+ Stream.concat(lostCalls.stream(), other.lostCalls.stream()).distinct().toList());
   }
 }

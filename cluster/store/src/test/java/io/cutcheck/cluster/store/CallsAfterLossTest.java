@@ -689,6 +689,7 @@ class CallsAfterLossTest {
             runs.get(0).pin(true);
             runs.get(1).uploadAgainTo("other");
             runs.get(2).tag(Map.of("key", "value"));
+            history.sleep(10);
             history.restore(before);
             history.stores().start("n2");
             history.stores().awaitReady();
@@ -702,6 +703,45 @@ class CallsAfterLossTest {
             }
           });
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDeletionAfterARestoreAlsoHitsWhatThatHasLost(Medium medium) {
+    for (boolean lost : List.of(true, false)) {
+      play(
+          medium,
+          history -> {
+            RunClient run = history.upload("run");
+            long before = history.backUp();
+            run.tag(Map.of("key", "value"));
+            history.sleep(10);
+            long after = history.backUp();
+            history.restore(before);
+            history.stores().awaitReady();
+            history.cluster().node("n2").kill();
+            run.delete();
+            history.restore(lost ? 0 : after);
+            history.stores().start("n2");
+            history.sleep(30);
+            history.rebuild();
+            run.assertReadable();
+          });
+    }
+  }
+
+  @Test
+  void oneSilentReplicaHoldsUpNoBatchsDeletionButTwoDo() {
+    play(
+        Medium.DISKS,
+        history -> {
+          RunEntry run = history.upload("run").entry();
+          RunStore store = history.stores().of(history.cluster().node("n0"));
+          history.cluster().network().cut("n0", "n1");
+          assertThat(store.prepareDeletion(run).pinLost()).isFalse();
+          history.cluster().network().cut("n0", "n2");
+          assertThatThrownBy(() -> store.prepareDeletion(run)).hasMessageContaining("too few");
+        });
   }
 
   /** It keeps no tokens. */

@@ -152,7 +152,7 @@ public final class BucketStore implements RunStore {
   @Override
   public StoredKnowledge prepareDeletion(RunEntry run) throws IOException {
     // After a restore, a listing that is slow or fails must not pass for one without a pin.
-    return ownership.isBehind() ? maintenance.awaitKnowledgeOf(run) : knowledgeOf(run);
+    return ownership.isBehind() ? maintenance.awaitKnowledgeOf(run) : StoredKnowledge.NONE;
   }
 
   @Override
@@ -202,7 +202,9 @@ public final class BucketStore implements RunStore {
 
   @Override
   public void delete(String run) throws IOException {
-    Optional<RunEntry> deleted = catalog.deleteRun(run);
+    RunEntry entry = catalog.runs().read(run);
+    List<Long> lost = entry.exists() ? prepareDeletion(entry).lostCalls() : List.of();
+    Optional<RunEntry> deleted = catalog.deleteRun(run, lost);
     deleted.ifPresent(_ -> LOG.info("{} is deleted", run));
     try {
       catalog.notes().awaitDeletionsOf(run);
