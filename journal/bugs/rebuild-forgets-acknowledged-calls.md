@@ -52,4 +52,18 @@ and get 503 without. A deletion takes one more transaction, and a batch's takes 
 Older nodes store no notes, and drop `turns`, `acks` and `ids`; such copies are not ordered, and what is in doubt stays. So does a run that returns from a disk
 which was away for longer than `--retention`, or for more than 64 repeated uploads and pins. No time was measured.
 
-Left, by reading: asking again for a check that runs only because a restore has lost its cancellation changes no record, so the rebuild cancels it. It can be resumed.
+Still open: [rebuild-cancels-check-asked-again](rebuild-cancels-check-asked-again.md).
+
+## Review
+
+Attacked on three real nodes with disks, and in simulation on disks and in a bucket. Each of these showed, is mended, and has its test in `CallsAfterLossTest`:
+
+- [A batch's deletion after a restore destroyed a pinned run](restored-batch-takes-pinned-run.md).
+- A note destroyed a run that an older version had pinned or acknowledged again after a restore, since its record has no token. Such a record is now hit only if the deletion has seen
+  its clock, pin, tags and batches, or a later run has had its name. A repeat that changes none of those, within one tick of the clock, leaves no trace in an older version.
+- A run that was deleted after a restore came back with the next loss, if the first had lost an acknowledgement. A deletion now asks the store for those, as a pin does, so a silent replica can cost it 2 s.
+- An upload that was rejected more than 32 times came back after any restart, in the next batch of that name. A cleared rejection's note now clears those that it names.
+- A reader got a new note for an unfinished query with each tick of the clock, and each stayed for `--retention`. The sweep, every ten minutes, now keeps only the last.
+
+Two ways back for a deleted run stay, and neither loses data or changes a verdict. One is a rebuild from a disk that was away for longer than `--retention`: by then that disk
+can't be told from the only one that has the run. The other is a bucket's catalog that was restored, deleted the run, and gave way to the latest state again before any rebuild: that is just what a copy beside its owner looks like.

@@ -18,3 +18,9 @@ A run's manifest has `batchStarts`, and is stored before the upload is acknowled
 
 ## Cost
 One more read of the catalog for each manifest (not measured), and one more field in it, which earlier versions ignore and drop.
+
+## Review
+
+On three real nodes, a batch was deleted and begun again, and the catalog restored to before that. If one of its runs was in another batch too, the rebuild gave the later batch the deleted one's start,
+and so another place among the nights, and checked its next upload against the deleted one's version of the suite. A stale manifest did the same to the start.
+Now a deleted batch's start yields to any other, and its bindings to the versions that the later batch's runs were asked: `CallsAfterLossTest.norDoesADeletedBatchThatARestoreHasBroughtBack` and `norTheStaleManifestOfARunThatHasLeftIt`.

@@ -708,7 +708,8 @@ class CallsAfterLossTest {
   @ParameterizedTest
   @EnumSource
   void aDeletionAfterARestoreAlsoHitsWhatThatHasLost(Medium medium) {
-    for (boolean lost : List.of(true, false)) {
+    // To a bucket, the later catalog is its owner, which a copy's deletion must not reach.
+    for (boolean lost : medium == Medium.DISKS ? List.of(true, false) : List.of(true)) {
       play(
           medium,
           history -> {

@@ -1,0 +1,26 @@
+# After a restore, deleting a batch destroyed a pinned run
+
+LOST DATA. Found in a review, on three real nodes.
+
+## How it showed
+
+A run was pinned, or uploaded to a second batch. Then the catalog went back in time, and somebody deleted the run's first batch. The rebuild exited 0, and the run was gone.
+
+## Cause
+
+A batch's deletion went by the catalog's record alone, and its tombstone let the manifests go that knew better. Expiry asked them first; this did not.
+
+## Fix
+
+Before a run goes with its batch, the store is asked. With a lost pin it stays and is listed as pinned, and with a lost batch it only leaves this one, as without the restore.
+On disks a majority of the replicas must answer, as far as they are members. In a bucket the manifests are read while the catalog is behind.
+
+## Test
+
+`RecoveryTest.deletionsQueriesAndTagsThatARestoreHasLostAreMadeAgain` on a real node; `CallsAfterLossTest.theStoreTellsOfThePinOrTheBatchThatWouldKeepARestoredRun`
+and `oneSilentReplicaHoldsUpNoBatchsDeletionButTwoDo`.
+
+## Cost
+
+On disks, one or two calls to peers for each run (not measured). While two of a run's replicas are members and silent, its batch's deletion gets 503 and is finished later.
+Replicas that are down are not waited for, and earlier versions tell nothing: if all that took the pin are such, it is not seen.
