@@ -56,7 +56,8 @@ Still open: [rebuild-cancels-check-asked-again](rebuild-cancels-check-asked-agai
 
 ## Review
 
-Attacked on three real nodes with disks, and in simulation on disks and in a bucket. Each of these showed, is mended, and has its test in `CallsAfterLossTest`:
+Attacked on real nodes, one of them of the older version, and in simulation, on disks and in a bucket. Each of these is mended, and has its test in `CallsAfterLossTest`.
+The third and the last were shown only in simulation.
 
 - [A batch's deletion after a restore destroyed a pinned run](restored-batch-takes-pinned-run.md).
 - A note destroyed a run that an older version had pinned or acknowledged again after a restore, since its record has no token. Such a record is now hit only if the deletion has seen

@@ -135,7 +135,7 @@ public final class NoteArchive {
     notes.stream()
         .filter(note -> !note.ids().isEmpty())
         .forEach(note -> earlier.put(note.ids().getFirst(), note.ids()));
-    var all = new ArrayList<>(cleared);
+    var all = new ArrayList<>(cleared.stream().sorted().toList());
     var seen = new HashSet<>(cleared);
     for (int i = 0; i < all.size(); i++) {
       earlier.getOrDefault(all.get(i), List.of()).stream().filter(seen::add).forEach(all::add);
