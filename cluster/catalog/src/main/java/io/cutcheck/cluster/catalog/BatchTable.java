@@ -432,7 +432,11 @@ public final class BatchTable {
       return false;
     }
     List<ZnodeOp> operations =
-        paths(batch).stream().map(path -> znodes.create(path, path.equals(CatalogPaths.batch(batch)) ? started : null)).toList();
+        paths(batch).stream()
+            .map(
+                path ->
+                    znodes.create(path, path.equals(CatalogPaths.batch(batch)) ? started : null))
+            .toList();
     znodes.commit(operations);
     return true;
   }

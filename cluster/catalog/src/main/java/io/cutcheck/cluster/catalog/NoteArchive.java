@@ -32,7 +32,8 @@ public final class NoteArchive {
   static ZnodeOp owe(Znodes znodes, RunEntry run, List<Long> lostCalls) throws Unavailable {
     RunRecord record = run.record();
     String path = CatalogPaths.deleting(run.name() + "," + record.identity());
-    List<Long> seen = Stream.concat(record.calls().stream(), lostCalls.stream()).distinct().toList();
+    List<Long> seen =
+        Stream.concat(record.calls().stream(), lostCalls.stream()).distinct().toList();
     var owed = new Owed(Note.of(Note.Kind.RUN_DELETED, run.name(), seen), record.replicas());
     return znodes.read(path).isEmpty() ? znodes.create(path, owed) : znodes.set(path, owed, -1);
   }

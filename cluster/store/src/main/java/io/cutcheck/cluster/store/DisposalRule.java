@@ -93,7 +93,7 @@ public final class DisposalRule {
                       false,
                       isSameRun && manifest.hasPinThatIsLostIn(current.record()),
                       isSameRun && manifest.hasBatchThatIsLostIn(current.record()),
- isSameRun ? manifest.callsThatAreLostIn(current.record()) : List.of()));
+                      isSameRun ? manifest.callsThatAreLostIn(current.record()) : List.of()));
         }
         if (manifest.deletedBefore().contains(current.record().nonce())) {
           knowledge = knowledge.and(new StoredKnowledge(false, 0, true));

@@ -19,7 +19,12 @@ import java.util.stream.Stream;
  * @param lostCalls the tokens of this very run's lost acknowledgements, for its deletion to name
  */
 public record StoredKnowledge(
-    boolean mayExceedCatalog, int pinChanges, boolean deleted, boolean pinLost, boolean batchLost, List<Long> lostCalls) {
+    boolean mayExceedCatalog,
+    int pinChanges,
+    boolean deleted,
+    boolean pinLost,
+    boolean batchLost,
+    List<Long> lostCalls) {
   public static final StoredKnowledge NONE = new StoredKnowledge(false, 0, false);
 
   /** How many changes of a pin a restore is taken to have lost, if nobody can say. */
@@ -68,6 +73,6 @@ public record StoredKnowledge(
         deleted || other.deleted,
         pinLost || other.pinLost,
         batchLost || other.batchLost,
- Stream.concat(lostCalls.stream(), other.lostCalls.stream()).distinct().toList());
+        Stream.concat(lostCalls.stream(), other.lostCalls.stream()).distinct().toList());
   }
 }

@@ -118,7 +118,9 @@ public record StoredNotes(Shelf shelf) {
     return new StoredKnowledge(false, 0, deleted);
   }
 
-  /** Removes those whose time is up, the queries of deleted runs, and all but the last of equals. */
+  /**
+   * Removes those whose time is up, the queries of deleted runs, and all but the last of equals.
+   */
   public void sweep(Catalog catalog, RetentionPolicy retention) throws IOException {
     for (Note.Kind kind : Note.Kind.values()) {
       List<Listed> listed = list(prefix(kind));
@@ -151,7 +153,9 @@ public record StoredNotes(Shelf shelf) {
           add(new Dated(note, id, now));
           shelf.delete(entry.key());
         }
-      } else if (retention.isOver(entry.clock(), now) || deleted.contains(entry.id()) || entry.clock() < latest.get(hashOf(entry.key()))) {
+      } else if (retention.isOver(entry.clock(), now)
+          || deleted.contains(entry.id())
+          || entry.clock() < latest.get(hashOf(entry.key()))) {
         shelf.delete(entry.key());
       }
     }
