@@ -48,9 +48,12 @@ class RecoveryTest {
       Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
       node.start();
       cluster.awaitReady(0);
-      assertThat(api.get("/v1/batches/night").is(503).text()).contains("cluster rebuild");
-      assertThat(api.get("/v1/runs/late/logs").is(503).text()).contains("cluster rebuild");
-      assertThat(api.get("/v1/runs/late").is(404).text()).contains("cluster rebuild");
+      for (String lost :
+          List.of("batches", "batches/night", "runs", "runs/late", "runs/late/logs")) {
+        assertThat(api.get("/v1/" + lost).is(503).text()).contains("cluster rebuild");
+      }
+      api.get("/v1/runs/early").is(200);
+      api.get("/v1/runs/never").is(404);
       api.put("/v1/runs/late", early.bytes()).is(503);
       Eventually.holds("clean-up to pass", () -> late.filesIn(node.data()).isEmpty());
 
@@ -65,6 +68,41 @@ class RecoveryTest {
       late.assertIntact(api);
       api.get("/v1/batches/night").is(200);
       assertThat(api.get("/metrics").text()).contains("cutcheck_store_set_aside 0");
+    }
+  }
+
+  @Test
+  void aRestoredCatalogGivesNoVerdictOfReplacedLogsOrOfAnEditedSuite() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      api.put("/v1/suites/s", "[q]\nquery = 'possibly false'").is(201);
+      api.put("/v1/runs/replaced?suite=s", tar(false)).is(201);
+      api.put("/v1/runs/checked", tar(true)).is(201);
+      node.kill();
+      Path old = node.copyDisk();
+      node.start();
+      cluster.awaitReady(0);
+      var edit = BodyPublishers.ofString("[q]\nquery = 'possibly any(p.x for p in procs)'");
+      api.send("POST", "/v1/suites/s/versions", edit).is(201);
+      api.send("DELETE", "/v1/runs/replaced", BodyPublishers.noBody()).is(204);
+      api.put("/v1/runs/replaced?suite=s", tar(true)).is(201);
+      api.put("/v1/runs/checked/checks/s", "").is(202);
+
+      node.kill();
+      Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
+      Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
+      node.start();
+      cluster.awaitReady(0);
+      for (String lost : List.of("replaced", "replaced/checks/s", "checked/checks/s")) {
+        assertThat(api.get("/v1/runs/" + lost).is(503).text()).contains("cluster rebuild");
+      }
+      api.put("/v1/runs/new?suite=s", tar(true)).is(201);
+      assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
+      for (String run : List.of("replaced", "checked", "new")) {
+        var report = api.get("/v1/runs/" + run + "/checks/s?wait=60").is(200).json();
+        assertThat(report.at("/verdicts/0/status").asText()).isEqualTo("held");
+      }
     }
   }
 

@@ -39,8 +39,17 @@ public final class MissingRuns {
   /**
    * @param overflowed the clock when there was no room for an entry, or null
    * @param surveyed the bucket's count as of which it was read through; negative while it is read
+   * @param mixedUntil the clock when a node of an older version was last seen, or null
    */
-  record Known(SortedMap<String, Entry> runs, Long overflowed, long surveyed) {}
+  record Known(SortedMap<String, Entry> runs, Long overflowed, long surveyed, Long mixedUntil) {
+    Known with(SortedMap<String, Entry> entries, Long overflow) {
+      return new Known(entries, overflow, surveyed, mixedUntil);
+    }
+
+    Known withSurvey(long count) {
+      return new Known(runs, overflowed, count, mixedUntil);
+    }
+  }
 
   private final Catalog catalog;
   private final Znodes znodes;
@@ -61,6 +70,10 @@ public final class MissingRuns {
     }
     catalog.catchUp();
     long now = catalog.clock().now();
+    long rememberedSince =
+        Math.max(
+            now - retention.toMillis(),
+            read().mixedUntil() instanceof Long mixed ? mixed + 1 : Long.MIN_VALUE);
     var found = new TreeMap<String, Entry>();
     for (RunManifest manifest : stored) {
       RunRecord record = manifest.record();
@@ -70,7 +83,7 @@ public final class MissingRuns {
       if (isOfThisCatalog(manifest)
           && lacks(manifest.run(), entry, _ -> true)
           && !catalog.tombstones().contains(manifest)
-          && !mayHaveBeenDeleted(manifest, now - retention.toMillis())) {
+          && !mayHaveBeenDeleted(manifest, rememberedSince)) {
         found.merge(manifest.run(), entry, MissingRuns::joined);
       }
     }
@@ -79,13 +92,23 @@ public final class MissingRuns {
     }
   }
 
+  /** Says that a node of an older version is about. Version 1.0 deletes without a tombstone. */
+  public void noteOlderVersion() throws Unavailable {
+    long now = catalog.clock().now();
+    update(
+        known ->
+            known.mixedUntil() != null && known.mixedUntil() >= now
+                ? known
+                : new Known(known.runs(), known.overflowed(), known.surveyed(), now));
+  }
+
   /** Says that the bucket is ahead, and that nobody knows yet by what. */
   public void beginSurvey(long count) throws Unavailable {
     update(
         known ->
             Math.abs(known.surveyed()) >= count
                 ? known
-                : new Known(known.runs(), known.overflowed(), -count));
+                : known.withSurvey(-count));
   }
 
   public boolean awaitsSurvey() throws Unavailable {
@@ -93,7 +116,7 @@ public final class MissingRuns {
   }
 
   public void endSurvey() throws Unavailable {
-    update(known -> new Known(known.runs(), known.overflowed(), Math.abs(known.surveyed())));
+    update(known -> known.withSurvey(Math.abs(known.surveyed())));
   }
 
   /** Fails if the batch lacks a run or a check. */
@@ -106,30 +129,34 @@ public final class MissingRuns {
     requireWhole(_ -> true);
   }
 
-  /** Fails if the catalog has lost a run of this name. */
+  /** Fails if the catalog lacks anything of any run. */
+  public void requireAllRuns() throws Unavailable {
+    for (var run : complete().runs().entrySet()) {
+      require(run.getKey(), run.getValue(), _ -> true);
+    }
+  }
+
+  /** Fails if the catalog has lost a run of this name, or a check of it. */
   public void requireNotLost(String run) throws Unavailable {
     requireNoOtherLogs(run, null);
   }
 
   /** Fails if it has lost one with other logs than those of this hash. */
   public void requireNoOtherLogs(String run, String logs) throws Unavailable {
-    if (lossOf(run, logs, surveyed()).orElse(null) instanceof String why) {
-      throw new Unavailable(why);
+    if (complete().runs().get(run) instanceof Entry entry && !entry.logs().equals(logs)) {
+      require(run, entry, _ -> false);
     }
   }
 
-  /** What to tell a client, if the catalog is known to have lost a run of this name. */
-  public Optional<String> lossOf(String run) throws Unavailable {
-    return lossOf(run, null, read());
+  /** Fails if the name stands for a lost run, and not for this entry, which need not exist. */
+  public void requireCurrent(RunEntry run) throws Unavailable {
+    requireNoOtherLogs(run.name(), run.exists() ? run.record().trace().hash() : null);
   }
 
-  private Optional<String> lossOf(String run, String unlessLogs, Known known) throws Unavailable {
-    return known.runs().get(run) instanceof Entry entry
-            && !entry.givenUp()
-            && !entry.logs().equals(unlessLogs)
-            && lacks(run, entry, _ -> true)
-        ? Optional.of("the catalog lacks the acknowledged run " + run + CURE)
-        : Optional.empty();
+  private void require(String run, Entry entry, Predicate<String> batches) throws Unavailable {
+    if (!entry.givenUp() && lacks(run, entry, batches)) {
+      throw new Unavailable("the catalog lacks records of the acknowledged run " + run + CURE);
+    }
   }
 
   /** A rebuild has brought back all that it could. */
@@ -141,7 +168,7 @@ public final class MissingRuns {
           left.keySet().removeAll(mended);
           left.replaceAll(
               (_, e) -> new Entry(e.nonce(), e.logs(), e.batches(), e.suites(), e.noted(), true));
-          return new Known(left, null, Math.abs(known.surveyed()));
+          return known.with(left, null).withSurvey(Math.abs(known.surveyed()));
         });
   }
 
@@ -153,7 +180,7 @@ public final class MissingRuns {
           var left = new TreeMap<>(known.runs());
           left.keySet().removeAll(mended);
           boolean over = known.overflowed() == null || known.overflowed() < before;
-          return new Known(left, over ? null : known.overflowed(), known.surveyed());
+          return known.with(left, over ? null : known.overflowed());
         });
   }
 
@@ -168,11 +195,7 @@ public final class MissingRuns {
   }
 
   private void requireWhole(Predicate<String> batches) throws Unavailable {
-    Known known = surveyed();
-    if (known.overflowed() != null) {
-      throw new Unavailable("the catalog lacks many acknowledged runs" + CURE);
-    }
-    for (var run : known.runs().entrySet()) {
+    for (var run : complete().runs().entrySet()) {
       Entry entry = run.getValue();
       if (!entry.givenUp()
           && entry.batches().stream().filter(batches).findFirst().orElse(null)
@@ -188,8 +211,12 @@ public final class MissingRuns {
     }
   }
 
-  private Known surveyed() throws Unavailable {
+  /** Fails unless the entries name all that is known to be lost. */
+  private Known complete() throws Unavailable {
     Known known = read();
+    if (known.overflowed() != null) {
+      throw new Unavailable("the catalog lacks many acknowledged runs" + CURE);
+    }
     if (known.surveyed() < 0) {
       throw new Unavailable("the catalog is older than the bucket, and may lack runs" + CURE);
     }
@@ -231,12 +258,12 @@ public final class MissingRuns {
       if (!entry.equals(old)) {
         bytes += run.getKey().length() + CatalogJson.toBytes(entry).length;
         if (bytes > MOST_BYTES) {
-          return new Known(all, now, known.surveyed());
+          return known.with(all, now);
         }
         all.put(run.getKey(), entry);
       }
     }
-    return new Known(all, known.overflowed(), known.surveyed());
+    return known.with(all, known.overflowed());
   }
 
   /** Of two runs of one name, the one that was noted first stands for both. */
@@ -266,6 +293,6 @@ public final class MissingRuns {
   }
 
   private static Known parse(Optional<Znode> znode) {
-    return znode.map(found -> found.as(Known.class)).orElse(new Known(new TreeMap<>(), null, 0));
+    return znode.map(found -> found.as(Known.class)).orElse(new Known(new TreeMap<>(), null, 0, null));
   }
 }

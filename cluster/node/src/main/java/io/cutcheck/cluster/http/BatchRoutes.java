@@ -41,6 +41,7 @@ public record BatchRoutes(
     Instant before = time(call, "before").orElse(Instant.MAX);
     int limit = call.limit(Integer.MAX_VALUE);
     lookup.catalog().catchUp();
+    lookup.catalog().missing().requireWholeBatches();
     List<Batch> found =
         batches().list().stream()
             .filter(batch -> batch.name().startsWith(prefix))

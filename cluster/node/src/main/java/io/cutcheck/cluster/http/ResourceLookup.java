@@ -27,21 +27,9 @@ public record ResourceLookup(
     String name = call.name("run");
     catalog.catchUp();
     RunEntry run = catalog.runs().read(name);
+    catalog.missing().requireCurrent(run);
     if (!run.exists()) {
-      catalog.missing().requireNotLost(name);
       throw HttpProblem.notFound("run " + name);
-    }
-    return run;
-  }
-
-  /** For a call that asks only for the catalog's record. If that was lost, its 404 says so. */
-  public RunEntry record(HttpCall call) throws Unavailable {
-    String name = call.name("run");
-    catalog.catchUp();
-    RunEntry run = catalog.runs().read(name);
-    if (!run.exists()) {
-      String loss = catalog.missing().lossOf(name).map(why -> ": " + why).orElse("");
-      throw HttpProblem.notFound("run " + name + loss);
     }
     return run;
   }
@@ -107,6 +95,7 @@ public record ResourceLookup(
    */
   public CheckId check(HttpCall call) throws Unavailable {
     String run = run(call).name();
+    catalog.missing().requireNotLost(run);
     String name = call.name("suite");
     List<SuiteVersion> candidates = versions.candidates(name);
     Optional<SuiteVersion> version =

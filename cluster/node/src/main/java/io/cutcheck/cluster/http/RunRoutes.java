@@ -63,6 +63,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
     Optional<Boolean> pinned = call.parameter("pinned").map(_ -> call.flag("pinned"));
     Catalog catalog = lookup.catalog();
     catalog.catchUp();
+    catalog.missing().requireAllRuns();
     List<String> all =
         batch.isPresent() ? catalog.batches().runs(batch.get()) : catalog.runs().names();
     Stream<String> named = all.stream().filter(name -> name.startsWith(prefix));
@@ -101,7 +102,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
   }
 
   private void describe(HttpCall call) throws IOException {
-    RunEntry run = lookup.record(call);
+    RunEntry run = lookup.run(call);
     ObjectNode answer = outline(run);
     var checks = answer.putArray("checks");
     var queries = answer.putArray("running_queries");
@@ -128,9 +129,8 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
     call.change(
         CallIntent.deleteRun(run),
         () -> {
-          if (!lookup.catalog().runs().read(run).exists()) {
-            lookup.catalog().missing().requireNotLost(run); // The rebuild would bring it back.
-          }
+          // The rebuild would bring a lost one back.
+          lookup.catalog().missing().requireCurrent(lookup.catalog().runs().read(run));
           store.delete(run);
           return null;
         });

@@ -190,6 +190,9 @@ public final class ClusterTerms {
     if (catalog.id().equals(promisedTo)) {
       record();
     }
+    if (answers.values().stream().anyMatch(Terms::areOfAnOlderVersion)) {
+      catalog.missing().noteOlderVersion();
+    }
     refresh();
     report();
     tasks.clock().<Boolean>await(unasked().isEmpty() ? LOOK_AGAIN : ASK_AGAIN, changes::tryAcquire);

@@ -120,8 +120,20 @@ public final class ReplicatedStore implements RunStore {
     disk.bindTo(catalog);
     roster.requireNoLoss();
     catalog.missing().note(collector.manifestsThatDiffer(), settings.retention());
+    recallSuites();
     terms.promise();
     folders.notes().restoreRejections(catalog, retention);
+  }
+
+  /** Or a bare name would mean the text before an edit that a restore has lost. */
+  private void recallSuites() throws Unavailable {
+    try {
+      manifests.recallOwnSuites();
+    } catch (Unavailable e) {
+      throw e;
+    } catch (IOException e) {
+      LOG.warn("can't read {}, and other nodes have copies: {}", folders.sharedRecords(), e.toString());
+    }
   }
 
   @Override

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,10 +112,102 @@ class MissingRunsTest {
         });
   }
 
+  /** Version 1.0 leaves no tombstone. */
+  @Test
+  void aRunThatANodeOfAnOlderVersionHasDeletedIsNotMissed() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          history.cluster().start("old", "");
+          history.sleep(5);
+          history.cluster().node("n0").leave();
+          Catalog catalog = history.cluster().node("n1").catalog();
+          catalog.deleteRun("run");
+          while (catalog.tombstones().containsName("run")) {
+            catalog.tombstones().expireSome(Long.MAX_VALUE);
+          }
+          history.cluster().node("old").leave();
+          history.sleep(200);
+          history.stores().start("n0");
+          history.stores().awaitReady();
+          missing(history).requireWholeBatches();
+          missing(history).requireNotLost("run");
+
+          long before = history.backUp();
+          history.upload("late");
+          restore(history, before);
+          assertRefused(history, "night");
+        });
+  }
+
+  /** Or the night would be checked against the text before the edit, for good. */
+  @ParameterizedTest
+  @EnumSource
+  void aSuitesLostEditIsBackBeforeTheNodesServe(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.catalog().suites().put("suite", "first");
+          long before = history.backUp();
+          history.sleep(5);
+          history.catalog().suites().put("suite@v2", "edited");
+          restore(history, before);
+          assertThat(history.catalog().suites().read("suite@v2")).contains("edited");
+        });
+  }
+
+  @Test
+  void moreLostRunsThanCanBeListedAreMissedToo() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunRecord record = history.upload("run").entry().record();
+          List<RunManifest> lost =
+              IntStream.range(1000, 4000).mapToObj(i -> RunManifest.of("run" + i, record)).toList();
+          missing(history).note(lost, Histories.FORTNIGHT);
+          assertThatThrownBy(() -> missing(history).requireNoOtherLogs("run3999", "other"))
+              .hasMessageContaining("cluster rebuild");
+          history.rebuild();
+          missing(history).requireNoOtherLogs("run3999", "other");
+        });
+  }
+
+  @Test
+  void soIsARunOfTheLastMomentWhichTheBucketsCountDoesNotShow() {
+    Histories.play(
+        Medium.BUCKET,
+        Histories.FORTNIGHT,
+        history -> {
+          history.sleep(5);
+          long before = history.backUp();
+          history.upload("late");
+          restore(history, before);
+          history.sleep(10);
+          assertRefused(history, "night");
+        });
+  }
+
+  /** A node may have seen the catalog behind just before a rebuild ended. */
+  @Test
+  void aSurveyEndsThoughTheCatalogHasCaughtUp() {
+    Histories.play(
+        Medium.BUCKET,
+        Histories.FORTNIGHT,
+        history -> {
+          missing(history).beginSurvey(1);
+          history.sleep(30);
+          missing(history).requireWholeBatches();
+        });
+  }
+
   /** Returns as soon as the nodes serve. */
   private static void restore(Histories history, long backup) throws InterruptedException {
     history.restore(backup);
-    while (!history.cluster().nodes().stream().allMatch(history.stores()::isReady)) {
+    while (!history.cluster().nodes().stream().allMatch(node -> node.isKilled() || history.stores().isReady(node))) {
       history.cluster().clock().sleep(Duration.ofMillis(1));
     }
   }

@@ -24,6 +24,7 @@ import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private static final Duration LONGEST_LOOK = Duration.ofSeconds(2);
   private static final int SURVEYED_AT_ONCE = 32;
   private static final int READS_OF_SHARED = 3;
+  private static final Duration SURVEY_EVERY = Duration.ofSeconds(15);
   private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
 
   /** Hints beyond this many are left to the next sweep. */
@@ -150,6 +152,14 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     notes.restoreRejections(catalog, retention);
   }
 
+  /** In a new session the catalog may have lost something, if only its last moments. */
+  void findLosses() throws IOException {
+    if (ownership.isBehind()) {
+      recallSuites(); // Or a bare name would mean the text before a lost edit.
+    }
+    sweepsWanted.release();
+  }
+
   void collectSoon(String run) {
     hints.offer(() -> collector.collect(run));
   }
@@ -236,7 +246,9 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   public void recallSuites() throws IOException {
     long session = catalog.session();
     if (!Objects.equals(recalledInSession, session)) {
-      Optional<SharedRecords> copy = earlierShared();
+      // The latest edits may have only their own objects.
+      Optional<SharedRecords> copy =
+          ownership.isBehind() ? rebuildSource().sharedRecords() : earlierShared();
       ownership.require();
       if (copy.isPresent()) {
         catalog.archive().restoreSuites(copy.get().suites());
@@ -252,10 +264,15 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
 
   /** Finds what a catalog that is behind has lost. */
   private void survey() throws IOException, InterruptedException {
-    surveysWanted.acquire();
+    tasks.clock().<Boolean>await(SURVEY_EVERY, surveysWanted::tryAcquire);
     surveysWanted.drainPermits();
     if (peers.isCoordinator() && catalog.missing().awaitsSurvey()) {
-      List<String> runs = layout.runs();
+      noteMissing(layout.runs());
+      catalog.missing().endSurvey();
+    }
+  }
+
+  private void noteMissing(Collection<String> runs) throws IOException {
       for (var some : runs.stream().gather(Gatherers.windowFixed(SURVEYED_AT_ONCE)).toList()) {
         var reads =
             some.stream().map(run -> tasks.submit(() -> layout.allManifestsOf(run))).toList();
@@ -265,8 +282,6 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
         }
         catalog.missing().note(stored, terms.ownRetention());
       }
-      catalog.missing().endSurvey();
-    }
   }
 
   private static <T> T result(Future<T> read) throws Unavailable {
@@ -289,6 +304,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     sweepsWanted.drainPermits();
     sweeper.sweep();
     ownership.require();
+    noteMissing(sweeper.findings().setAside()); // The count can't show a loss of the last moments.
     if (ownership.mayDestroy()) {
       new BucketNotes(layout, ownership::isBehind).settle(catalog);
       notes.sweep(catalog, retention);

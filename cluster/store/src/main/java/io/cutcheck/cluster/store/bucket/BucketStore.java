@@ -89,6 +89,7 @@ public final class BucketStore implements RunStore {
     ownership.bind();
     terms.promise();
     maintenance.restoreRejections();
+    maintenance.findLosses();
   }
 
   @Override
