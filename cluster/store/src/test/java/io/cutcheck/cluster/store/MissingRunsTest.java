@@ -3,6 +3,8 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -159,6 +161,25 @@ class MissingRunsTest {
         });
   }
 
+  /** Or the uploads that follow would make a batch that passes. */
+  @ParameterizedTest
+  @EnumSource
+  void soIsABatchThatHadOnlyARejection(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), 0);
+          history.catalog().batches().rejectAndCopy("deleted", rejected);
+          history.catalog().deleteBatch("deleted");
+          long before = history.backUp();
+          history.catalog().batches().rejectAndCopy("night", rejected);
+          restore(history, before);
+          assertThat(history.catalog().batches().names()).containsExactly("night");
+          assertThat(history.catalog().batches().rejected("night", List.of())).hasSize(1);
+        });
+  }
+
   @Test
   void moreLostRunsThanCanBeListedAreMissedToo() {
     Histories.play(
@@ -177,7 +198,7 @@ class MissingRunsTest {
   }
 
   @Test
-  void soIsARunOfTheLastMomentWhichTheBucketsCountDoesNotShow() {
+  void theSweepMissesARunOfTheLastMomentWhichTheBucketsCountDoesNotShow() {
     Histories.play(
         Medium.BUCKET,
         Histories.FORTNIGHT,
