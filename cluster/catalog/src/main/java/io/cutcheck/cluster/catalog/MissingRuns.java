@@ -70,10 +70,7 @@ public final class MissingRuns {
     }
     catalog.catchUp();
     long now = catalog.clock().now();
-    long rememberedSince =
-        Math.max(
-            now - retention.toMillis(),
-            read().mixedUntil() instanceof Long mixed ? mixed + 1 : Long.MIN_VALUE);
+    long rememberedSince = Math.max(now - retention.toMillis(), unmixedSince());
     var found = new TreeMap<String, Entry>();
     for (RunManifest manifest : stored) {
       RunRecord record = manifest.record();
@@ -100,6 +97,11 @@ public final class MissingRuns {
             known.mixedUntil() != null && known.mixedUntil() >= now
                 ? known
                 : new Known(known.runs(), known.overflowed(), known.surveyed(), now));
+  }
+
+  /** From this reading of the clock on, no older version has had a part in deletions. */
+  public long unmixedSince() throws Unavailable {
+    return read().mixedUntil() instanceof Long mixed ? mixed + 1 : Long.MIN_VALUE;
   }
 
   /** Says that the bucket is ahead, and that nobody knows yet by what. */

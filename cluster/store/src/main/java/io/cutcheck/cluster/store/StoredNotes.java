@@ -174,9 +174,11 @@ public record StoredNotes(Shelf shelf) {
     String id = catalog.id();
     long now = catalog.clock().now();
     var batches = new HashSet<>(catalog.batches().names());
+    long unmixed = catalog.missing().unmixedSince(); // Older versions delete a batch unrecorded.
     var byBatch =
         listed.stream()
-            .filter(entry -> entry.catalog().equals(id) && batches.contains(entry.name()))
+            .filter(entry -> entry.catalog().equals(id))
+            .filter(entry -> batches.contains(entry.name()) || entry.clock() >= unmixed)
             .filter(entry -> !retention.isOver(entry.clock(), now))
             .collect(Collectors.groupingBy(Listed::name, TreeMap::new, Collectors.toList()));
     for (var batch : byBatch.entrySet()) {
