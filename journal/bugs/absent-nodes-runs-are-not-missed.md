@@ -19,7 +19,7 @@ The `Roster` names the nodes that may hold runs. The catalog has it, each disk h
 - A drain waits for such nodes, unless they had said, while draining, that the catalog knows all they have. For a single one, it asks all the others.
 - `AbsentHolders` takes a node off the roster once no record names it, and it or all the others have said the same in the present session.
 
-Blank nodes still serve while no disk that remembers has joined. Nothing can tell them from a new cluster.
+Blank nodes still serve while no disk that remembers has joined. [Nothing can tell them](blank-nodes-pass-for-a-new-cluster.md) from a new cluster.
 
 ## Test
 

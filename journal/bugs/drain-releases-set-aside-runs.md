@@ -23,3 +23,6 @@ A new call, `/peer/unrecorded`, which reads the node's manifests; not measured. 
 ## Review
 
 Nodes that are down were tried in simulation, and were released: [absent-nodes-runs-are-not-missed](absent-nodes-runs-are-not-missed.md), fixed.
+
+The first reproduction can't set its case up any more: it waits for a 404 for a lost run, which was [a wrong answer](restored-catalog-passes-without-its-runs.md) and is now 503.
+`scripts/test-drain-after-restore` is the same script, but that line also takes a 503 that names the rebuild. A second reviewer has read the line and found it as strict.

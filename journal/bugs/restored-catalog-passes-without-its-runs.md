@@ -11,10 +11,10 @@ What the manifests knew beyond the catalog was only counted.
 ## Fix
 
 Before it serves in a new session, a node holds its manifests against the catalog, and notes what is lacking in `MissingRuns`. With a bucket, a catalog that is [behind](copied-catalog-empties-bucket.md) refuses all batches and new runs until a coordinator has done that.
-Then those runs' batches, logs and checks, other logs under their names, and the lists of issues get 503 with the cure. An entry counts only while the catalog lacks it, and a rebuild gives up those that it could not restore.
+Then those runs and their batches, other logs under their names, and the lists of runs, batches and issues get 503 with the cure. An entry counts only while the catalog lacks it, and a rebuild gives up those that it could not restore.
 A manifest so old that its deletion would be forgotten is not noted, so an old disk holds up no sound cluster.
 
-`GET /v1/runs/NAME` stays 404, as documented, and names the cure. A run whose holders are all down, or still starting, is not known to be missing.
+Before it serves, a node also puts back the suites' versions and the rejections of which it has a copy. A run whose holders are all down, or still starting, is not known to be missing.
 
 ## Test
 
@@ -22,4 +22,4 @@ A manifest so old that its deletion would be forgotten is not noted, so an old d
 
 ## Cost
 
-The znode `/missing`, and one read of it for each new run and each look at a batch. A node reads its manifests in each new session; with a bucket, all are read once after a restore. Not measured.
+The znode `/missing`, and one read of it for each new run and each look at a run, a batch or a list. A node reads its manifests in each new session; with a bucket, all are read once after a restore. Not measured.

@@ -58,6 +58,28 @@ class CopiesTest {
   }
 
   @Test
+  void aNodeThatStartsAndRebuildsAtOnceDoesNotTakeTheBucketForACopy() {
+    play(
+        history -> {
+          history.upload("run");
+          var held = new AtomicBoolean();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if (key.startsWith("proofs/") && (verb.equals("GET") || !held.getAndSet(true))) {
+                      history.sleep(3);
+                    }
+                  });
+          history.stores().start("n3");
+          while (!held.get()) {
+            history.sleep(1);
+          }
+          assertThat(rebuildOn(history, "n3").problems()).isEmpty();
+        });
+  }
+
+  @Test
   void anOldCopyIsRefusedEvenIfItsNodeStartsFirst() {
     play(
         history -> {
