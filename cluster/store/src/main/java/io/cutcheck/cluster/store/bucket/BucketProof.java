@@ -22,6 +22,7 @@ import java.util.Optional;
 final class BucketProof {
   private static final String PATH = "/peer/bucket-proof";
   private static final int MOST_ASKED = 8;
+  private static final int CHALLENGES = 3;
   private static final int KEYS = 1000;
   private static final Duration SILENCE = Duration.ofSeconds(5);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -71,6 +72,19 @@ final class BucketProof {
    * @throws ForeignCatalog if it uses another, or else if most nodes do
    */
   boolean askOthers() throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return challengeOthers();
+      } catch (ForeignCatalog e) {
+        // Another challenge may have replaced this one, or the bucket has given a wrong answer.
+        if (attempt == CHALLENGES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private boolean challengeOthers() throws IOException {
     List<Member> others =
         peers.all().stream()
             .filter(node -> !peers.isSelf(node.id()))
@@ -78,7 +92,7 @@ final class BucketProof {
             .limit(MOST_ASKED)
             .toList();
     var challenge =
-        new Challenge(Math.floorMod(peers.self().id().hashCode(), KEYS), tasks.random().nextLong());
+        new Challenge(tasks.random().nextInt(KEYS), tasks.random().nextLong());
     if (!others.isEmpty()) {
       layout.bucket().put(keyOf(challenge), RecordCodec.encode(challenge));
     }
