@@ -29,3 +29,7 @@ Blank nodes still serve while no disk that remembers has joined. [Nothing can te
 
 A znode and a file, which every node reads and writes when a node joins or is released. A coordinator has each new member compare its manifests with the catalog once, and reads all records
 while a holder is absent. None of that was measured. With two machines down, even a sound cluster's rebuild exits with 4 until their runs are repaired. Older nodes keep no copy, and don't close.
+
+## Review
+
+By reading: two machines that were gone when the cluster restarted stay on the roster even after their runs are repaired, until `rebuild --force`. That refuses only a rebuild, or the drain of a node that is down, and operations.md now says so.

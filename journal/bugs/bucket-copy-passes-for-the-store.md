@@ -25,3 +25,8 @@ A copy that was made within two seconds before the cluster's last write has that
 
 New: `proofs/`, `counts/`, `/peer/bucket-proof` and the znode `/bucket-count`. Every 2 s a listing, a put, a deletion and two writes to the catalog; one more read of the catalog for each manifest. Not measured.
 A node that finds only silent members waits for 10 s. Older nodes give no proof.
+
+## Review
+
+A node that started and rebuilt at once took its sound bucket for a copy, since its two challenges had one key (`CopiesTest.aNodeThatStartsAndRebuildsAtOnceDoesNotTakeTheBucketForACopy`).
+Keys are now random, and it takes three failed challenges to refuse.

@@ -27,3 +27,5 @@ In simulation, a displaced owner acknowledged an upload after a late put of its 
 
 A simulated history also refused a rebuild as if a rival were alive. One late heartbeat of the lost cluster was enough for that, so it now takes five in 11 s, or one after 30 s (`lateHeartbeatsAndCountsOfALostStateOnlyDelayItsRebuild`).
 A rebuild that is rightly refused takes about 10 s to say so.
+
+That test was seen to fail when one heartbeat refuses, and `slowListingsHoldUpNoPin` when a pin lists the counts.

@@ -26,3 +26,5 @@ stay until a rebuild. Manifests have the new key `catalog`. A rebuild from a buc
 ## Review
 
 Tried in simulation: a pin that only other nodes know of, which lost the run ([lost-pin-on-other-replicas-expires](lost-pin-on-other-replicas-expires.md), fixed), and a renewal between two restores ([restore-forgets-unordered-changes](restore-forgets-unordered-changes.md), fixed).
+
+The first reproduction was run again after the bucket got its count, and the runs were kept.

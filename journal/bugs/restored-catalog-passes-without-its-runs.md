@@ -23,3 +23,16 @@ Before it serves, a node also puts back the suites' versions and the rejections 
 ## Cost
 
 The znode `/missing`, and one read of it for each new run and each look at a run, a batch or a list. A node reads its manifests in each new session; with a bucket, all are read once after a restore. Not measured.
+
+## Review
+
+These broke, and are mended. Each has a case in `MissingRunsTest` or `RecoveryTest`.
+
+- A lost run's record was 404, and the lists of runs and batches left it out. A lost check was 404, and a name that had gone to other logs still gave the verdict of the old ones.
+- An upload was checked against the text before a suite's lost edit, and passed for good. A batch that had only a rejection came back without it.
+- Once `/missing` was full, the names of further lost runs went to other logs. Now all runs and uploads get 503 then.
+- A bucket's survey that was begun as a rebuild ended never ended, so a sound cluster stayed at 503. The coordinators now look for one every 15 s.
+- [A deletion by version 1.0](upgrade-misses-deleted-runs.md) passed for a loss.
+
+These recipes of operations.md were carried out on three real nodes, on disks and on a bucket, while two clients uploaded and read: an empty machine under a lost one's name, all nodes killed, most ZooKeeper folders lost,
+all restored, all lost, a backup and its rebuild, a disk of another history, and `--replace-keeper`. No acknowledged run was lost or got 404. Those for damaged, unreadable and full disks, and for a cluster of one, were not.

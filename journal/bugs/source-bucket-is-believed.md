@@ -19,3 +19,7 @@ An object must have the MD5 that its listing gives as the ETag. If that is no MD
 ## Cost
 
 One more listing for each run and each night, and twice the download of an object that was put in parts or is encrypted by KMS; not measured. A service whose ETags look like an MD5, and are none, is refused.
+
+## Review
+
+Read, and not attacked. `aBodyThatOnlyTricklesFails` was seen to fail without the deadline. It tests the stream alone, and not that downloads use it.
