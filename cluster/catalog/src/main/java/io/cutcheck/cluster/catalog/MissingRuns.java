@@ -106,11 +106,7 @@ public final class MissingRuns {
 
   /** Says that the bucket is ahead, and that nobody knows yet by what. */
   public void beginSurvey(long count) throws Unavailable {
-    update(
-        known ->
-            Math.abs(known.surveyed()) >= count
-                ? known
-                : known.withSurvey(-count));
+    update(known -> Math.abs(known.surveyed()) >= count ? known : known.withSurvey(-count));
   }
 
   public boolean awaitsSurvey() throws Unavailable {
@@ -295,6 +291,8 @@ public final class MissingRuns {
   }
 
   private static Known parse(Optional<Znode> znode) {
-    return znode.map(found -> found.as(Known.class)).orElse(new Known(new TreeMap<>(), null, 0, null));
+    return znode
+        .map(found -> found.as(Known.class))
+        .orElse(new Known(new TreeMap<>(), null, 0, null));
   }
 }

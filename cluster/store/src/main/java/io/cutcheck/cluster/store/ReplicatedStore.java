@@ -132,7 +132,8 @@ public final class ReplicatedStore implements RunStore {
     } catch (Unavailable e) {
       throw e;
     } catch (IOException e) {
-      LOG.warn("can't read {}, and other nodes have copies: {}", folders.sharedRecords(), e.toString());
+      LOG.warn(
+          "can't read {}, and other nodes have copies: {}", folders.sharedRecords(), e.toString());
     }
   }
 

@@ -67,7 +67,8 @@ class CopiesTest {
               .bucket()
               .setGateway(
                   (verb, key, _) -> {
-                    if (key.startsWith("proofs/") && (verb.equals("GET") || !held.getAndSet(true))) {
+                    if (key.startsWith("proofs/")
+                        && (verb.equals("GET") || !held.getAndSet(true))) {
                       history.sleep(3);
                     }
                   });

@@ -228,7 +228,8 @@ class MissingRunsTest {
   /** Returns as soon as the nodes serve. */
   private static void restore(Histories history, long backup) throws InterruptedException {
     history.restore(backup);
-    while (!history.cluster().nodes().stream().allMatch(node -> node.isKilled() || history.stores().isReady(node))) {
+    while (!history.cluster().nodes().stream()
+        .allMatch(node -> node.isKilled() || history.stores().isReady(node))) {
       history.cluster().clock().sleep(Duration.ofMillis(1));
     }
   }

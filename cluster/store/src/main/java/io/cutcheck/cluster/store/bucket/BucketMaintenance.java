@@ -273,15 +273,14 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   }
 
   private void noteMissing(Collection<String> runs) throws IOException {
-      for (var some : runs.stream().gather(Gatherers.windowFixed(SURVEYED_AT_ONCE)).toList()) {
-        var reads =
-            some.stream().map(run -> tasks.submit(() -> layout.allManifestsOf(run))).toList();
-        var stored = new ArrayList<RunManifest>();
-        for (var read : reads) {
-          stored.addAll(result(read).values());
-        }
-        catalog.missing().note(stored, terms.ownRetention());
+    for (var some : runs.stream().gather(Gatherers.windowFixed(SURVEYED_AT_ONCE)).toList()) {
+      var reads = some.stream().map(run -> tasks.submit(() -> layout.allManifestsOf(run))).toList();
+      var stored = new ArrayList<RunManifest>();
+      for (var read : reads) {
+        stored.addAll(result(read).values());
       }
+      catalog.missing().note(stored, terms.ownRetention());
+    }
   }
 
   private static <T> T result(Future<T> read) throws Unavailable {

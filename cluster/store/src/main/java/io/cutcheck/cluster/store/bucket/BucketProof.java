@@ -91,8 +91,7 @@ final class BucketProof {
             .sorted(Comparator.comparing(node -> !node.runsZooKeeper())) // They stay the longest.
             .limit(MOST_ASKED)
             .toList();
-    var challenge =
-        new Challenge(tasks.random().nextInt(KEYS), tasks.random().nextLong());
+    var challenge = new Challenge(tasks.random().nextInt(KEYS), tasks.random().nextLong());
     if (!others.isEmpty()) {
       layout.bucket().put(keyOf(challenge), RecordCodec.encode(challenge));
     }
