@@ -1,0 +1,55 @@
+# The exceptions
+
+At `54240ace` the documents made twenty exceptions to the promises ([E1 to E20](../audit/PROMISE-LIST.md)), and twenty limits, excuses or looser tests had taken the place of a fix.
+Somebody who wrote none of the product has settled each. One that loses data or gives a wrong answer is an **open bug**, however well it is documented.
+"Tried" names a [run](promise-checks.md) or an experiment with real nodes. All else is by reading the code, the documents and the fix's test.
+
+## E1 to E20
+
+| | the exception | is | why, and how we know |
+| --- | --- | --- | --- |
+| E1 | a late upload undoes a deletion | fixed; a relative is **open** | [Fixed](bugs/late-upload-undoes-delete.md); tried by every race. A write without `Cutcheck-Sent-At` that the network holds back [is taken for new](bugs/held-back-call-undoes-later-ones.md) |
+| E2 | a rebuild forgets a check or an ad-hoc query | @E2 |
+| E3 | a rebuild forgets a cancellation, a resumption or a deletion | @E3 |
+| E4 | after a loss or a restore, acknowledged runs are 404 until the rebuild | @E4 |
+| E5 | before a rebuild, lost pins expire, set-aside files go, and a name can be reused | @E5 |
+| E6 | the one surviving ZooKeeper server's catalog is served, though it lags | @E6 |
+| E7 | a `never_held` may be confirmed only in part, or not at all | can't be fixed, and is no guess | The engine's search has covered every cut, or the verdict is `incomplete`. Only the second opinion is missing, which would be a second search; the contract's section 8 allows that, and `certified` says so. `--no-certify`, and `verify` without `--strict`, are the user's choice. Tried: the races' long searches say "not confirmed", and are the generator's truth; with `audit alone`, no budget turns a needle into `never_held` |
+| E8 | the checker shares the parser and the trace | narrowed; no wrong answer is known | The trace's indexes are now [audited](bugs/checker-shares-engines-indexes.md). A slip in the reader would still fool a cluster's checker, though not `verify`, and one in the query parser would fool both. Tried: the races and `audit alone` hold verdicts against an evaluator that shares nothing |
+| E9 | builds differ under one engine name | fixed | [The name is 2.1](bugs/upgrade-same-engine-name.md), and `EngineNameTest` fails if reports change under it. What earlier builds of 2.0 wrote can't be relabelled |
+| E10 | a lost report is promised only the same statuses | @E10 |
+| E11 | jobs wait while a run's replicas are cut off from each other | fixed | [An outsider finishes them](bugs/replicas-cut-off-stall-jobs.md). Tried: `replicas_cut_from_each_other` shows that such a job ends, but not that it ends before the links are back |
+| E12 | a job that keeps failing stays `running`, and a `failed` question waits | costs only time | Neither is a verdict, and both say why. `failed` exits with 4, and a batch lists what is set aside. No retry can decide what the tool always fails on |
+| E13 | a crash costs a `definitely` search more than one checkpoint | costs only time | The result is that of a fresh search. The checker's own search has no checkpoints either, which made run 10 miss a limit |
+| E14 | one copy with `--copies 1`; a bucket's durability with `--store` | the operator's choice | One node's flag [lowers nothing](bugs/one-nodes-flags-rule-the-cluster.md) (tried: `other_flags`), and a cluster that is left with one machine [takes no runs](bugs/lone-machine-acknowledges.md) |
+| E15 | from 50 nodes on, `/readyz` does not wait for a node's files | costs only time; not tried | Such a node votes in nothing, answers from the catalog, and fetches what it lacks. But `/readyz` then does not mean that the next disk may be wiped; `under_replicated` does |
+| E16 | with one of three ZooKeeper servers gone, another's reboot stops the cluster | can't be fixed; costs only time | A disk can't show that it is not an old copy, and the one other server may lag ([old-disks](old-disks.md)). To go on could forget an acknowledgement. Five servers bear it |
+| E17 | one node rejects as `too_large` what another takes | @E17 |
+| E18 | a rolling restart after a loss puts repair before the checks | costs only time | Last copies go first, on purpose. Tried: `loss_and_rolling_restart` lost nothing, with small runs. The 380 s at full size were not measured again |
+| E19 | a large batch's counts may be hours old | fixed | [Counts are reused only if nothing has changed](bugs/stale-counts-hide-failures.md). The API's description still said otherwise, and was mended. The races' batches are too small to try it |
+| E20 | a cluster from a copy of the `keeper` folders may use the bucket | @E20 |
+
+## What had taken the place of a fix
+
+| the limit, excuse or looser test | is | why, and how we know |
+| --- | --- | --- |
+| a late upload undoes a `DELETE` | fixed | E1 |
+| a rebuild forgets calls, and the audit excuses it | @D2 |
+| "rebuild soon", or a lost pin expires | fixed | [No run expires while its manifests know more](bugs/rebuild-undoes-pin-and-renewal.md) |
+| the protocol's suite excuses an earlier catalog's reports | still so; it hides no loss | A report that is computed again may replace the old file. That it says the same is judged from outside, by `verdicts_are_final`, and the suite still wants one verdict across the loss |
+| a run of over 1,000 checks is deleted in parts | fixed | [Whole or not at all](bugs/half-deleted-run-loses-verdicts.md); tried: `crowded_deletion` |
+| a hung disk holds up repair for ten minutes | fixed | [It declines](bugs/hung-store-stalls-all-repair.md); tried: `hung_disk` |
+| jobs wait while replicas are cut off | fixed | E11 |
+| a stopped cluster's bucket can be taken, and a copy is not refused | the operator's choice, and E20 | Only `cluster rebuild` takes a bucket, and nothing can tell a stopped cluster from a lost one |
+| "pause" a rolling restart if a machine is lost | costs only time | E18 |
+| "proofs of an earlier build may be refused" | fixed | E9 |
+| `SchedulingRulesTest` got a looser limit, and five seeds | fixed; what is left costs only time | [The product was mended](bugs/stopping-node-begins-new-checks.md), and it plays 40. One later history [misses a limit on waiting](bugs/overloaded-histories-miss-their-limits.md) |
+| `NightWaitsBenchmark` is kept out of the build | still so; costs only time | It missed its 10 s by 2.1 s at worst. Not run again, so that part of P87 is not shown |
+| `BoundedSkewTest`'s floor was halved, and `GeneratorTest` has 12 seeds | still so; neither is about truth | The floor counts how often a skew matters. Every verdict of both is still held against brute force |
+| the scrubber's 120 s, and one checker bug in fifty | undone before `54240ace` | |
+| "the checker does not always finish" | can't be fixed | E7 |
+| without `--suite`, `verify` passes an edited parameter | can't be fixed; the user's choice | A report alone does not say what a parameter should have been. Tried: it is confirmed "as expanded; give --suite", and with `--suite` refused. The two proofs that it no longer finds unaided cost a confirmation, and no verdict |
+| questions of parity are `incomplete` | still so; costs an answer, and gives no wrong one | It exits with 3 |
+| `cuts --skew` gives up on large runs | fixed | [Only beyond 32 million edges](bugs/cuts-skew-gives-up.md), and it says so |
+| a witness is not always minimal | still so; the witness is true | P37 and [reasons.md](../docs/reasons.md) state the limit. The changelog did not, and was mended |
+| idle connections can hold up an election | still so; costs only time | Tried: a stranger kept up to 600 open on both followers' election ports, which closed them as fast as they came. After the leader's death an upload was acknowledged in 1.2 s. The documented thousand was not reached, and a flood of handshakes not tried |
