@@ -9,32 +9,32 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | | the exception | is | why, and how we know |
 | --- | --- | --- | --- |
 | E1 | a late upload undoes a deletion | fixed; a relative is **open** | [Fixed](bugs/late-upload-undoes-delete.md); tried by every race. A write without `Cutcheck-Sent-At` that the network holds back [is taken for new](bugs/held-back-call-undoes-later-ones.md) |
-| E2 | a rebuild forgets a check or an ad-hoc query | @E2 |
-| E3 | a rebuild forgets a cancellation, a resumption or a deletion | @E3 |
-| E4 | after a loss or a restore, acknowledged runs are 404 until the rebuild | @E4 |
-| E5 | before a rebuild, lost pins expire, set-aside files go, and a name can be reused | @E5 |
-| E6 | the one surviving ZooKeeper server's catalog is served, though it lags | @E6 |
-| E7 | a `never_held` may be confirmed only in part, or not at all | can't be fixed, and is no guess | The engine's search has covered every cut, or the verdict is `incomplete`. Only the second opinion is missing, which would be a second search; the contract's section 8 allows that, and `certified` says so. `--no-certify`, and `verify` without `--strict`, are the user's choice. Tried: the races' long searches say "not confirmed", and are the generator's truth; with `audit alone`, no budget turns a needle into `never_held` |
+| E2 | a rebuild forgets a check or an ad-hoc query | fixed | [They are stored before they are answered](bugs/rebuild-forgets-acknowledged-calls.md). Tried: runs 13 to 15, with no excuse for the last moments |
+| E3 | a rebuild forgets a cancellation, a resumption or a deletion | fixed; one order is **open** | The same. A check that is asked for again between a restore and its rebuild [can be cancelled again](bugs/rebuild-cancels-check-asked-again.md). A verdict that had not reached a manifest is computed again, and is `running` meanwhile, which costs time; no run met that |
+| E4 | after a loss or a restore, acknowledged runs are 404 until the rebuild | fixed in part, and **open** | Tried: it was a false pass, since a gate exited 0 without its batch's failed run. [Such runs and batches now get 503](bugs/restored-catalog-passes-without-its-runs.md), and [nodes without runs wait too](bugs/absent-nodes-runs-are-not-missed.md). Open: [lost deletions, pins and queries](bugs/restored-catalog-is-read-until-rebuilt.md), [a bucket's last 2 s](bugs/count-misses-the-last-moments.md), and [blank nodes that start first](bugs/blank-nodes-pass-for-a-new-cluster.md), which can't be fixed |
+| E5 | before a rebuild, lost pins expire, set-aside files go, and a name can be reused | fixed | [Nothing expires that its manifests would keep](bugs/rebuild-undoes-pin-and-renewal.md). Files that are set aside stay for the whole retention, and pinned ones for good. Other logs under a lost run's name get 503 once a node that has it is up. If they came before, the rebuild exits with 4 and names the clash. Tried: the older run came back once the newer was deleted |
+| E6 | the one surviving ZooKeeper server's catalog is served, though it lags | as E4 | Tried: it showed in the same way, with no restore by an operator (`most_keepers_lost`) |
+| E7 | a `never_held` may be confirmed only in part, or not at all | can't be fixed, and is no guess | The engine's search has covered every cut, or the verdict is `incomplete`. Only the second opinion is missing, which would be a second search; the contract's section 8 allows that, and `certified` says so. `verify` now [decides such a verdict again](bugs/verify-passes-false-verdict-on-trust.md). `--no-certify` is the user's choice. Tried: the races' long searches say "not confirmed", and are the generator's truth; with `audit alone`, no budget turns a needle into `never_held` |
 | E8 | the checker shares the parser and the trace | narrowed; no wrong answer is known | The trace's indexes are now [audited](bugs/checker-shares-engines-indexes.md). A slip in the reader would still fool a cluster's checker, though not `verify`, and one in the query parser would fool both. Tried: the races and `audit alone` hold verdicts against an evaluator that shares nothing |
 | E9 | builds differ under one engine name | fixed | [The name is 2.1](bugs/upgrade-same-engine-name.md), and `EngineNameTest` fails if reports change under it. What earlier builds of 2.0 wrote can't be relabelled |
-| E10 | a lost report is promised only the same statuses | @E10 |
+| E10 | a lost report is promised only the same statuses | fixed, or can't be | The same engine computes the same witness. Tried: `lost_reports` in run 12, where all but `stats` is compared. An earlier engine's witness is gone with its last copy, and [the report says so](bugs/upgrade-lost-report-never-returns.md) |
 | E11 | jobs wait while a run's replicas are cut off from each other | fixed | [An outsider finishes them](bugs/replicas-cut-off-stall-jobs.md). Tried: `replicas_cut_from_each_other` shows that such a job ends, but not that it ends before the links are back |
 | E12 | a job that keeps failing stays `running`, and a `failed` question waits | costs only time | Neither is a verdict, and both say why. `failed` exits with 4, and a batch lists what is set aside. No retry can decide what the tool always fails on |
 | E13 | a crash costs a `definitely` search more than one checkpoint | costs only time | The result is that of a fresh search. The checker's own search has no checkpoints either, which made run 10 miss a limit |
 | E14 | one copy with `--copies 1`; a bucket's durability with `--store` | the operator's choice | One node's flag [lowers nothing](bugs/one-nodes-flags-rule-the-cluster.md) (tried: `other_flags`), and a cluster that is left with one machine [takes no runs](bugs/lone-machine-acknowledges.md) |
 | E15 | from 50 nodes on, `/readyz` does not wait for a node's files | costs only time; not tried | Such a node votes in nothing, answers from the catalog, and fetches what it lacks. But `/readyz` then does not mean that the next disk may be wiped; `under_replicated` does |
 | E16 | with one of three ZooKeeper servers gone, another's reboot stops the cluster | can't be fixed; costs only time | A disk can't show that it is not an old copy, and the one other server may lag ([old-disks](old-disks.md)). To go on could forget an acknowledgement. Five servers bear it |
-| E17 | one node rejects as `too_large` what another takes | @E17 |
+| E17 | one node rejects as `too_large` what another takes | fixed in part; the rest is the operator's choice | [A run goes to the node that it fits, or gets 503 while that is away](bugs/absent-large-node-rejects-run.md). One that exhausts even that node's heap is `too_large`, and more heap admits it. That passes nothing, since its batch records the rejection. Not tried |
 | E18 | a rolling restart after a loss puts repair before the checks | costs only time | Last copies go first, on purpose. Tried: `loss_and_rolling_restart` lost nothing, with small runs. The 380 s at full size were not measured again |
 | E19 | a large batch's counts may be hours old | fixed | [Counts are reused only if nothing has changed](bugs/stale-counts-hide-failures.md). The API's description still said otherwise, and was mended. The races' batches are too small to try it |
-| E20 | a cluster from a copy of the `keeper` folders may use the bucket | @E20 |
+| E20 | a cluster from a copy of the `keeper` folders may use the bucket | fixed, as far as it can be | [An older copy is refused while the owner runs, and else deletes nothing](bugs/copied-catalog-empties-bucket.md). An equal copy of a stopped cluster is that cluster. Not tried; run 15 tried only a restore on a bucket |
 
 ## What had taken the place of a fix
 
 | the limit, excuse or looser test | is | why, and how we know |
 | --- | --- | --- |
 | a late upload undoes a `DELETE` | fixed | E1 |
-| a rebuild forgets calls, and the audit excuses it | @D2 |
+| a rebuild forgets calls, and the audit excuses it | fixed | E2 and E3. Only `audit run --short` still [excuses it](../audit/PROMISES.md#what-only-the-short-form-excuses) |
 | "rebuild soon", or a lost pin expires | fixed | [No run expires while its manifests know more](bugs/rebuild-undoes-pin-and-renewal.md) |
 | the protocol's suite excuses an earlier catalog's reports | still so; it hides no loss | A report that is computed again may replace the old file. That it says the same is judged from outside, by `verdicts_are_final`, and the suite still wants one verdict across the loss |
 | a run of over 1,000 checks is deleted in parts | fixed | [Whole or not at all](bugs/half-deleted-run-loses-verdicts.md); tried: `crowded_deletion` |
@@ -43,7 +43,7 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | a stopped cluster's bucket can be taken, and a copy is not refused | the operator's choice, and E20 | Only `cluster rebuild` takes a bucket, and nothing can tell a stopped cluster from a lost one |
 | "pause" a rolling restart if a machine is lost | costs only time | E18 |
 | "proofs of an earlier build may be refused" | fixed | E9 |
-| `SchedulingRulesTest` got a looser limit, and five seeds | fixed; what is left costs only time | [The product was mended](bugs/stopping-node-begins-new-checks.md), and it plays 40. One later history [misses a limit on waiting](bugs/overloaded-histories-miss-their-limits.md) |
+| `SchedulingRulesTest` got a looser limit, and five seeds | fixed | [The product was mended](bugs/stopping-node-begins-new-checks.md), and it plays 40. So was [a later history that missed another limit](bugs/overloaded-histories-miss-their-limits.md) |
 | `NightWaitsBenchmark` is kept out of the build | still so; costs only time | It missed its 10 s by 2.1 s at worst. Not run again, so that part of P87 is not shown |
 | `BoundedSkewTest`'s floor was halved, and `GeneratorTest` has 12 seeds | still so; neither is about truth | The floor counts how often a skew matters. Every verdict of both is still held against brute force |
 | the scrubber's 120 s, and one checker bug in fifty | undone before `54240ace` | |

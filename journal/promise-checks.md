@@ -2,14 +2,14 @@
 
 [The list](../audit/PROMISE-LIST.md) has the 98 promises of `54240ace`, and is frozen. [The races](../audit/README.md#races) hold a record against it, and were written and run by
 somebody who wrote none of the product. Their first form, with 16 faults and 32 rules, found P5, P8, P9, P52, P54, P66 and P84 broken at `54240ace`. It is kept unchanged outside the
-repository, and is `check` below. `python3 audit race` has all its faults and rules, and 12 more of each.
+repository, and is `check` below. `python3 audit race` has all its faults and rules, and more of each.
 
 A run that fails is a bug, and is not repeated until it passes. This is every run since the fixes began.
 
 ## Runs
 
-Each had five nodes as processes, on 4 cores of 32. Builds and other clusters shared the machine, and the load average, at the run's start and end, is the whole machine's.
-Every command also had `--dir`, and named the commit's launcher.
+Each but `alone` had five nodes as processes, on 4 cores of 32, or from run 10 on 5. Builds and other clusters shared the machine, and the load average, at the run's start and end, is the whole machine's.
+Every command also had `--dir`, and named the commit's launcher. Runs 11 to 13 had that commit's program, and the audit as it became in `bb0d5480`.
 
 | | commit | command | load | calls, faults | result |
 | --- | --- | --- | --- | --- | --- |
@@ -22,6 +22,14 @@ Every command also had `--dir`, and named the commit's launcher.
 | 7 | `9e26ea7c` | `check --seed 38007` | 66, 54 | 14,189, 16 | **P84 broken** |
 | 8 | `9e26ea7c` | `race --seed 38008 --only keeper_once_alone other_flags other_id_at_an_address` | 54, 42 | 3,841, 3 | none broken |
 | 9 | `f5e33eaa` | `check --seed 38009` | 10, 35 | 13,719, 16 | none broken |
+| 10 | `0da6cb1d` | `race --seed 38101`, with all the 28 faults that it had | 4, 50 | 51,449, 28 | **P6, P72, P55 and P75 broken**, by two limits on time |
+| 11 | `0da6cb1d` | `alone --seed 38102` | not noted | 196 cases | none broken. It still lacked the case of P23 that was known to fail |
+| 12 | `80154aef` | `run --seed 38103 --kinds broken_links flipped_bits unread_damage lost_reports full_disk machine_gone more_zookeeper_servers overload crash_point failing_fsync failing_fsync_of_most kill_most truncated_files --expiry --pace 1.5` | 46, 51 | 17,842, 20 | none broken. It had its count of faults before `machine_gone` and `more_zookeeper_servers` came up |
+| 13 | `fc00ec4b` | `race --seed 38104 --only kill catalog_lost catalog_lost_with_nodes_absent most_keepers_lost catalog_restored` | 84, 69 | 6,074, 5 | **P84 broken** |
+| 14 | `9bb3a523` | `check --seed 38105` | 65, 33 | 12,686, 16 | none broken |
+| 15 | `695f2bcf` | `run --seed 38106 --ceph --kinds kill_gateway most_nodes_destroyed second_cluster machine_gone --faults 4 --recovery --pace 2` | 31, 41 | 45,751, 11 | none broken |
+| 16 | `9bb3a523` | `alone --seed 38107`; and the contract's reference, `oracle.py fuzz --seed 38108 --rounds 10`, with and without `--extended` | not noted | 197 cases; 40,000 verdicts | none broken. At `54240ace`, `alone --seed 38102` finds P23 broken, and nothing else |
+| 17 | `6611a470` | `race --seed 38109 --only long_check_in_little_memory catalog_lost_with_nodes_absent` | 37, 47 | 3,512, 2 | none broken |
 
 ## What they found
 
@@ -31,30 +39,52 @@ Every command also had `--dir`, and named the commit's launcher.
   [keeper-once-alone-splits-the-cluster](bugs/keeper-once-alone-splits-the-cluster.md). It was a hole in that fix. Runs 3 and 6 left the fault out, since it ends a run. Run 8 passed it, after the fix.
 - **Run 2, P43,** was no bug. The client gave a question's failures labels of different lengths. A label is a part of a fingerprint, so the second night's failure was rightly new, as the
   digests in the record show. Now a suite's runs have one label. The rule is unchanged.
+  Somebody else has since checked that change, and found it as strict. The five labels do give five keys, and by [the rules](../docs/issues.md) a new key in so small a night is a new issue.
+  The false alarm was an exit code of 1, and every night that had to fail a gate still has to. Neither client tries an old question that fails under a new label.
 - **Run 3, P55 and P75.** Two mutes took 146 and 175 s, and edits of suites 30 times as long as before: [edits-export-all-shared-records](bugs/edits-export-all-shared-records.md). A fix had caused it.
   The rule that a call is answered within 120 s was added for this, and the record judged again. In run 6, after the fix, the median edit took 0.1 to 0.9 s.
 - **Run 5** shows that the new faults can find old bugs: `node-confirms-copy-for-another`, `digest-omits-a-suite` and `emoji-in-reason-breaks-reports`. The other new faults have
   not been tried on `54240ace`, so only doctored records show that their rules can fail.
 - **Run 7, P84.** A run with 2,100 queries was deleted 18 s before the catalog was lost. One node still had its logs, and the rebuild made a run of them alone. Deletions are only in the
   catalog: [rebuild-forgets-acknowledged-calls](bugs/rebuild-forgets-acknowledged-calls.md), which was open at that commit.
-- **Run 9** was started by one of the authors, on the last commit that changed code. It did not meet the cause of run 7, which is still there.
+- **Run 9** was started by one of the authors, on the last commit that changed code. It did not meet the cause of run 7, which was still there.
+- **Run 10, P55 and P75.** An upload was tried for 168 s: [repeated-upload-waits-behind-protected-work](bugs/repeated-upload-waits-behind-protected-work.md). A fix had caused it.
+- **Run 10, P6 and P72.** A long check ended, rightly, after 275 s, where 180 are allowed. The checker's search was begun ten times: [turns-cut-up-protected-work](bugs/turns-cut-up-protected-work.md).
+  For 80 s of that time another cluster was on the same cores. In run 17, after both fixes, the check took 51 s. It had one other long search beside it there, and two in run 10.
+- **Run 13, P84.** The two losses of the whole catalog broke nothing. A catalog that had gone back in time was served until its rebuild: a suite was 404, a list lacked a run, a deleted run was back, and a `DELETE`
+  was undone. By hand, that gave two false passes: a gate without its batch's failed run, and a run that was checked against its suite as it was before an edit.
+  See [restored-catalog-passes-without-its-runs](bugs/restored-catalog-passes-without-its-runs.md), and for what is left, [restored-catalog-is-read-until-rebuilt](bugs/restored-catalog-is-read-until-rebuilt.md).
 
 Run 6 was also slow in ways that break no rule, and whose cause was not looked for. A rebuild of the healthy cluster took 100 s, and a second had not ended after two minutes. The issues of a suite with one run took up to 7 s.
 
 ## The promises
 
-At `9e26ea7c`, by runs 7 and 8. "Kept" means that no record showed a breach of the parts that the rules try: for P58 only that one node's flag lowers nothing, for P72 only that a long check ends, and for P74 only floods and that no node exits.
+By runs 10 to 17, which were at different commits. "Kept" means that no record showed a breach of the parts that the rules try. For P58 that is the retention's 30 s and one node's flag, for P72 only that a long check ends,
+and for P89 only a replacement. `alone` has a few cases of each of its promises: of P31 no times, of P45 no OTLP, of P46 only Python, and of P97 only the page's policy.
 
 | | promises |
 | --- | --- |
-| broken | P84 |
-| kept | P1 to P9, P13, P15, P24, P26, P33, P36, P43, P49 to P63, P65 to P67, P69, P74 to P76, P80, P81, P83, P85, P87, P88 |
-| kept, but tried only at earlier commits | P72, P86, and the floods of P74 |
-| untried | P10 to P12, P14, P16 to P23, P25, P27 to P32, P34, P35, P37 to P42, P44 to P48, P64, P68, P70, P71, P73, P77 to P79, P82, P89 to P98 |
+| broken | P52, P53 and P84, between a restore and its rebuild; P54, by the README's known issue |
+| broken in run 10, and kept in run 17 | P6, P55, P72, P75 |
+| kept | P1 to P5, P7 to P9, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P56 to P67, P69, P73, P74, P76, P78 to P83, P85 to P98 |
+| untried | P10, P25, P37, P39, P44, P47, P48, P68, P70, P71, P77 |
 
-A finding across a lost catalog is counted against P84 alone. That of run 7 is also the list's exception E3, which names P6, P9 and P54.
+A finding across a lost catalog is counted against P84 alone by the judge. The README's other known issues break promises in ways that no run tried. [exceptions.md](exceptions.md) settles what the documents excused.
+
+## Checks that were changed
+
+| check | change | as strict? |
+| --- | --- | --- |
+| `audit run`, but for `--short` | [excuses less](../audit/PROMISES.md#what-only-the-short-form-excuses), times every node after a loss, and keeps five pins through `--expiry`. It says when it leaves the recovery deck out, and counts a crash point that was not reached as a kill | stricter. `test_checker.py` shows that it catches all that the short form does |
+| the races' count of copies | leaves out those that are set aside | stricter |
+| `overload.py` | takes off the jobs that the logs show other nodes to have taken from the full one during the burst | the same if none moves, as in run 12. A moved job of another kind would allow one query too many |
+| `SchedulerTest.everyClassGetsItsShare…` | starts its spare work 1 ms later, when the others have asked for the core, and plays 20 seeds for one | it still wants none of that work done. 100 seeds pass |
+| `RunClient.assertReadable` | reads the batch at the node that has just caught up, as the product's reads do | the same assertion |
+| `RepairShareTest.aBusyCluster…` | none: [the product was wrong](bugs/deleted-run-waits-for-repair.md) | seeds 1010 to 1049 pass, with the four that had failed |
+
+Their author wrote none of the product. Nobody else has checked these changes yet.
 
 ## What the races still lack
 
-No run of `race` with all its faults has ended yet. They have no bucket, no zones, no restored catalog, no expiry, no mixed versions and no large runs; `audit run` has some of those.
-The lost catalog comes once, so a call that is acknowledged in the moment before it is tried only by chance.
+They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` has some of those, but keeps its clients from a lost catalog. No run has had all 31 faults.
+Each loss of the catalog comes once, so a call that is acknowledged in the moment before it is tried only by chance.
