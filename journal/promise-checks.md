@@ -64,9 +64,9 @@ and for P89 only a replacement. `alone` has a few cases of each of its promises:
 
 | | promises |
 | --- | --- |
-| broken | P52, P53 and P84, between a restore and its rebuild; P54, by the README's known issue |
+| broken | P8, P43, P52, P53, P56, P63 and P84, between a restore and its rebuild; P54, by the README's known issue |
 | broken in run 10, and kept in run 17 | P6, P55, P72, P75 |
-| kept | P1 to P5, P7 to P9, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P56 to P67, P69, P73, P74, P76, P78 to P83, P85 to P98 |
+| kept | P1 to P5, P7, P9, P11 to P24, P26 to P36, P38, P40 to P42, P45, P46, P49 to P51, P57 to P62, P64 to P67, P69, P73, P74, P76, P78 to P83, P85 to P98 |
 | untried | P10, P25, P37, P39, P44, P47, P48, P68, P70, P71, P77 |
 
 A finding across a lost catalog is counted against P84 alone by the judge. The README's other known issues break promises in ways that no run tried. [exceptions.md](exceptions.md) settles what the documents excused.
