@@ -68,3 +68,6 @@ The third and the last were shown only in simulation.
 
 Two ways back for a deleted run stay, and neither loses data or changes a verdict. One is a rebuild from a disk that was away for longer than `--retention`: by then that disk
 can't be told from the only one that has the run. The other is a bucket's catalog that was restored, deleted the run, and gave way to the latest state again before any rebuild: that is just what a copy beside its owner looks like.
+
+`StoreSimulationTest.aMisleadingBucketCostsOnlyTimeEvenInARebuild` failed in two of about 750 histories. In the one that was traced, a verdict's commit had failed after taking effect, so no manifest followed before the restore.
+Such a verdict is computed again, as documented. The test now demands that, and only of a verdict whose publishing took several attempts, or whose node was killed.

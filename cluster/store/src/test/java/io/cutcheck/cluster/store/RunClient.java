@@ -45,6 +45,7 @@ final class RunClient {
   private byte[] logs;
   private byte[] report;
   private boolean reportIsInManifest;
+  private final List<SimulatedNode> publishers = new ArrayList<>();
   private boolean isPinned;
   private final Map<String, String> tagged = new TreeMap<>();
   private final Set<String> otherBatches = new TreeSet<>();
@@ -232,12 +233,19 @@ final class RunClient {
     }
   }
 
+  /** Whether the node that took the verdict knew of its commit, and lived to write the manifest. */
+  boolean wasPublishedInPeace() {
+    return publishers.size() == 1 && !publishers.getFirst().isKilled();
+  }
+
   private void publish(byte[] verdicts) throws InterruptedException {
+    publishers.clear();
     reportIsInManifest = false;
     persist(
         (node, store) -> {
           RunEntry run = node.catalog().runs().read(name);
           CheckEntry job = node.catalog().checks().read(check).orElseThrow();
+          publishers.add(node);
           return job.record().finished()
               || node.catalog()
                   .change(run)
