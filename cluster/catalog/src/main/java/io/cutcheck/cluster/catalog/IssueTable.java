@@ -73,6 +73,18 @@ public final class IssueTable {
     }
   }
 
+  /**
+   * Takes from a copy the later states of the entries that the catalog has, such as the end of a
+   * mute. Until a rebuild, a restored catalog would otherwise let that failure pass.
+   */
+  public void revise(SortedMap<String, StoredIssue> copy) throws Unavailable {
+    for (var entry : copy.entrySet()) {
+      if (entry.getValue().changed() > 0 && znodes.read(path(entry.getKey())).isPresent()) {
+        put(entry.getKey(), entry.getValue());
+      }
+    }
+  }
+
   private void put(String key, StoredIssue entry) throws Unavailable {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       Optional<Znode> old = znodes.read(path(key));

@@ -372,6 +372,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
       return false;
     }
     catalog.archive().restoreSuites(copy.get().suites());
+    catalog.issues().revise(copy.get().issues());
     return true;
   }
 

@@ -180,6 +180,24 @@ class MissingRunsTest {
         });
   }
 
+  /** Or a gate would pass the failure. */
+  @ParameterizedTest
+  @EnumSource
+  void soIsTheEndOfAMute(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.catalog().issues().change("suite", "issue.mute", TextNode.valueOf("muted"), 1);
+          long before = history.backUp();
+          history.sleep(5);
+          history.catalog().issues().change("suite", "issue.mute", TextNode.valueOf("not"), 2);
+          restore(history, before);
+          assertThat(history.catalog().issues().of("suite").get("issue.mute").asText())
+              .isEqualTo("not");
+        });
+  }
+
   @Test
   void moreLostRunsThanCanBeListedAreMissedToo() {
     Histories.play(

@@ -252,6 +252,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
       ownership.require();
       if (copy.isPresent()) {
         catalog.archive().restoreSuites(copy.get().suites());
+        catalog.issues().revise(copy.get().issues());
       }
       recalledInSession = session;
     }
