@@ -13,6 +13,9 @@ public interface CatalogListener {
   /** The run's checks or replicas may have changed. It must not block. */
   void checksChanged(String run);
 
+  /** The same after a write that got no answer, and that this node's reads may not show yet. */
+  void mayHaveChanged(String run);
+
   /**
    * A call is about to be answered. The writer waits until its note is stored, and fails if it
    * can't be.

@@ -177,7 +177,13 @@ public final class RunTransaction {
     boolean committed = true;
     for (List<RunTransaction> some :
         RequestSizes.writes(changes, change -> RequestSizes.of(change.operations))) {
-      committed &= apply(some);
+      try {
+        committed &= apply(some);
+      } catch (Unavailable e) {
+        // Whoever repeats it may find it done, and would tell nobody.
+        some.forEach(RunTransaction::notifyOfDoubt);
+        throw e;
+      }
       // Also after a failure, which may be a success whose reply was lost.
       for (RunTransaction change : some) {
         change.notifyListeners(changes.size() == 1);
@@ -193,6 +199,12 @@ public final class RunTransaction {
       } else if (putsRecord || changesChecks) {
         listener.checksChanged(run.name());
       }
+    }
+  }
+
+  private void notifyOfDoubt() {
+    if (changesChecks) {
+      listeners.forEach(listener -> listener.mayHaveChanged(run.name()));
     }
   }
 

@@ -54,6 +54,7 @@ public final class ManifestUpdater implements CatalogListener {
   private final Destination destination;
   private final BackgroundTasks tasks;
   private final Set<String> waiting = ConcurrentHashMap.newKeySet();
+  private final Set<String> inDoubt = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<String> queue = new LinkedBlockingQueue<>();
   private final Semaphore sharedChanges = new Semaphore(0);
 
@@ -100,6 +101,12 @@ public final class ManifestUpdater implements CatalogListener {
     if (waiting.add(run)) {
       queue.add(run);
     }
+  }
+
+  @Override
+  public void mayHaveChanged(String run) {
+    inDoubt.add(run);
+    checksChanged(run);
   }
 
   @Override
@@ -151,9 +158,16 @@ public final class ManifestUpdater implements CatalogListener {
   private void writeNext() throws InterruptedException {
     String run = queue.take();
     waiting.remove(run);
+    boolean doubted = inDoubt.remove(run);
     try {
+      if (doubted) {
+        catalog.catchUp();
+      }
       write(run);
     } catch (IOException e) {
+      if (doubted) {
+        inDoubt.add(run);
+      }
       tasks.clock().sleep(RETRY);
       checksChanged(run);
     }

@@ -37,6 +37,34 @@ class RecoverySimulationTest {
     SimulatedCluster.playMany(30, cluster -> play(cluster, medium));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aVerdictReachesItsManifestThoughTheCatalogsReplyIsLost(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          var runs = new ArrayList<RunClient>();
+          for (int i = 0; i < 6; i++) {
+            runs.add(history.upload("run" + i));
+          }
+          history.sleep(20);
+          history.cluster().zooKeeper().loseReplies(0.5);
+          for (RunClient run : runs) {
+            run.publish();
+          }
+          history.cluster().zooKeeper().loseReplies(0);
+          history.sleep(10);
+
+          history.loseCatalog();
+          history.rebuild();
+
+          for (RunClient run : runs) {
+            run.assertReadable();
+          }
+        });
+  }
+
   @Test
   void aSeedGivesTheSameHistoryInAnotherJvm(@TempDir Path folder) throws Exception {
     assertThat(Replays.inAnotherJvm(OnBothMedia.class, 2, folder))
