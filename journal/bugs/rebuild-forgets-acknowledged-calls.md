@@ -70,4 +70,4 @@ Two ways back for a deleted run stay, and neither loses data or changes a verdic
 can't be told from the only one that has the run. The other is a bucket's catalog that was restored, deleted the run, and gave way to the latest state again before any rebuild: that is just what a copy beside its owner looks like.
 
 `StoreSimulationTest.aMisleadingBucketCostsOnlyTimeEvenInARebuild` failed in two of about 750 histories. In the one that was traced, a verdict's commit had failed after taking effect, so no manifest followed before the restore.
-Such a verdict is computed again, as documented. The test now demands that, and only of a verdict whose publishing took several attempts, or whose node was killed.
+That is [fixed](lost-reply-keeps-verdict-from-manifest.md). The test lets a verdict be computed again, as documented, only if its node was killed.

@@ -233,9 +233,9 @@ final class RunClient {
     }
   }
 
-  /** Whether the node that took the verdict knew of its commit, and lived to write the manifest. */
+  /** Whether the nodes that took the verdict have lived to write the manifest. */
   boolean wasPublishedInPeace() {
-    return publishers.size() == 1 && !publishers.getFirst().isKilled();
+    return publishers.stream().noneMatch(SimulatedNode::isKilled);
   }
 
   private void publish(byte[] verdicts) throws InterruptedException {
