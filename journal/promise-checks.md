@@ -30,6 +30,8 @@ Every command also had `--dir`, and named the commit's launcher. Runs 11 to 13 h
 | 15 | `695f2bcf` | `run --seed 38106 --ceph --kinds kill_gateway most_nodes_destroyed second_cluster machine_gone --faults 4 --recovery --pace 2` | 31, 41 | 45,751, 11 | none broken |
 | 16 | `9bb3a523` | `alone --seed 38107`; and the contract's reference, `oracle.py fuzz --seed 38108 --rounds 10`, with and without `--extended` | not noted | 197 cases; 40,000 verdicts | none broken. At `54240ace`, `alone --seed 38102` finds P23 broken, and nothing else |
 | 17 | `6611a470` | `race --seed 38109 --only long_check_in_little_memory catalog_lost_with_nodes_absent` | 37, 47 | 3,512, 2 | none broken |
+| 18 | `a4404767` | `race --seed 38110 --only most_keepers_lost catalog_restored` | 58, 70 | 2,926, 2 | **P84 broken** |
+| 19 | `1cde85eb` | `check --seed 38111` | 70, 74 | 13,075, 16 | none broken |
 
 ## What they found
 
@@ -54,19 +56,21 @@ Every command also had `--dir`, and named the commit's launcher. Runs 11 to 13 h
 - **Run 13, P84.** The two losses of the whole catalog broke nothing. A catalog that had gone back in time was served until its rebuild: a suite was 404, a list lacked a run, a deleted run was back, and a `DELETE`
   was undone. By hand, that gave two false passes: a gate without its batch's failed run, and a run that was checked against its suite as it was before an edit.
   See [restored-catalog-passes-without-its-runs](bugs/restored-catalog-passes-without-its-runs.md), and for what is left, [restored-catalog-is-read-until-rebuilt](bugs/restored-catalog-is-read-until-rebuilt.md).
+- **Run 18, P84.** An ad-hoc query that had been answered was 404 until the rebuild, which is that open bug. By hand, the second false pass was gone, and there was a third: an issue that had been unmuted was muted again.
+  At `f332ff57` that was gone too. That commit changed the store twice after run 19, and has had no run.
 
 Run 6 was also slow in ways that break no rule, and whose cause was not looked for. A rebuild of the healthy cluster took 100 s, and a second had not ended after two minutes. The issues of a suite with one run took up to 7 s.
 
 ## The promises
 
-By runs 10 to 17, which were at different commits. "Kept" means that no record showed a breach of the parts that the rules try. For P58 that is the retention's 30 s and one node's flag, for P72 only that a long check ends,
+By runs 10 to 19, which were at different commits. "Kept" means that no record showed a breach of the parts that the rules try. For P58 that is the retention's 30 s and one node's flag, for P72 only that a long check ends,
 and for P89 only a replacement. `alone` has a few cases of each of its promises: of P31 no times, of P45 no OTLP, of P46 only Python, and of P97 only the page's policy.
 
 | | promises |
 | --- | --- |
-| broken | P8, P43, P52, P53, P56, P63 and P84, between a restore and its rebuild; P54, by the README's known issue |
+| broken | P8, P52, P53, P56 and P84, between a restore and its rebuild; P54, by the README's known issue |
 | broken in run 10, and kept in run 17 | P6, P55, P72, P75 |
-| kept | P1 to P5, P7, P9, P11 to P24, P26 to P36, P38, P40 to P42, P45, P46, P49 to P51, P57 to P62, P64 to P67, P69, P73, P74, P76, P78 to P83, P85 to P98 |
+| kept | P1 to P5, P7, P9, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P57 to P67, P69, P73, P74, P76, P78 to P83, P85 to P98 |
 | untried | P10, P25, P37, P39, P44, P47, P48, P68, P70, P71, P77 |
 
 A finding across a lost catalog is counted against P84 alone by the judge. The README's other known issues break promises in ways that no run tried. [exceptions.md](exceptions.md) settles what the documents excused.
