@@ -53,3 +53,9 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | `cuts --skew` gives up on large runs | fixed | [Only beyond 32 million edges](bugs/cuts-skew-gives-up.md), and it says so |
 | a witness is not always minimal | still so; the witness is true | P37 and [reasons.md](../docs/reasons.md) state the limit. The changelog did not, and was mended |
 | idle connections can hold up an election | still so; costs only time | Tried: a stranger kept up to 600 open on both followers' election ports, which closed them as fast as they came. After the leader's death an upload was acknowledged in 1.2 s. The documented thousand was not reached, and a flood of handshakes not tried |
+
+## A second reading of the tests that were replaced
+
+`SchedulerTest.everyClassGetsItsShare…` and `RunClient.assertReadable` keep every assertion; the first now plays 20 seeds. Both are as strict.
+`overload.py` allows one more query for each job that was taken from the fullest node. That is right for a query, but too generous by one for any other job, which the logs do not tell apart.
+`StoreSimulationTest.aMisleadingBucket…` lets a verdict be computed again only if the node that published it was killed, which the promises allow.

@@ -15,6 +15,7 @@ A run's manifest has `batchStarts`, and is stored before the upload is acknowled
 
 ## Test
 `SharedRecordsAfterLossTest.andTheOrderOfTheNights`, which fails in its first history without the fix, on disks and in a bucket.
+Under load `IssuesTest` failed 3 times in 13 before the fix, and each time the surviving disks had the nights in another order. After it, it passed 30 times in 30.
 
 ## Cost
 One more read of the catalog for each manifest (not measured), and one more field in it, which earlier versions ignore and drop.
