@@ -29,6 +29,5 @@ None on a real node. A new catalog's id has the form of a UUID, without its vers
 After the fix, 1,363 histories (up to 10 of each test in `cluster/store` and `cluster/node`) ended alike in two JVMs with different identity hashes. No thread was woken from outside the simulation.
 
 About 50,000 histories on other seeds, most of them short ones of the scheduler and the job tables, showed four faults. Two are [clean-up-fences-a-whole-shard](clean-up-fences-a-whole-shard.md)
-and [lost-reply-keeps-verdict-from-manifest](lost-reply-keeps-verdict-from-manifest.md). Two were a test's: `SchedulingRulesTest` allowed a stopping node 14 s for each check that it had begun, and nothing for an upload that it had passed on to a slower peer, which `Handover`
-is meant to wait for (14.1 s, about 1 history in 300). The 14 s stay. Beyond them the node may have no job under way and use no core, and must be gone within 1 s of its last upload's answer.
+and [lost-reply-keeps-verdict-from-manifest](lost-reply-keeps-verdict-from-manifest.md). The third is [stop-waits-for-a-slower-peer](stop-waits-for-a-slower-peer.md), in `SchedulingRulesTest`.
 And once the node had only one job when it was to stop, so the test had nothing to show. It now uploads more until there are two.
