@@ -92,3 +92,8 @@ Their author wrote none of the product. Nobody else has checked these changes ye
 
 They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` has some of those, but keeps its clients from a lost catalog. No run has had all 31 faults.
 Each loss of the catalog comes once, so a call that is acknowledged in the moment before it is tried only by chance.
+
+## All the reproductions
+
+At `35af0024`, four at a time, at a load of 25 to 80: 118 kept, 4 have only a test, and 2 could not set up. [One](bugs/drain-releases-set-aside-runs.md) waits for a 404 that is now a 503, and its replacement passed.
+[The other](bugs/out-of-memory-wedges-node.md) lost a node too early.

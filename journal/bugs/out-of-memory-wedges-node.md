@@ -33,3 +33,5 @@ Broken: ZooKeeper replaced the JVM's handler of uncaught errors, so the thread `
 When three uploads each exhausted the heaps of nine nodes, six of them lost a thread that merely ticks, and a seventh exited. Those threads now go on after a shortage, and `HeapWatchdog` judges the rest.
 Such an upload can still strike another thread, and so end a node with a small heap: that happened once in about 20 tries with 256 MB.
 That is [upload-ends-node-with-full-heap](upload-ends-node-with-full-heap.md).
+
+Once its reproduction could not set up: a node refused a connection while the thirty queries were still being sent. Its log was not kept. In three more runs, made to see why, 3 of 12 nodes exited as they are meant to, only later, and none was wedged.

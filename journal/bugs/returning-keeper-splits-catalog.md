@@ -23,3 +23,6 @@ See there.
 ## Review
 
 Real nodes of 54240ace were split in this way, and then upgraded: [split-catalog-outlives-upgrade](split-catalog-outlives-upgrade.md).
+
+The returning disk shows that the catalog [lacks acknowledged runs](restored-catalog-passes-without-its-runs.md), so a name that went to other logs meanwhile is 503 until the next rebuild.
+The reproduction accepts that, but waits 10 s for each such answer, and so takes about 12 minutes.

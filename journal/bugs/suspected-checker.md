@@ -23,3 +23,6 @@
 | tollgate at its small size, before and after | 180 of 180 decided and confirmed in full, none wrong |
 | `oracle.py fuzz --seed 540001 --rounds 100` | 200,000 passed, none failed |
 | `CheckerBugsTest` on the rounds that CI uses | none of 4,757 planted bugs escaped |
+
+The limit on a join's columns was raised after those, and `verify` changed once more. On that code, `oracle.py fuzz --extended --seed 550001 --rounds 100` gave 200,000 passed and none failed.
+The plain fuzz has not been repeated on it, and `scripts/plant-checker-bugs` on a new seed did not finish.
