@@ -51,7 +51,15 @@ A third found two more, whose tests failed first:
 - A later gate passed after an upload had got 400 or 404 for a tag, its suite or its `from`. The batch now hears of each (`BatchGateTest.andOfAnUploadThatWasRefusedForItsSuiteOrItsForm`).
   Such an answer now waits for the note, and is 503 without it.
 - A batch could never pass again if its rejection went by `RUN`, and `submit` called the mended logs `RUN@BATCH`, or the other way round. Either name now mends the other
-  (`aRejectionIsMendedThoughSubmitNowChoosesTheRunsOtherName`), unless the longer has over 128 characters and is shortened.
+  (`aRejectionIsMendedThoughSubmitNowChoosesTheRunsOtherName`).
 
-A call that has no right to write, or no legal name for its run or its batch, is no upload to that batch, and leaves nothing there: else any stranger could fail a night, and nothing could mend an illegal name.
+A fourth mended what those had left, and its tests failed first:
+
+- A later gate passed after an upload under an illegal name. Such logs are now read, and noted by their hash as after a 409, so the same tar under a legal name mends them. That includes a name that is empty, or has a slash
+  or a `%`, which never reached the route (`andOfAnUploadWhoseNameIsIllegal`). Logs that can't be read either leave `logs+unread`, which nothing mends. `submit --batch` sends them too (`alsoIfSubmitIsGivenThatName`).
+  For this the router, and no longer Jetty, refuses ambiguous paths. An older node notes none of these.
+- The Python client did not tell a batch of logs that it could not pack (`test_client.py`).
+- A shortened `RUN@BATCH` and its `RUN` did not mend each other (`aRejectionIsMendedThoughTheRunsOtherNameIsShortened`). An upload with a name of 128 characters now lists its batch's rejections, if it has any; that was not timed.
+
+A call without the right to write must leave nothing in a batch, or any stranger could fail a night. So no fix is possible there, nor for a call that names no legal batch or is no well-formed HTTP.
 Its sender fails, as does one that stops before it sends. A gate says what became of the runs that the batch was sent. No node can know how many it should have been sent.

@@ -63,14 +63,20 @@ class Client:
 
     def upload(self, run, logs, *, suite=None, batch=None):
         """Stores a folder or tar of logs as a run. Returns once the cluster has it safely."""
+        url = _url("runs", run, suite=suite, batch=batch)
         with tempfile.TemporaryDirectory() as scratch:
             archive = Path(logs)
             if archive.is_dir():
                 archive = Path(scratch, "run.tar")
-                with tarfile.open(archive, "w", dereference=True) as tar:
-                    for entry in sorted(Path(logs).iterdir()):
-                        tar.add(entry, f"run/{entry.name}")
-            url = _url("runs", run, suite=suite, batch=batch)
+                try:
+                    with tarfile.open(archive, "w", dereference=True) as tar:
+                        for entry in sorted(Path(logs).iterdir()):
+                            tar.add(entry, f"run/{entry.name}")
+                except OSError:
+                    if batch is not None:  # It gets something to reject instead, lest it pass without the run.
+                        with contextlib.suppress(ClusterError, TimeoutError):
+                            self._call("PUT", url, b"These logs could not be packed.\n", "application/x-tar")
+                    raise
             self._call("PUT", url, archive, "application/x-tar")
 
     def check(self, run, suite):

@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import threading
+import urllib.request
 
 import pytest
 
@@ -54,6 +55,14 @@ def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes,
     with pytest.raises(ClusterError) as refused:
         client.upload("r2", run.folder)
     assert refused.value.problem["rejected"][0]["code"] == "truncated"
+
+    (run.folder / "b.jsonl").symlink_to(tmp_path / "nowhere")
+    with pytest.raises(FileNotFoundError):
+        client.upload("r3", run.folder, batch="unpacked")
+    with pytest.raises(ClusterError):
+        client.upload("night/r4", tmp_path / "cluster" / "cluster.json", batch="unpacked")
+    with urllib.request.urlopen(nodes[0]["url"] + "/v1/batches/unpacked") as batch:
+        assert len(json.load(batch)["rejected"]) == 2
 
     os.kill(nodes[0]["pid"], signal.SIGSTOP)  # Its connections stay open, and nothing comes of them.
     impatient = Client([node["url"] for node in nodes], timeout=60)

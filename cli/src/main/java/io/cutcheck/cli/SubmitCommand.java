@@ -24,7 +24,6 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -226,14 +225,13 @@ final class SubmitCommand implements Callable<Integer> {
       throw new UsageError("cutcheck: --since needs --fail-on-new, which needs --batch and --wait");
     }
     newFailures.requireOtherThan(batch);
-    var names =
-        new ArrayList<>(
-            runs.stream()
-                .filter(run -> !S3Location.isOne(run))
-                .map(run -> InputFiles.run(Path.of(run)).name())
-                .toList());
-    Optional.ofNullable(batch).ifPresent(names::add);
-    for (String name : names) {
+    List<String> names =
+        runs.stream()
+            .filter(run -> !S3Location.isOne(run))
+            .map(run -> InputFiles.run(Path.of(run)).name())
+            .toList();
+    // In a batch, a run with an illegal name is rejected like any other, so that it is missed.
+    for (String name : batch == null ? names : List.of(batch)) {
       if (!NameRule.isValid(name)) {
         throw new UsageError(name + ": on a cluster, a name must match " + NameRule.RULE);
       }

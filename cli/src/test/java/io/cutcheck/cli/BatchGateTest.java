@@ -341,6 +341,59 @@ class BatchGateTest {
   }
 
   @Test
+  void andOfAnUploadWhoseNameIsIllegal() throws Exception {
+    Path suite = suite("illegal", "x");
+    submit(suite, "illegal-1", run("illegal-a"));
+    String rejected = "/v1/batches/illegal-1";
+    List<String> names = List.of("a%20b", "night/b", "night%2Fb", "", "9%25", "x".repeat(129));
+    for (int i = 0; i < names.size(); i++) {
+      Path run = run("illegal-" + i);
+      Files.writeString(run.resolve("b.jsonl"), "{\"init\":{\"n\":" + i + "}}\n{\"end\":0}\n");
+      var tar = new ByteArrayOutputStream();
+      Traces.writeTar(RunSource.of(run), tar);
+
+      api.put("/v1/runs/" + names.get(i) + "?batch=illegal-1", tar.toByteArray()).is(400);
+      assertThat(api.get(rejected).json().path("rejected")).as(names.get(i)).hasSize(1);
+
+      api.put("/v1/runs/illegal-" + i + "?batch=illegal-1", tar.toByteArray()).is(201);
+      assertThat(api.get(rejected).json().path("rejected")).as("mended").isEmpty();
+    }
+    api.get("/v1/runs/illegal-a/%2E%2E/illegal-a?batch=illegal-1").is(400);
+    api.put("/v1/runs/.large?batch=illegal-1", new byte[20_001]).is(400);
+    assertThat(submit(suite, "illegal-1").out()).contains(".large");
+  }
+
+  @Test
+  void alsoIfSubmitIsGivenThatName() throws IOException {
+    Path suite = suite("spaced", "x");
+    submit(suite, "spaced-1", run("spaced-a"));
+    Path run = run("spaced b", "y");
+    assertThat(submit(suite, "spaced-1", run).exit()).isEqualTo(2);
+
+    assertThat(submit(suite, "spaced-1").exit()).isEqualTo(2);
+    assertThat(digest("spaced-1", GATE).exit()).isEqualTo(2);
+
+    Path renamed = Files.move(run, folder.resolve("spaced-b"));
+    assertThat(submit(suite, "spaced-1", renamed, GATE).exit()).as("mended").isZero();
+  }
+
+  @Test
+  void aRejectionIsMendedThoughTheRunsOtherNameIsShortened() throws IOException {
+    Path suite = suite("short", "x");
+    String name = "short-" + "a".repeat(120);
+    Path broken = run("broken/" + name);
+    Files.writeString(broken.resolve("a.jsonl"), "{\"recv\":[\"never-sent\"]}\n");
+    Path sound = run(name);
+    assertThat(submit(suite, "short-1", broken).exit()).isEqualTo(2);
+    assertThat(submit(suite, "short-2", sound).exit()).isZero();
+    assertThat(submit(suite, "short-3", broken).exit()).isEqualTo(2);
+
+    assertThat(submit(suite, "short-3", run(name + "b"), GATE).exit()).as("another").isEqualTo(2);
+    assertThat(submit(suite, "short-3", sound, GATE).exit()).isZero();
+    assertThat(submit(suite, "short-1", run("other/" + name, "y"), GATE).exit()).isZero();
+  }
+
+  @Test
   void aRejectionIsMendedThoughSubmitNowChoosesTheRunsOtherName() throws IOException {
     Path suite = suite("alias", "x");
     Path broken = run("broken/alias-a");

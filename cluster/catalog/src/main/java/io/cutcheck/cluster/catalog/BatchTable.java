@@ -271,7 +271,8 @@ public final class BatchTable {
         .toList();
   }
 
-  private List<String> names(String batch, Predicate<String> wanted) throws Unavailable {
+  /** Those that its rejections and warnings go by. */
+  public List<String> names(String batch, Predicate<String> wanted) throws Unavailable {
     return znodes.children(CatalogPaths.rejected(batch)).stream().filter(wanted).sorted().toList();
   }
 

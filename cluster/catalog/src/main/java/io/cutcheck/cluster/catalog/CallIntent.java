@@ -51,6 +51,11 @@ public record CallIntent(
     return new CallIntent(List.of(mark(STORED, BATCH, batch)), marks(DELETED, run, batch));
   }
 
+  /** For an upload to a batch that names no run. */
+  public static CallIntent misnamed(String batch) {
+    return new CallIntent(List.of(mark(STORED, BATCH, batch)), List.of(deletionOfBatch(batch)));
+  }
+
   /** For an upload that gives a tag another value. */
   public CallIntent replacingTag(String run) {
     return new CallIntent(

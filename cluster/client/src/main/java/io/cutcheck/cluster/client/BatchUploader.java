@@ -3,14 +3,16 @@ package io.cutcheck.cluster.client;
 import static java.net.http.HttpRequest.BodyPublishers.noBody;
 import static java.net.http.HttpRequest.BodyPublishers.ofFile;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -18,8 +20,6 @@ import java.util.Optional;
  * logs, outside this batch, have it. Then it is stored as {@code NAME@BATCH}.
  */
 public record BatchUploader(ClusterClient cluster, UploadOptions options) {
-  private static final int LONGEST_NAME = 128;
-  private static final int HASH_DIGITS = 16;
   private static final String NO_TAR = "These logs could not be packed.\n";
 
   /** What became of an upload, and under which name. */
@@ -66,6 +66,9 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
 
   private NamedResult upload(String run, Optional<Path> file, Logs logs)
       throws IOException, InterruptedException {
+    if (!NameRule.isValid(run)) {
+      return new NamedResult(run, misnamed(run, logs));
+    }
     String name = nameFor(run, file);
     UploadResult result = logs.sendAs(name);
     // Another batch may have taken the name meanwhile.
@@ -73,11 +76,26 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
     return new NamedResult(other, other.equals(name) ? result : logs.sendAs(other));
   }
 
+  /** They are sent though they will be refused, since their batch must hear of them. */
+  private static UploadResult misnamed(String run, Logs logs)
+      throws IOException, InterruptedException {
+    try {
+      logs.sendAs(run);
+    } catch (ClusterException e) {
+      if (e.status() != 400) {
+        throw e;
+      }
+    }
+    String message = "on a cluster, a name must match " + NameRule.RULE;
+    var problem = new Problem(Problem.Code.MALFORMED, message, null, 0);
+    return UploadResult.rejected(run, new RejectedRun(List.of(problem)));
+  }
+
   private String nameFor(String run, Optional<Path> file) throws IOException, InterruptedException {
     if (options.batch() == null) {
       return run;
     }
-    String qualified = qualified(run);
+    String qualified = NameRule.qualified(run, options.batch());
     if (find(qualified).isPresent()) {
       return qualified;
     }
@@ -91,14 +109,6 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
             || file.isPresent()
                 && Sha256.of(file.get()).hash().equals(stored.path("sha256").asText());
     return usable ? run : qualified;
-  }
-
-  private String qualified(String run) {
-    String name = run + "@" + options.batch();
-    return name.length() <= LONGEST_NAME
-        ? name
-        : name.substring(0, LONGEST_NAME - HASH_DIGITS)
-            + Sha256.of(name.getBytes(UTF_8)).hash().substring(0, HASH_DIGITS);
   }
 
   private Optional<JsonNode> find(String run) throws IOException, InterruptedException {

@@ -1,16 +1,29 @@
 package io.cutcheck.cluster.common;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.regex.Pattern;
 
 /** The rule for the names of runs, suites and batches. It makes them safe in any path. */
 public final class NameRule {
   public static final String RULE = "[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}";
+  public static final int LONGEST = 128;
   private static final Pattern NAME = Pattern.compile(RULE);
+  private static final int HASH_DIGITS = 16;
 
   private NameRule() {}
 
   public static boolean isValid(String name) {
     return name != null && NAME.matcher(name).matches();
+  }
+
+  /** {@code RUN@BATCH}, whose end gives way to a hash if it is too long. */
+  public static String qualified(String run, String batch) {
+    String name = run + "@" + batch;
+    return name.length() <= LONGEST
+        ? name
+        : name.substring(0, LONGEST - HASH_DIGITS)
+            + Sha256.of(name.getBytes(UTF_8)).hash().substring(0, HASH_DIGITS);
   }
 
   public static String require(String name) {

@@ -79,6 +79,11 @@ public final class HttpCall implements PeerEndpoint.Request {
     return checked(key, pathValues.get(key));
   }
 
+  /** The same as it was sent. */
+  String uncheckedName(String key) {
+    return pathValues.get(key);
+  }
+
   /** A parameter that, if present, follows the rule for names. */
   public Optional<String> nameParameter(String key) {
     return parameter(key).map(value -> checked(key, value));

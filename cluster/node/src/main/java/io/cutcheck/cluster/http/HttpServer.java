@@ -85,6 +85,7 @@ public final class HttpServer implements AutoCloseable {
   private ServerConnector connector(CoordinationOptions place, long heapBytes) {
     var settings = new HttpConfiguration();
     settings.setSendServerVersion(false);
+    settings.setUriCompliance(Router.PATHS);
     settings.setInputBufferSize(BUFFER_BYTES);
     // Jetty would keep a table of about 100 KB for each connection that has made two requests.
     settings.setHeaderCacheSize(0);

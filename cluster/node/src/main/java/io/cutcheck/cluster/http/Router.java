@@ -1,11 +1,14 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.http.Routes.Route;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.http.UriCompliance.Violation;
 import org.eclipse.jetty.http.pathmap.MappedResource;
 import org.eclipse.jetty.http.pathmap.PathMappings;
 import org.eclipse.jetty.http.pathmap.UriTemplatePathSpec;
@@ -14,7 +17,20 @@ import org.eclipse.jetty.util.URIUtil;
 
 /** Finds a request's route with Jetty's URI templates, or answers 404 or 405. */
 final class Router {
+  /** Jetty leaves it to this class to refuse such paths, since one may be meant for a batch. */
+  static final UriCompliance PATHS =
+      UriCompliance.DEFAULT.with(
+          "ODD_PATHS",
+          Violation.AMBIGUOUS_EMPTY_SEGMENT,
+          Violation.AMBIGUOUS_PATH_ENCODING,
+          Violation.AMBIGUOUS_PATH_PARAMETER,
+          Violation.AMBIGUOUS_PATH_SEGMENT,
+          Violation.AMBIGUOUS_PATH_SEPARATOR,
+          Violation.ILLEGAL_PATH_CHARACTERS,
+          Violation.SUSPICIOUS_PATH_CHARACTERS);
+
   private final PathMappings<Map<String, Route>> byPath = new PathMappings<>();
+  private final Route upload;
 
   Router(Routes routes) {
     var byPattern = new LinkedHashMap<String, Map<String, Route>>();
@@ -23,12 +39,27 @@ final class Router {
     }
     byPattern.forEach(
         (pattern, byMethod) -> byPath.put(new UriTemplatePathSpec(pattern), byMethod));
+    upload = byPattern.getOrDefault(UploadRoutes.PATTERN, Map.of()).get("PUT");
   }
 
   /** Also gives the call the values of the template's variables. */
   Route route(Request request, HttpCall call) {
     String path = request.getHttpURI().getPath();
     List<MappedResource<Map<String, Route>>> matches = byPath.getMatches(path);
+    String violation =
+        request.getHttpURI().getViolations().stream()
+            .filter(it -> !UriCompliance.DEFAULT.allows(it))
+            .map(Violation::getDescription)
+            .findFirst()
+            .orElse(null);
+    if ((matches.isEmpty() || violation != null) && isUploadToBatch(request, call)) {
+      // Its route refuses the name, and tells the batch.
+      call.bind(Map.of("run", path.substring(UploadRoutes.FOLDER.length())));
+      return upload;
+    }
+    if (violation != null) {
+      throw new HttpProblem(400, violation);
+    }
     if (matches.isEmpty()) {
       throw HttpProblem.notFound("such call; /openapi.json lists them");
     }
@@ -44,5 +75,15 @@ final class Router {
     values.replaceAll((_, value) -> URIUtil.decodePath(value.replace(";", "%3B")));
     call.bind(values);
     return route;
+  }
+
+  /** Such as one whose name is empty, or has a slash. */
+  private boolean isUploadToBatch(Request request, HttpCall call) {
+    String path = request.getHttpURI().getPath();
+    return upload != null
+        && request.getMethod().equals("PUT")
+        && path.startsWith(UploadRoutes.FOLDER)
+        && !NameRule.isValid(path.substring(UploadRoutes.FOLDER.length()))
+        && call.parameter("batch").isPresent();
   }
 }

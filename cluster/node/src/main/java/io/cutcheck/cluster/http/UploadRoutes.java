@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.CallIntent;
+import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
@@ -27,6 +28,9 @@ import java.util.concurrent.Semaphore;
 
 /** {@code PUT /v1/runs/{run}}. */
 public final class UploadRoutes {
+  static final String FOLDER = "/v1/runs/";
+  static final String PATTERN = FOLDER + "{run}";
+
   /** Each holds a buffer and a scratch file. */
   private static final int MOST_UPLOADS = 1024;
 
@@ -58,13 +62,16 @@ public final class UploadRoutes {
   }
 
   public void addTo(Routes routes) {
-    routes.put("/v1/runs/{run}", this::upload);
+    routes.put(PATTERN, this::upload);
   }
 
   private void upload(HttpCall call) throws IOException, InterruptedException {
     call.drainUpTo(mostTarBytes);
-    String run = call.name("run");
     String batch = call.nameParameter("batch").orElse(null);
+    if (batch != null && !NameRule.isValid(call.uncheckedName("run"))) {
+      tellBatchOfIllegalName(call, batch);
+    }
+    String run = call.name("run");
     try {
       upload(call, run, batch);
     } catch (HttpProblem why) {
@@ -87,9 +94,7 @@ public final class UploadRoutes {
       throw rejectedUnread(call, run, batch, tooLarge(call.length()));
     }
     var found = StateOnArrival.read(lookup.catalog(), run, likely, call.arrival());
-    if (!uploads.tryAcquire()) {
-      throw new Unavailable("this node has too many uploads open");
-    }
+    takePlace();
     UploadReceipt receipt;
     String reportName;
     try (ReceivedUpload received = receive(call)) {
@@ -137,6 +142,36 @@ public final class UploadRoutes {
       answer.putPOJO("warnings", receipt.warnings());
     }
     call.header("Location", "/v1/runs/" + run).reply(status, answer);
+  }
+
+  private void takePlace() throws Unavailable {
+    if (!uploads.tryAcquire()) {
+      throw new Unavailable("this node has too many uploads open");
+    }
+  }
+
+  /** No later upload can have that name, so the logs are read, to be known when they come again. */
+  private void tellBatchOfIllegalName(HttpCall call, String batch) throws IOException {
+    takePlace();
+    try (ReceivedUpload received = receiveIfPossible(call)) {
+      call.store(
+          CallIntent.misnamed(batch),
+          () -> {
+            router.recordMisnamed(call.uncheckedName("run"), batch, received);
+            return null;
+          });
+    } finally {
+      uploads.release();
+    }
+  }
+
+  private ReceivedUpload receiveIfPossible(HttpCall call) throws IOException {
+    try {
+      return call.length() > mostTarBytes ? null : receive(call);
+    } catch (TooLarge | RejectedRun | HttpProblem _) {
+      call.drainUpTo(0);
+      return null;
+    }
   }
 
   /** The request's body or, with {@code from}, what lies there. */

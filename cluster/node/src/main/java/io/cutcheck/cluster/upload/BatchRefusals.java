@@ -8,6 +8,7 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.Map;
 record BatchRefusals(Catalog catalog) {
   private static final int HASH_DIGITS = 16;
   private static final int MOST_WARNINGS = 3;
+  private static final String UNREAD = "logs+unread";
 
   void rejected(String run, String batch, UploadReceipt receipt) throws Unavailable {
     ObjectNode first = receipt.problems().get(0).deepCopy();
@@ -36,6 +38,20 @@ record BatchRefusals(Catalog catalog) {
     add(batch, otherLogs(received), problem.put("message", message.formatted(run)));
   }
 
+  /**
+   * @param received null if the logs could not be had. Then nothing mends it
+   */
+  void misnamed(String name, String batch, ReceivedUpload received) throws IOException {
+    String message =
+        "the name \"%.150s\" does not match %s; %sdelete the batch"
+            .formatted(
+                name.replaceAll("[^ -~]", "?"),
+                NameRule.RULE,
+                received == null ? "" : "upload this same tar under another name, or ");
+    ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "malformed");
+    add(batch, received == null ? UNREAD : otherLogs(received), problem.put("message", message));
+  }
+
   /** The refusals that this upload mends if it is stored, each with its version. */
   Map<String, Integer> mendedBy(String run, String batch, ReceivedUpload received)
       throws IOException {
@@ -44,9 +60,10 @@ record BatchRefusals(Catalog catalog) {
       List<String> names = List.of(sentAgain(run), otherLogs(received));
       mended.putAll(catalog.batches().rejectionVersions(batch, names));
       mended.putAll(catalog.batches().versionOfOldWarnings(batch, run));
-      String alias = otherName(run, batch);
-      if (NameRule.isValid(alias) && !catalog.batches().has(batch, alias)) {
-        mended.putAll(catalog.batches().rejectionVersions(batch, List.of(alias)));
+      for (String alias : otherNames(run, batch)) {
+        if (NameRule.isValid(alias) && !catalog.batches().has(batch, alias)) {
+          mended.putAll(catalog.batches().rejectionVersions(batch, List.of(alias)));
+        }
       }
     }
     return mended;
@@ -71,9 +88,17 @@ record BatchRefusals(Catalog catalog) {
   }
 
   /** Whether {@code submit} says RUN or RUN@BATCH depends on what other batches have just then. */
-  private static String otherName(String run, String batch) {
+  private List<String> otherNames(String run, String batch) throws Unavailable {
     String suffix = "@" + batch;
-    return run.endsWith(suffix) ? run.substring(0, run.length() - suffix.length()) : run + suffix;
+    if (run.endsWith(suffix)) {
+      return List.of(run.substring(0, run.length() - suffix.length()));
+    }
+    var names = new ArrayList<>(List.of(NameRule.qualified(run, batch)));
+    if (run.length() == NameRule.LONGEST) {
+      // It may have been shortened, and then does not tell from what.
+      names.addAll(catalog.batches().names(batch, it -> NameRule.qualified(it, batch).equals(run)));
+    }
+    return names;
   }
 
   private static String sentAgain(String run) {

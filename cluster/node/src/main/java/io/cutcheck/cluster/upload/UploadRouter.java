@@ -117,6 +117,12 @@ public final class UploadRouter {
     refusals.rejected(run, batch, receipt);
   }
 
+  /** The same for logs that came under an illegal name. They are null if they could not be had. */
+  public void recordMisnamed(String name, String batch, ReceivedUpload received)
+      throws IOException {
+    refusals.misnamed(name, batch, received);
+  }
+
   private UploadReceipt answer(UploadRequest upload, ReceivedUpload received)
       throws IOException, InterruptedException {
     try {
