@@ -41,21 +41,28 @@ def exceed_limits(lab, corpus, machine, run):
         waits = [(f"GET {location}?wait=300 HTTP/1.1", "")] * (WAITING_CALLS + BEYOND)
         heard = _hold_open(lab, machine, waits)
         note("waiting calls", WAITING_CALLS, heard.count(None), [answer for answer in heard if answer is not None])
-        offsets = {node: node.log.stat().st_size for node in lab.machines}
         with ThreadPoolExecutor(8) as pool:
             answers = list(pool.map(ask, range(AD_HOC_QUERIES + BEYOND)))
+        for _ in range(BEYOND):  # The count is exact once a query is refused while none moves.
+            moved = _moved(lab, run)
+            answers.append(ask(len(answers)))
+            if answers[-1][0] != 200 and _moved(lab, run) == moved:
+                break
         refusals = [f"HTTP/1.1 {status} {dict(headers)} {body}" for status, headers, body in answers if status != 200]
-        note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals, _taken_from_the_fullest(lab, machine, offsets))
+        note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals, moved)
     finally:
         retry(lambda: lab.transport.send(machine.url, "DELETE", f"/v1/runs/{run}"))
 
 
-def _taken_from_the_fullest(lab, asked, offsets):
-    """The limit is for one node, which has room for one more whenever another takes one of its jobs. Only their logs tell of that."""
-    nodes = json.loads(retry(lambda: lab.transport.send(asked.url, "GET", "/v1/cluster"))[2])["nodes"]
-    fullest = max(nodes, key=lambda node: node.get("jobs") or 0)["id"]
-    logs = "".join(node.log.read_bytes()[offset:].decode(errors="replace") for node, offset in offsets.items())
-    return sum(int(count or 1) for count in re.findall(rf"took (?:(\d+) waiting jobs from|the one waiting job of) {fullest}$", logs, re.MULTILINE))
+def _moved(lab, run):
+    """The limit is for one node, which has room for one more whenever another takes one of its queries. Only their logs tell of that."""
+    return count_moved("".join(node.log.read_text(errors="replace") for node in lab.machines), run)
+
+
+def count_moved(logs, run):
+    """All of the run's queries start on one node. One that moves twice has left that node once."""
+    thefts = re.findall(r"took .* waiting jobs? (?:from|of) \S+: \[(.*)]$", logs, re.MULTILINE)
+    return len({job for theft in thefts for job in theft.split(", ") if job.startswith(f"{run},+")})
 
 
 def retry(call):

@@ -4,6 +4,7 @@ import unittest
 
 import checker
 import figures
+import overload
 import peaks
 import witness
 from history import History
@@ -424,6 +425,13 @@ class CheckerTest(unittest.TestCase):
 
     def test_a_job_that_has_moved_leaves_room_for_another(self):
         self.assertEqual(broken_by("overload", dict(taken=3, moved=1)), set())
+
+    def test_only_the_runs_own_queries_count_as_moved_and_each_once(self):
+        logs = """INFO took 4 waiting jobs from m0: [r,+a, r,suite, other,+b, r2,+c]
+            INFO took the one waiting job of m1: [r,+a]
+            INFO took the one waiting job of m0: [r,+d]
+            INFO checked r,+e in 5 ms"""
+        self.assertEqual(overload.count_moved(logs, "r"), 2)
 
     def test_a_read_that_began_earlier_may_be_behind(self):
         self.assertEqual(broken_by("again", dict(saying(status="running"), start=0)), set())

@@ -84,6 +84,8 @@ public final class JobStealer {
     }
   }
 
+  private record Move(CheckId job, RunTransaction change) {}
+
   private final Catalog catalog;
   private final Peers peers;
   private final BackgroundTasks tasks;
@@ -167,8 +169,8 @@ public final class JobStealer {
       if (hasRoomFor(job, false) && activities(owner, ids).contains(Activity.IN_LINE)) {
         if (!job.check().equals(before)) {
           loneJob = job.check();
-        } else if (claim(job, job.claim()).commit()) {
-          LOG.info("took the one waiting job of {}", owner.id());
+        } else if (claim(job, job.claim()).change().commit()) {
+          LOG.info("took the one waiting job of {}: {}", owner.id(), ids);
           peers.tell(owner, JobCanceller.REVIEW_PATH);
         }
       }
@@ -208,18 +210,19 @@ public final class JobStealer {
         && !tasks.clock().hasElapsed(IDLE_BEFORE_READING_AGAIN, busyAtNanos)) {
       candidates = candidates.stream().filter(job -> !job.wasJustUploaded()).toList();
     }
-    List<RunTransaction> moves = claimUnstarted(candidates, queue.size() / 2);
+    List<Move> moves = claimUnstarted(candidates, queue.size() / 2);
     if (moves.isEmpty()) {
       moves = claimStalled(candidates, victim);
     }
-    if (!moves.isEmpty() && RunTransaction.commitTogether(moves)) {
-      LOG.info("took {} waiting jobs from {}", moves.size(), victim);
+    if (!moves.isEmpty() && RunTransaction.commitTogether(moves.stream().map(Move::change).toList())) {
+      List<CheckId> ids = moves.stream().map(Move::job).toList();
+      LOG.info("took {} waiting jobs from {}: {}", ids.size(), victim, ids);
       peers.find(victim).ifPresent(node -> peers.tell(node, JobCanceller.REVIEW_PATH));
     }
     return !moves.isEmpty();
   }
 
-  private List<RunTransaction> claimUnstarted(List<Candidate> candidates, int fairShare) {
+  private List<Move> claimUnstarted(List<Candidate> candidates, int fairShare) {
     List<Candidate> waiting = candidates.stream().filter(job -> job.claim().waits()).toList();
     // Somebody waits for an urgent job, so none may queue up again behind another.
     boolean urgent = waiting.stream().anyMatch(job -> job.origin() != JobOrigin.BACKGROUND);
@@ -230,7 +233,7 @@ public final class JobStealer {
   }
 
   /** Only the owner knows which started jobs have no core. One is taken, since it may lose work. */
-  private List<RunTransaction> claimStalled(List<Candidate> candidates, String victim) {
+  private List<Move> claimStalled(List<Candidate> candidates, String victim) {
     Optional<Member> owner = peers.find(victim).filter(node -> peers.trusts(node.id()));
     if (candidates.isEmpty() || owner.isEmpty()) {
       return List.of();
@@ -284,10 +287,9 @@ public final class JobStealer {
     return movable;
   }
 
-  private RunTransaction claim(Candidate job, JobClaim claim) {
-    return catalog
-        .change(job.run())
-        .update(job.check(), job.check().record().with(claim.movedTo(peers.self().id())));
+  private Move claim(Candidate job, JobClaim claim) {
+    CheckRecord moved = job.check().record().with(claim.movedTo(peers.self().id()));
+    return new Move(job.check().id(), catalog.change(job.run()).update(job.check(), moved));
   }
 
   /**
