@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from machine import HTTP_PORT
 from record import now
 
-OPEN_UPLOADS, WAITING_CALLS, AD_HOC_QUERIES, BEYOND = 1024, 2048, 256, 100
+OPEN_UPLOADS, WAITING_CALLS, AD_HOC_QUERIES, BEYOND, LAST_TRIES = 1024, 2048, 256, 100, 20
 
 # No square leaves 3 when divided by 4, but only a search of every cut shows it.
 _SUM = "sum(p.balance for p in procs)"
@@ -43,11 +43,14 @@ def exceed_limits(lab, corpus, machine, run):
         note("waiting calls", WAITING_CALLS, heard.count(None), [answer for answer in heard if answer is not None])
         with ThreadPoolExecutor(8) as pool:
             answers = list(pool.map(ask, range(AD_HOC_QUERIES + BEYOND)))
-        for _ in range(BEYOND):  # The count is exact once a query is refused while none moves.
+        # These take the places that other clients' queries give up. The count is exact once one is refused while none moves.
+        for tries in range(BEYOND):
             moved = _moved(lab, run)
             answers.append(ask(len(answers)))
             if answers[-1][0] != 200 and _moved(lab, run) == moved:
-                break
+                if tries >= LAST_TRIES:
+                    break
+                time.sleep(0.5)
         refusals = [f"HTTP/1.1 {status} {dict(headers)} {body}" for status, headers, body in answers if status != 200]
         note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals, moved)
     finally:

@@ -19,3 +19,9 @@ Both refuse an `expect` that has no query to apply to.
 ## Cost
 
 Such a test now fails with a message.
+
+## Review
+
+`expect=""` and `expect=False` beside a query were dropped, so a `definitely` that held passed. They now reach the program, which refuses them
+(`test_an_expectation_that_is_no_verdict_is_refused`, which failed first). The Java relative has its test, which was run. By reading, an annotation with both a query and a suite
+applies `expect` to the query alone, as its documentation says.

@@ -38,3 +38,8 @@ An open log now has a shutdown hook, which waits up to 2 s for unended events. A
 
 That hook took the log's lock, so a program that called `System.exit` while it held that lock, with an event unended, never exited. It now takes only the file's own
 (`ProcessLogTest.andItsExitDoesNotWaitForALockThatItHoldsOnTheLog`, which hung first).
+
+A log that could not be started left no trace, in either language: for an illegal name, for one that was taken, as by a process that restarts without `resume`, or for lack of a file descriptor. In a thread that exception is swallowed,
+and the run was sealed without the process. Now it leaves a file that no process can be named after, so every version rejects the run. A program that tries `open` and then `resume` takes it back.
+The tests failed first (`ProcessLogTest.aLogThatCouldNotBeStartedHasItsRunRejected`, and its like in `test_logging.py`); the lack of descriptors was tried only in Python.
+A Python `Flag` without a name, such as the empty one, removed its key from a map (`test_a_flag_without_a_name_does_not_remove_its_key`, which failed first).

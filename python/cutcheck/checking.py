@@ -65,7 +65,7 @@ def check(run, *queries, suite=None, expect=None, params=None, only=(), strict=T
 
 
 def _suite_text(queries, expect):
-    expectation = f"expect = {json.dumps(expect)}\n" if expect else ""
+    expectation = f"expect = {json.dumps(expect)}\n" if expect is not None else ""
     return "".join(
         f"[query{number}]\nquery = {json.dumps(query.strip(), ensure_ascii=False)}\n{expectation}"
         for number, query in enumerate(queries, 1)

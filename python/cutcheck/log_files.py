@@ -1,10 +1,12 @@
 """What a log's writer leaves on the disk for those who come after it. The Java library agrees."""
 
 import contextlib
+import os
 import re
 
 _MARK = ".lacks-an-event"
 _STRING_OR_BRACE = re.compile(rb'"(?:[^"\\]|\\.)*"?|[{}]', re.DOTALL)
+_unstarted = set()
 
 
 def mark_incomplete(log):
@@ -16,6 +18,30 @@ def mark_incomplete(log):
         # On a full disk a rename may still work. The caller is about to raise in any case.
         with contextlib.suppress(OSError):
             log.rename(mark)
+
+
+def mark_unstarted(folder, name):
+    """Leaves a file for a log that could not be started. No process can have its name, so cutcheck rejects the run."""
+    mark = _unstarted_mark(folder, name)
+    with contextlib.suppress(OSError):  # The caller is about to raise in any case.
+        folder.mkdir(parents=True, exist_ok=True)
+        try:
+            mark.touch(exist_ok=False)
+        except OSError:
+            mark.symlink_to("nowhere")  # A link takes no file descriptor.
+        _unstarted.add((os.getpid(), mark))
+
+
+def unmark_unstarted(folder, name):
+    """For a log that has been started after all. What another program could not log stays lost."""
+    mark = _unstarted_mark(folder, name)
+    if (os.getpid(), mark) in _unstarted:
+        _unstarted.discard((os.getpid(), mark))
+        mark.unlink(missing_ok=True)
+
+
+def _unstarted_mark(folder, name):
+    return folder / f"{name} could not be started.jsonl"
 
 
 def require_complete(log):

@@ -8,7 +8,7 @@ import threading
 import time
 from pathlib import Path
 
-from .log_files import mark_incomplete, require_complete, whole_lines
+from .log_files import mark_incomplete, mark_unstarted, require_complete, unmark_unstarted, whole_lines
 from .state import LoggedState, scalar, scalar_or_map
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}")
@@ -43,11 +43,13 @@ class ProcessLog:
     """
 
     def __init__(self, folder, name, state=None, *, resume=False, durable=(), clock=None):
-        if not _NAME.fullmatch(name):
+        folder = Path(folder).absolute()
+        if not (isinstance(name, str) and _NAME.fullmatch(name)):
+            mark_unstarted(folder, "a misnamed log")
             raise ValueError(f"{name!r} is no process name: it must match {_NAME.pattern}")
         self.name = name
         self.clock = clock
-        self._path = Path(folder).absolute() / f"{name}.jsonl"
+        self._path = folder / f"{name}.jsonl"
         self._state = LoggedState()
         self._received = set()
         self._events = 0
@@ -55,10 +57,15 @@ class ProcessLog:
         self._ended = False
         self._failure = None
         self._lock = threading.RLock()
-        self._path.parent.mkdir(parents=True, exist_ok=True)
+        folder.mkdir(parents=True, exist_ok=True)
         require_complete(self._path)
-        self._path.touch(exist_ok=resume)
-        self._file = self._path.open("ab", buffering=0)
+        try:
+            self._path.touch(exist_ok=resume)
+            self._file = self._path.open("ab", buffering=0)
+        except OSError:
+            mark_unstarted(folder, name)
+            raise
+        unmark_unstarted(folder, name)
         self._start(state or {}, durable)
 
     @_logs_an_event

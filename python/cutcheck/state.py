@@ -8,7 +8,7 @@ from collections.abc import Mapping
 def scalar(name, value):
     """Returns the value as a plain int, bool or str."""
     if isinstance(value, enum.Enum):
-        return value.name
+        return value.name or str(value)  # Some sets of flags have no name.
     if isinstance(value, bool):
         return value
     if isinstance(value, (str, uuid.UUID)):

@@ -1,6 +1,7 @@
 """The logs are read back by the real cutcheck program."""
 
 import contextlib
+import enum
 import json
 import multiprocessing
 import os
@@ -149,3 +150,47 @@ def test_an_expectation_beside_a_suite_is_refused(tmp_path):
     (tmp_path / "suite.toml").write_text("[q]\nquery = 'possibly any(p.x > 1 for p in procs)'")
     with pytest.raises(ValueError, match="expect"):
         check(run.folder, suite=tmp_path / "suite.toml", expect="held")
+
+
+@pytest.mark.parametrize("expect", ["", False])
+def test_an_expectation_that_is_no_verdict_is_refused(tmp_path, expect):
+    with RunLog(tmp_path / "run") as run:
+        run.process("a").set(x=1)
+    with pytest.raises(CheckFailed, match="expect"):
+        check(run.folder, "definitely any(p.x == 1 for p in procs)", expect=expect)
+
+
+@pytest.mark.parametrize("name", ["node 2", 2, "a"])
+def test_a_log_that_could_not_be_started_has_its_run_rejected(tmp_path, name):
+    with RunLog(tmp_path) as run, ThreadPoolExecutor(1) as pool:
+        run.process("a", leader=False).set(leader=True)
+        assert pool.submit(run.process, name, leader=True).exception()
+    with pytest.raises(CheckFailed, match="could not be started"):
+        check(run.folder, "possibly count(p.leader for p in procs) >= 2", strict=False)
+
+
+def test_nor_is_a_run_sealed_whose_log_found_no_file_descriptor(tmp_path):
+    run = RunLog(tmp_path)
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        with contextlib.suppress(OSError):
+            run.process("a")
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    with pytest.raises(OSError, match="could not be started"):
+        run.close()
+
+
+def test_a_program_may_resume_the_log_that_it_could_not_start(tmp_path):
+    ProcessLog(tmp_path, "a").close()
+    with pytest.raises(FileExistsError):
+        ProcessLog(tmp_path, "a")
+    ProcessLog(tmp_path, "a", resume=True).close()
+    assert os.listdir(tmp_path) == ["a.jsonl"]
+
+
+def test_a_flag_without_a_name_does_not_remove_its_key(tmp_path):
+    with RunLog(tmp_path) as run:
+        run.process("a").set(rights={"key": enum.Flag("Rights", "READ")(0)})
+    check(run.folder, "possibly any(len(p.rights) == 1 for p in procs)", expect="held")

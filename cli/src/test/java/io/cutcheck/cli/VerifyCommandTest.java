@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -305,6 +306,37 @@ class VerifyCommandTest {
     String query = "possibly sum(p.x for p in procs) == 3";
     String report = cutcheck("check", tar, "--query", query, "--json").out();
     assertThat(verify(tar, report, "--strict").out()).contains("1 confirmed in full");
+  }
+
+  @Test
+  void soHasOneInATarWithOddPathsAndSizes() throws IOException {
+    Path tar = scratch.resolve("odd.tar");
+    String event = "{\"set\":{\"x\":1}}\n{\"end\":1}\n";
+    try (OutputStream out = Files.newOutputStream(tar)) {
+      addEntry(out, "/old.jsonl.1", '0', "", event);
+      addEntry(out, "old.jsonl.1", '0', "", "{\"end\":0}\n");
+      addEntry(out, "two\nlines/n1.jsonl", '1', "/old.jsonl.1", event);
+      addEntry(out, "latest", '2', "two\nlines", "two\nlines");
+      addEntry(out, "two\nlines/n2.jsonl/.", '0', "", event);
+      out.write(new byte[1024]);
+    }
+    String query = "possibly sum(p.x for p in procs) == 2";
+    String report = cutcheck("check", tar, "--query", query, "--json").out();
+    assertThat(verify(tar, report, "--strict").out()).contains("1 confirmed in full");
+  }
+
+  /** A link states the size of that content, as some old programs have it, but has none. */
+  private static void addEntry(
+      OutputStream tar, String name, char type, String target, String content) throws IOException {
+    var entry = new TarArchiveEntry(name, (byte) type, true);
+    entry.setLinkName(target);
+    entry.setSize(content.length());
+    byte[] block = new byte[512];
+    entry.writeEntryHeader(block);
+    tar.write(block);
+    if (target.isEmpty()) {
+      tar.write(Arrays.copyOf(content.getBytes(UTF_8), block.length));
+    }
   }
 
   @Test

@@ -39,14 +39,22 @@ public final class ProcessLog implements AutoCloseable {
 
   private ProcessLog(
       Path folder, String name, Map<String, ?> initialState, boolean resume, Set<String> durable) {
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "\"" + name + "\" is no process name: it must match " + NAME);
+    if (name == null || !NAME.matcher(name).matches()) {
+      RuntimeException refusal =
+          new IllegalArgumentException("\"" + name + "\" is no process name: it must match " + NAME);
+      UnstartedMark.leave(folder, "a misnamed log", refusal);
+      throw refusal;
     }
     this.name = name;
     Path path = folder.resolve(name + LogAppender.SUFFIX);
     IncompleteMark.requireNone(path);
-    file = new LogAppender(path, resume);
+    try {
+      file = new LogAppender(path, resume);
+    } catch (RuntimeException | Error e) {
+      UnstartedMark.leave(folder, name, e);
+      throw e;
+    }
+    UnstartedMark.takeBack(folder, name);
     try {
       this.initialState = LogValues.variables(initialState);
       long earlierEvents = LogRecovery.replay(path, state, received);

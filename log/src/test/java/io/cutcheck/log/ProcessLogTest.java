@@ -272,6 +272,26 @@ class ProcessLogTest {
     assertThat(x.valueAt(0, 1)).isNotEqualTo(x.valueAt(1, 1));
   }
 
+  @Test
+  void aLogThatCouldNotBeStartedHasItsRunRejected() {
+    for (String name : List.of("node 2", "a")) {
+      try (RunLog run = RunLog.create(folder.resolve(name))) {
+        run.process("a").set("x", 1);
+        assertThatThrownBy(() -> run.process(name, Map.of("x", 2))).isNotNull();
+      }
+      assertThatThrownBy(() -> Traces.read(RunSource.of(folder.resolve(name))))
+          .hasMessageContaining("could not be started");
+    }
+  }
+
+  @Test
+  void unlessItsProgramThenResumesIt() {
+    ProcessLog.open(folder, "a", Map.of()).close();
+    assertThatThrownBy(() -> ProcessLog.open(folder, "a", Map.of())).isNotNull();
+    ProcessLog.resume(folder, "a", Map.of()).close();
+    assertThat(folder.toFile().list()).containsExactly("a.jsonl");
+  }
+
   private String lines(String process) throws Exception {
     return Files.readString(folder.resolve(process + ".jsonl"));
   }

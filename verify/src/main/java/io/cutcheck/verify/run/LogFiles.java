@@ -20,15 +20,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
+import org.apache.commons.compress.archivers.tar.TarUtils;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 
 /** Reads the lines of a folder or a tar with libraries that the reader of traces does not use. */
 final class LogFiles {
-  private static final Pattern LOG = Pattern.compile("(.*/)?([^/]*)\\.jsonl(|\\.zst|\\.gz)\\z");
+  private static final Pattern LOG = Pattern.compile("(.*/)?([^/]*)\\.jsonl(|\\.zst|\\.gz)\\z", Pattern.DOTALL);
   private static final ObjectMapper JSON =
       new ObjectMapper(
           JsonFactory.builder()
@@ -65,6 +68,28 @@ final class LogFiles {
     }
   }
 
+  /** A link or a device has no content, though some programs state a size for it. */
+  private static final class SizelessLinks extends TarArchiveInputStream {
+    private static final int SIZE_AT = 124;
+    private static final int TYPE_AT = 156;
+
+    SizelessLinks(InputStream tar) {
+      super(tar, "UTF-8");
+    }
+
+    @Override
+    protected byte[] readRecord() throws IOException {
+      byte[] block = super.readRecord();
+      if (block != null
+          && block[TYPE_AT] >= TarConstants.LF_LINK
+          && block[TYPE_AT] <= TarConstants.LF_FIFO
+          && TarUtils.verifyCheckSum(block)) {
+        TarUtils.formatLongOctalBytes(0, block, SIZE_AT, TarConstants.SIZELEN);
+      }
+      return block;
+    }
+  }
+
   private LogFiles() {}
 
   static void read(Path folderOrTar, LogReader reader) throws IOException, MisreadLogs {
@@ -81,19 +106,23 @@ final class LogFiles {
       return;
     }
     // A hard link stands for the latest earlier entry of its target's name, by its place here.
-    Map<List<String>, Integer> places = new HashMap<>();
+    Map<String, Integer> places = new HashMap<>();
     Map<Integer, List<String>> links = new HashMap<>();
     try (TarArchiveInputStream tar = openTar(folderOrTar)) {
       for (int place = 0; tar.getNextEntry() instanceof TarArchiveEntry entry; place++) {
         int content = entry.isLink() ? places.getOrDefault(pathOf(entry.getLinkName()), -1) : place;
-        if (entry.getName().contains(".jsonl") || entry.getName().endsWith("manifest.json")) {
-          places.put(pathOf(entry.getName()), content);
+        String path = pathOf(entry.getName());
+        if (entry.isDirectory()) {
+          continue;
         }
-        if (entry.isFile() && LOG.matcher(entry.getName()).matches()) {
+        if (path.contains(".jsonl") || path.endsWith("manifest.json")) {
+          places.put(path, content);
+        }
+        if (LOG.matcher(path).matches()) {
           if (entry.isLink()) {
-            links.computeIfAbsent(content, _ -> new ArrayList<>()).add(entry.getName());
+            links.computeIfAbsent(content, _ -> new ArrayList<>()).add(path);
           } else {
-            readLog(entry.getName(), tar, reader);
+            readLog(path, tar, reader);
           }
         }
       }
@@ -117,13 +146,15 @@ final class LogFiles {
     }
   }
 
-  private static List<String> pathOf(String name) {
-    return Stream.of(name.split("/")).filter(it -> !it.isEmpty() && !it.equals(".")).toList();
+  private static String pathOf(String name) {
+    return Stream.of(name.split("/"))
+        .filter(it -> !it.isEmpty() && !it.equals("."))
+        .collect(Collectors.joining("/", name.startsWith("/") ? "/" : "", ""));
   }
 
   private static TarArchiveInputStream openTar(Path file) throws IOException {
     InputStream raw = new BufferedInputStream(Files.newInputStream(file));
-    return new TarArchiveInputStream(isZstd(raw) ? new ZstdInputStream(raw) : raw);
+    return new SizelessLinks(isZstd(raw) ? new ZstdInputStream(raw) : raw);
   }
 
   private static boolean isZstd(InputStream file) throws IOException {
