@@ -41,7 +41,8 @@ public final class ProcessLog implements AutoCloseable {
       Path folder, String name, Map<String, ?> initialState, boolean resume, Set<String> durable) {
     if (name == null || !NAME.matcher(name).matches()) {
       RuntimeException refusal =
-          new IllegalArgumentException("\"" + name + "\" is no process name: it must match " + NAME);
+          new IllegalArgumentException(
+              "\"" + name + "\" is no process name: it must match " + NAME);
       UnstartedMark.leave(folder, "a misnamed log", refusal);
       throw refusal;
     }

@@ -31,7 +31,8 @@ import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 
 /** Reads the lines of a folder or a tar with libraries that the reader of traces does not use. */
 final class LogFiles {
-  private static final Pattern LOG = Pattern.compile("(.*/)?([^/]*)\\.jsonl(|\\.zst|\\.gz)\\z", Pattern.DOTALL);
+  private static final Pattern LOG =
+      Pattern.compile("(.*/)?([^/]*)\\.jsonl(|\\.zst|\\.gz)\\z", Pattern.DOTALL);
   private static final ObjectMapper JSON =
       new ObjectMapper(
           JsonFactory.builder()

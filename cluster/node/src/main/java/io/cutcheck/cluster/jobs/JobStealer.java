@@ -214,7 +214,8 @@ public final class JobStealer {
     if (moves.isEmpty()) {
       moves = claimStalled(candidates, victim);
     }
-    if (!moves.isEmpty() && RunTransaction.commitTogether(moves.stream().map(Move::change).toList())) {
+    if (!moves.isEmpty()
+        && RunTransaction.commitTogether(moves.stream().map(Move::change).toList())) {
       List<CheckId> ids = moves.stream().map(Move::job).toList();
       LOG.info("took {} waiting jobs from {}: {}", ids.size(), victim, ids);
       peers.find(victim).ifPresent(node -> peers.tell(node, JobCanceller.REVIEW_PATH));
