@@ -58,6 +58,7 @@ A fourth mended what those had left, and its tests failed first:
 - A later gate passed after an upload under an illegal name. Such logs are now read, and noted by their hash as after a 409, so the same tar under a legal name mends them. That includes a name that is empty, or has a slash
   or a `%`, which never reached the route (`andOfAnUploadWhoseNameIsIllegal`). Logs that can't be read either leave `logs+unread`, which nothing mends. `submit --batch` sends them too (`alsoIfSubmitIsGivenThatName`).
   For this the router, and no longer Jetty, refuses ambiguous paths. An older node notes none of these.
+- So it did after a 422 for a suite whose budget is over the node's `--max-budget`. The route now tells the batch of every refusal, and not of a list of them (`andOfOneWhoseSuiteIsOverTheNodesLimit`).
 - The Python client did not tell a batch of logs that it could not pack (`test_client.py`).
 - A shortened `RUN@BATCH` and its `RUN` did not mend each other (`aRejectionIsMendedThoughTheRunsOtherNameIsShortened`). An upload with a name of 128 characters now lists its batch's rejections, if it has any; that was not timed.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.testkit.Machine;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayInputStream;
@@ -338,6 +339,22 @@ class BatchGateTest {
     assertThat(gate.out()).contains("form-b", "form-c", "form-d", "form-e", "no suite from");
     Object[] mended = {run("form-b"), run("form-c"), run("form-d"), run("form-e"), GATE};
     assertThat(submit(suite, "form-1", mended).exit()).isZero();
+  }
+
+  @Test
+  void andOfOneWhoseSuiteIsOverTheNodesLimit() throws Exception {
+    try (var own = TestCluster.up(folder.resolve("limited"), 1)) {
+      own.api(0).put("/v1/suites/dear", "[q]\nquery = 'possibly true'\nbudget = 3000000000").is(201);
+      own.node(0).kill();
+      try (Machine limited = own.node(0).withFlags("--max-budget", "2000000000")) {
+        limited.start();
+        own.awaitReady(0);
+
+        own.api(0).persist("PUT", "/v1/runs/a?batch=night&suite=dear", new byte[1024]).is(422);
+
+        assertThat(own.api(0).persist("/v1/batches/night").is(200).text()).contains("--max-budget");
+      }
+    }
   }
 
   @Test

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 
 /** {@code PUT /v1/runs/{run}}. */
@@ -33,9 +32,6 @@ public final class UploadRoutes {
 
   /** Each holds a buffer and a scratch file. */
   private static final int MOST_UPLOADS = 1024;
-
-  /** For its form, its suite or its source. The batch must not pass without that run either. */
-  private static final Set<Integer> REFUSALS = Set.of(400, 403, 404);
 
   private final ResourceLookup lookup;
   private final RunStore store;
@@ -75,7 +71,8 @@ public final class UploadRoutes {
     try {
       upload(call, run, batch);
     } catch (HttpProblem why) {
-      if (REFUSALS.contains(why.status())) {
+      // The batch has heard of other logs and of rejected ones. It must not pass without the rest.
+      if (why.status() < 500 && why.status() != 409 && !why.json().has("rejected")) {
         String message = "the upload was refused: " + why.getMessage();
         var problem = new Problem(Problem.Code.MALFORMED, message, null, 0);
         tellBatch(call, run, batch, UploadReceipt.rejected(run, new RejectedRun(List.of(problem))));
