@@ -344,7 +344,9 @@ class BatchGateTest {
   @Test
   void andOfOneWhoseSuiteIsOverTheNodesLimit() throws Exception {
     try (var own = TestCluster.up(folder.resolve("limited"), 1)) {
-      own.api(0).put("/v1/suites/dear", "[q]\nquery = 'possibly true'\nbudget = 3000000000").is(201);
+      own.api(0)
+          .put("/v1/suites/dear", "[q]\nquery = 'possibly true'\nbudget = 3000000000")
+          .is(201);
       own.node(0).kill();
       try (Machine limited = own.node(0).withFlags("--max-budget", "2000000000")) {
         limited.start();
