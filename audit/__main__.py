@@ -18,6 +18,7 @@ import figures
 import lab
 import protocol
 import races
+import recipes
 import record
 import statements
 import unwanted_work
@@ -151,6 +152,11 @@ def race(options):
     return races.run(options)
 
 
+def recover(options):
+    """Carries out the documented recipes for recovery, under load. Needs root."""
+    return recipes.run(options)
+
+
 def alone(options):
     """Tries the promises that need no fault, with the command line and single nodes."""
     return statements.run(options)
@@ -173,6 +179,7 @@ OPTIONS = {
     "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
     "--only": dict(nargs="+", choices=races.KINDS, metavar="KIND", help="only these faults: " + " ".join(races.KINDS)),
     "--skip": dict(nargs="+", choices=races.KINDS, metavar="KIND", default=[]),
+    "--recipes": dict(nargs="+", choices=recipes.KINDS, metavar="KIND", help="only these: " + " ".join(recipes.KINDS)),
     "--rounds": dict(type=int, default=1, help="times through the faults"),
     "--deck": dict(choices=decks.DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
     "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: first, third or all"),
@@ -198,6 +205,7 @@ COMMANDS = {
     census: "--dir --copies listings",
     check: "dirs",
     race: "--seed --only --skip --rounds --pace --patience --dir --cutcheck",
+    recover: "--seed --recipes --pace --patience --dir --cutcheck",
     judge: "--dir",
     alone: "--seed --port --cutcheck",
 }
@@ -208,6 +216,6 @@ for command, names in COMMANDS.items():
     subparser = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
     subparser.set_defaults(command=command)
     for name in names.split():
-        subparser.add_argument(name, **OPTIONS[name], **({"required": command not in (run, race)} if name == "--dir" else {}))
+        subparser.add_argument(name, **OPTIONS[name], **({"required": command not in (run, race, recover)} if name == "--dir" else {}))
 chosen = parser.parse_args()
 sys.exit(0 if chosen.command(chosen) else 1)

@@ -31,6 +31,11 @@ public final class ManifestUpdater implements CatalogListener {
     /** Returns once it is durable in at least one place. */
     void write(RunManifest manifest) throws IOException, InterruptedException;
 
+    /** The same, where no acknowledgement waits for it. */
+    default void update(RunManifest manifest) throws IOException, InterruptedException {
+      write(manifest);
+    }
+
     void write(SharedRecords shared) throws IOException;
 
     /** Returns once it would survive the catalog and any one machine. */
@@ -163,7 +168,9 @@ public final class ManifestUpdater implements CatalogListener {
       if (doubted) {
         catalog.catchUp();
       }
-      write(run);
+      if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest manifest) {
+        destination.update(manifest);
+      }
     } catch (IOException e) {
       if (doubted) {
         inDoubt.add(run);

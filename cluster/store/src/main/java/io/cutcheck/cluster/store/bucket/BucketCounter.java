@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
@@ -19,7 +21,9 @@ import java.util.regex.Pattern;
  * <em>behind</em>: it was restored, or it is a copy and another cluster has the original. It does
  * not count on, so it stays behind until it is told to {@link #catchUp}.
  *
- * <p>Each number has a key of its own, so no late request can set the count back.
+ * <p>Each acknowledgement {@linkplain #awaitRaise waits for a number} that was begun after its
+ * writes, so no copy of either that lacks them has that number. Each number has a key of its own,
+ * so no late request can set the count back.
  */
 final class BucketCounter {
   /** A cluster that runs counts every two seconds. */
@@ -30,8 +34,11 @@ final class BucketCounter {
   /** So many higher numbers may be late puts of the state that was lost. */
   private static final int MOST_LATE = 3;
 
+  /** Writers share a number, and the whole cluster begins at most one for them in this time. */
+  private static final Duration SHARED_FOR = Duration.ofMillis(50);
+
   private static final int KEPT = 50;
-  private static final int DELETED_AT_ONCE = 20;
+  private static final int DELETED_AT_ONCE = 50;
   private static final Pattern NUMBER = Pattern.compile("[0-9]{12}");
 
   /** What the bucket's count has been since when, and whether it was seen to get there. */
@@ -59,11 +66,16 @@ final class BucketCounter {
   private final BucketLayout layout;
   private final Clock clock;
   private final AtomicReference<Sighting> last = new AtomicReference<>();
+  private final SharedRounds raises;
+
+  /** The session in which the catalog was found not to be behind, unless it has been since. */
+  private volatile Long levelInSession;
 
   BucketCounter(Catalog catalog, BucketLayout layout) {
     this.catalog = catalog;
     this.layout = layout;
     clock = layout.tasks().clock();
+    raises = new SharedRounds(layout.tasks(), SHARED_FOR, this::raise);
   }
 
   long done() throws Unavailable {
@@ -97,6 +109,11 @@ final class BucketCounter {
   }
 
   /** Call it before acknowledging what was put, so that no older copy passes for the bucket. */
+  void awaitRaise() throws IOException {
+    raises.await();
+  }
+
+  /** For what nobody waits for. A copy from before the latest number does not pass. */
   void noteWrite() throws Unavailable {
     catalog.bucketCount().update(count -> new Count(count.begun(), count.done(), count.done()));
   }
@@ -111,15 +128,10 @@ final class BucketCounter {
     }
     // A wrong listing must not let a catalog that is behind creep up.
     if (reading.count() >= reading.before().done() || read().count() == reading.count()) {
-      put(reading.folder(), 0);
+      put(reading.folder(), reading.after().begun(), session, false);
       trim(reading);
     }
     return null;
-  }
-
-  /** Counts on without a listing, for a catalog that was not behind a moment ago. */
-  void advanceUnseen() throws IOException {
-    put(folder(), 0);
   }
 
   /** Null unless the catalog is behind. */
@@ -127,7 +139,11 @@ final class BucketCounter {
     long askedAtNanos = clock.nanoTime();
     long session = catalog.session();
     Reading reading = readTwice();
-    return reading.isBehind() ? watch(session, reading.count(), askedAtNanos) : null;
+    if (reading.isBehind()) {
+      return watch(session, reading.count(), askedAtNanos);
+    }
+    levelInSession = session;
+    return null;
   }
 
   /** Waits until it is known that no other cluster counts on, and says if the catalog is behind. */
@@ -146,8 +162,9 @@ final class BucketCounter {
 
   /** Takes the count over, so that any other cluster with this catalog's id is behind. */
   void catchUp() throws IOException {
+    long session = catalog.session();
     Reading reading = readTwice();
-    put(reading.folder(), reading.count());
+    put(reading.folder(), Math.max(reading.count(), reading.after().begun()), session, false);
   }
 
   ForeignCatalog refusal(Watch seen) {
@@ -163,7 +180,42 @@ final class BucketCounter {
                 + " has the later state");
   }
 
+  /** It needs no listing while the catalog is level, since those can be slow. */
+  private void raise() throws IOException, InterruptedException {
+    long session = catalog.session();
+    if (!Objects.equals(levelInSession, session) && look() != null) {
+      noteWrite();
+      return;
+    }
+    String folder = folder();
+    catalog.catchUp();
+    long begun = catalog.bucketCount().read().begun();
+    long readAtNanos = clock.nanoTime();
+    if (hasFallenBehind(folder, begun)) {
+      levelInSession = null;
+      throw new Unavailable("another cluster has used " + layout.bucket().location());
+    }
+    Duration early = SHARED_FOR.minus(clock.since(readAtNanos));
+    if (early.isPositive()) {
+      clock.sleep(early);
+    }
+    long number = put(folder, begun, session, true);
+    if (number > KEPT) {
+      deleteSoon(folder, number - KEPT);
+    }
+  }
+
+  /** Or else its writers could take it past another cluster's count between two listings. */
+  private boolean hasFallenBehind(String folder, long begun) throws IOException {
+    if (layout.bucket().get(key(folder, begun + 1), _ -> true).isEmpty()) {
+      return false;
+    }
+    catalog.catchUp();
+    return catalog.bucketCount().read().begun() <= begun;
+  }
+
   private Watch watch(long session, long count, long askedAtNanos) {
+    levelInSession = null;
     long now = clock.nanoTime();
     Sighting seen =
         last.updateAndGet(
@@ -177,28 +229,44 @@ final class BucketCounter {
         Duration.ofNanos(Math.max(0, askedAtNanos - seen.sinceNanos())));
   }
 
-  private void put(String folder, long atLeast) throws IOException {
-    long number =
-        catalog
-            .bucketCount()
-            .update(c -> new Count(Math.max(c.begun(), atLeast) + 1, c.done(), c.needed()))
-            .begun();
-    layout.bucket().put(key(folder, number), RecordCodec.encode(number));
-    catalog
-        .bucketCount()
-        .update(
-            c ->
-                number > c.begun()
-                    ? c
-                    : new Count(c.begun(), Math.max(c.done(), number), c.needed()));
+  /**
+   * Returns a number above that one, which the bucket has. Whoever comes at the same time shares
+   * it, so nobody loses a race.
+   *
+   * @param session in which the caller has judged the catalog. In another it may have been restored
+   */
+  private long put(String folder, long above, long session, boolean needed) throws IOException {
+    Count begun =
+        update(session, c -> new Count(Math.max(c.begun(), above + 1), c.done(), c.needed()));
+    long number = begun.done() > above ? begun.done() : begun.begun();
+    if (number > begun.done()) {
+      layout.bucket().put(key(folder, number), RecordCodec.encode(number));
+    }
+    update(
+        session,
+        c ->
+            new Count(
+                c.begun(), Math.max(c.done(), number), Math.max(c.needed(), needed ? number : 0)));
+    return number;
   }
 
-  /** A deletion that fails or is slow holds up nothing, and the next turns make up for it. */
+  private Count update(long session, UnaryOperator<Count> change) throws Unavailable {
+    Count count = catalog.bucketCount().update(c -> catalog.session() == session ? change.apply(c) : c);
+    if (catalog.session() != session) {
+      throw new Unavailable("this node has lost its ZooKeeper session");
+    }
+    return count;
+  }
+
+  /** Each writer deletes one number. This is for those that were skipped, or whose deletion failed. */
   private void trim(Reading reading) {
     int surplus = Math.clamp(reading.numbers().size() - KEPT, 0, DELETED_AT_ONCE);
-    for (long old : reading.numbers().subList(0, surplus)) {
-      layout.tasks().once("an old count", () -> layout.bucket().delete(key(reading.folder(), old)));
-    }
+    reading.numbers().subList(0, surplus).forEach(old -> deleteSoon(reading.folder(), old));
+  }
+
+  /** A deletion that fails or is slow holds up nothing. */
+  private void deleteSoon(String folder, long number) {
+    layout.tasks().once("an old count", () -> layout.bucket().delete(key(folder, number)));
   }
 
   /** One listing may be old or incomplete. */

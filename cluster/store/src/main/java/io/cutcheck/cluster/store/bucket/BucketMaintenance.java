@@ -186,10 +186,19 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   public void write(RunManifest manifest) throws IOException {
     ownership.requireLastKnown();
     layout.putManifest(manifest);
-    ownership.requireAfterWriting(); // An acknowledgement waits for this.
-    if (manifest.record().annotations().pinned()) {
-      ownership.leaveCopiesBehind();
-    }
+    ownership.requireAfterWriting();
+    pruneSoon(manifest);
+  }
+
+  @Override
+  public void update(RunManifest manifest) throws IOException {
+    ownership.requireLastKnown();
+    layout.putManifest(manifest);
+    ownership.requireAfterUpdating();
+    pruneSoon(manifest);
+  }
+
+  private void pruneSoon(RunManifest manifest) {
     boolean first =
         manifest.record().batches().size() <= 1
             && manifest.checks().size() <= 1

@@ -195,15 +195,14 @@ final class BucketOwnership {
 
   /** The same, for what is about to be acknowledged. */
   void requireAfterWriting() throws IOException {
-    counter.noteWrite();
+    counter.awaitRaise();
     require();
   }
 
-  /** Puts every copy of the catalog behind at once, and not only with the next turn. */
-  void leaveCopiesBehind() throws IOException {
-    if (!behind) {
-      counter.advanceUnseen();
-    }
+  /** The same, for what nobody waits for. */
+  void requireAfterUpdating() throws IOException {
+    counter.noteWrite();
+    require();
   }
 
   /**

@@ -1,0 +1,297 @@
+"""Carries out the recipes under "Recover" in docs/operations.md as they are written, while clients upload and ask.
+
+Each waits for what the log is said to say, and then does what the table tells the operator. No client is kept away.
+"""
+import contextlib
+import os
+import shutil
+import signal
+import tempfile
+import time
+from pathlib import Path
+
+import clients
+import corpus
+import figures
+import lab
+import record
+from api import Api, Transport
+from faults import stop_at_once
+from history import History
+from record import now
+from recovery_faults import RecoveryFaults
+
+# The first is how the cluster begins, so it can't come later.
+KINDS = """cluster_of_one_among_blank_ones cluster_of_one_among_others disk_may_be_old server_gone_for_good damaged_disk unreadable_disk
+full_disk_of_one full_disks_of_all damaged_disks_mended damaged_disks_moved_away no_sound_copy most_servers_gone other_history
+different_histories replaced_server_returns lastingly_unreadable_disk""".split()
+
+GIVEN_UP_SECONDS = 5 * 60
+
+
+class RecipeLab(lab.Lab):
+    alone = ()
+
+    def command(self, machine):
+        words = super().command(machine)
+        if machine in self.alone:
+            del words[words.index("--keepers") : words.index("--keepers") + 2]
+        return words
+
+
+class Recipes(RecoveryFaults):
+    def carry_out(self, kind):
+        self._read = {machine: machine.log.stat().st_size for machine in self.lab.machines}
+        self._inject(kind, self.rng.choice(self.lab.zookeeper_servers()))
+        self.lab.await_ready()
+        self._await_upload()
+        self.restore("after a recipe")
+
+    def _await(self, what, machine, is_so, patience_seconds=lab.PATIENCE_SECONDS):
+        start = now()
+        while not is_so():
+            if now() > start + patience_seconds:
+                self.lab.record.write(op="stuck", start=start, end=now(), machine=machine.name, answer="no " + what)
+                raise lab.Stuck
+            time.sleep(0.25)
+
+    def _says(self, machine, words):
+        self._await(repr(words), machine, lambda: words.encode() in machine.log.read_bytes()[self._read.get(machine, 0) :])
+
+    def _keeps(self, machine, folder, patience_seconds=lab.PATIENCE_SECONDS):
+        self._await(folder, machine, (machine.data / folder).exists, patience_seconds)
+
+    def _reboot(self, machines, meanwhile=lambda machine: None):
+        """Returns what `meanwhile` has returned for each."""
+        with self._without_power(machines):
+            for machine in machines:
+                for marker in Path("/dev/shm").glob(f"*-{machine.address}%*"):
+                    marker.unlink()
+            return [meanwhile(machine) for machine in machines]
+
+    def _move_keeper_away(self, machine):
+        shutil.move(machine.data / "keeper", tempfile.mkdtemp(dir=machine.disk))
+
+    def _run_rebuild(self):
+        start = now()
+        exits = [self._command("rebuild")]
+        self.lab.await_ready()
+        self._read_back_runs()
+        facts = dict(noticed=True, exits=exits, identical=0, compared=0, set_aside=self._set_aside())
+        self._await("end of set_aside", self.lab.machines[0], lambda: self._set_aside() == 0)
+        self.lab.record.write(op="catalog_loss", start=start, **{**facts, "set_aside": 0}, end=now())
+
+    @staticmethod
+    def _newest_log(machine):
+        return max((machine.data / "keeper").rglob("log.*"), key=lambda path: int(path.suffix[1:], 16))
+
+    def _damage_log(self, machine):
+        """Flips a bit in a record that has others after it. A second call mends that."""
+        with open(self._newest_log(machine), "r+b") as file:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 40)[0] ^ 1]), 40)
+            os.fsync(file)
+
+    def _make_unreadable(self, machine):
+        """No permission stops root, but a read of a process's first page fails with EIO. Returns the way to mend it."""
+        log = self._newest_log(machine)
+        kept = log.rename(machine.disk / "unreadable-log")
+        log.symlink_to("/proc/self/mem")
+        return lambda: kept.replace(log)
+
+    @contextlib.contextmanager
+    def _full(self, machines):
+        def fill():
+            for machine in machines:
+                with open(machine.disk / "filler", "ab") as filler:
+                    step = 1 << 28
+                    while step >= 4096:
+                        try:
+                            os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
+                        except OSError:
+                            step //= 4
+
+        for _ in range(20):
+            fill()
+            time.sleep(0.5)
+        yield fill
+        for machine in machines:
+            (machine.disk / "filler").unlink()
+
+    def cluster_of_one_among_blank_ones(self, _):
+        first = self.lab.machines[0]
+        self._wait()
+        first.stop()
+        self.lab.alone = ()
+        for machine in self.lab.machines:
+            machine.start()
+        self._says(first, "this disk is of a cluster of one")
+        self._wait()
+        first.stop(signal.SIGTERM)
+        self._move_keeper_away(first)
+        first.start()
+        self._run_rebuild()
+
+    def cluster_of_one_among_others(self, machine):
+        machine.stop()
+        machine.replace_disk(with_old_copy=False)
+        machine.block([lab.CLIENTS_ADDRESS], "refusing_calls")  # What it acknowledged would be another cluster's.
+        self.lab.alone = (machine,)
+        machine.start()
+        self.lab.await_ready([machine])
+        self.lab.alone = ()
+        stop_at_once(self.lab.machines)
+        self._heal_network()
+        machine.start()
+        self._says(machine, "this disk is of a cluster of one")
+        for other in self.lab.others(machine):
+            other.start()
+
+    def disk_may_be_old(self, machine):
+        down = self.lab.others(machine)[0]
+        with self._without_power([down]):
+            self._reboot([machine])
+            self._says(machine, "this disk may be old, and there is no word from")
+
+    def server_gone_for_good(self, machine):
+        gone = self.lab.others(machine)[0]
+        with self._without_power([gone]):
+            self._reboot([machine])
+            self._says(machine, "this disk may be old, and there is no word from")
+            gone.replace_disk(with_old_copy=False)
+
+    def damaged_disk(self, machine):
+        self._reboot([machine], self._damage_log)
+        self._says(machine, "the ZooKeeper server's disk is damaged")
+        self._keeps(machine, "keeper.damaged")
+        self.lab.await_ready()
+        shutil.rmtree(machine.data / "keeper.damaged")
+
+    def unreadable_disk(self, machine):
+        (mend,) = self._reboot([machine], self._make_unreadable)
+        self._says(machine, "it can't read its folder")
+        with self._tolerating([machine], "a disk was unreadable"):
+            self._wait(15, 20)
+        mend()
+
+    def lastingly_unreadable_disk(self, machine):
+        self._reboot([machine], self._make_unreadable)
+        self._says(machine, "it can't read its folder")
+        self._keeps(machine, "keeper.unreadable", GIVEN_UP_SECONDS + lab.PATIENCE_SECONDS)
+
+    def full_disk_of_one(self, machine):
+        self._fill_and_restart([machine])
+
+    def full_disks_of_all(self, _):
+        self._fill_and_restart(self.lab.machines)
+
+    def _fill_and_restart(self, machines):
+        with self._full(machines) as fill:
+            stop_at_once(machines)
+            fill()
+            for machine in machines:
+                machine.start()
+            for machine in machines:
+                self._says(machine, "has less than 64 MiB free")
+            self._wait()
+
+    def _damage_two(self, spared):
+        damaged = self.lab.others(spared)
+        self._reboot(self.lab.machines, lambda machine: machine is spared or self._damage_log(machine))
+        self._says(spared, "too many disks are damaged")
+        self._wait()
+        return damaged
+
+    def damaged_disks_mended(self, spared):
+        for machine in self._damage_two(spared):
+            self._damage_log(machine)
+
+    def damaged_disks_moved_away(self, spared):
+        for machine in self._damage_two(spared):
+            self._move_keeper_away(machine)
+        self._run_rebuild()
+
+    def no_sound_copy(self, machine):
+        self._reboot(self.lab.machines, self._damage_log)
+        self._says(machine, "no ZooKeeper server has a sound copy of the catalog")
+        self._reboot(self.lab.machines, self._move_keeper_away)
+        self._run_rebuild()
+
+    def most_servers_gone(self, spared):
+        """They keep their runs, since the loss of two machines' files at once is beyond any promise."""
+        self._reboot(self.lab.others(spared), self._move_keeper_away)
+        self._run_rebuild()
+
+    def _swap_history(self, machines):
+        """These get back their folders from before a rebuild."""
+        for machine in machines:
+            machine.copy_disk()
+        self._reboot(self.lab.machines, self._move_keeper_away)
+        self._run_rebuild()
+        self.restore("before disks of another history came back")
+
+        def swap(machine):
+            if machine in machines:
+                self._move_keeper_away(machine)
+                shutil.copytree(machine.home / "old/keeper", machine.data / "keeper")
+
+        return swap
+
+    def other_history(self, machine):
+        self._reboot([machine], self._swap_history([machine]))
+        self._says(machine, "disk is of another history than the cluster's")
+        self._keeps(machine, "keeper.foreign")
+
+    def different_histories(self, current):
+        old = self.lab.others(current)
+        self._reboot(old, self._swap_history(old))
+        self._says(old[0], "the disks are of different histories")
+        self._reboot(old, self._move_keeper_away)
+        self._run_rebuild()
+
+    def replaced_server_returns(self, gone):
+        command = self.lab.command(gone)
+        gone.plug(False)
+        gone.stop()
+        self.lab.replace(gone)
+        self.restore("after a new machine was ready")
+        gone.plug(True)
+        with open(gone.log, "ab") as log:
+            gone.process = gone.spawn(command, log)
+        self._says(gone, "it is not among")
+        self.lab.await_ready([gone])
+        shutil.rmtree(gone.data / "keeper")
+        self._wait()
+        self.clients.upload_new(gone.url, self.rng, self.operator)
+        self.lab.record.write(op="drain", end=now(), exits=[self._command("drain", gone.name), self._command("drain", "--cancel")])
+        gone.stop(signal.SIGTERM)
+
+
+def run(options):
+    lab.enter_namespaces()
+    folder = options.dir or Path(tempfile.mkdtemp(prefix="recipes-"))
+    print("The record and the nodes' logs go to", folder, flush=True)
+    folder.mkdir(parents=True, exist_ok=not options.dir)
+    corpus.prepare(options.cutcheck, folder / "corpus", options.seed, short=True)
+    runs, log = corpus.Corpus(folder / "corpus"), record.Record(folder / "record.jsonl")
+    kinds = [kind for kind in KINDS if kind in (options.recipes or KINDS)]
+    hosts = RecipeLab(options.cutcheck, folder, log, 3, 3, 0, [])
+    hosts.alone, hosts.strict = hosts.machines[:1] if KINDS[0] in kinds else (), True
+    with hosts:
+        for machine in hosts.others(*hosts.alone) if hosts.alone else ():
+            machine.stop()
+            shutil.rmtree(machine.data, ignore_errors=True)
+        log.write(op="strict", end=now())
+        api = Api(Transport(hosts.credentials), runs, log)
+        load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace, True)
+        with contextlib.suppress(lab.Stuck):
+            hosts.await_ready(hosts.alone)
+            with load:
+                time.sleep(5)
+                operator = Recipes(hosts, load, options.seed)
+                for kind in kinds:
+                    operator.carry_out(kind)
+        clients.close(api, hosts.urls, History(log.entries(), runs.samples), options.patience)
+    kept = figures.report([History(log.entries(), runs.samples)], timed=False)
+    for machine in hosts.machines if kept else ():
+        machine.scrap()
+    return kept
