@@ -145,6 +145,7 @@ class CallsAfterLossTest {
             history.catalog().deleteRun("run");
             history.catalog().notes().awaitDeletions();
             history.restore(before);
+            history.stores().awaitReady();
             var again =
                 StoredKnowledge.NONE.withPin(entry.record(), true, history.cluster().random());
             assertThat(history.catalog().change(run.entry()).put(again).commit()).isTrue();
@@ -629,6 +630,7 @@ class CallsAfterLossTest {
             history.catalog().deleteRun("run");
             history.catalog().notes().awaitDeletions();
             history.restore(before);
+            history.stores().awaitReady();
             RunRecord record = run.entry().record();
             RunAnnotations said = record.annotations();
             rewriteAsOlderVersion(

@@ -93,7 +93,10 @@ class LastMomentsTest {
         cluster -> {
           try (var stores = new SimulatedStores(cluster, Medium.BUCKET, 9, Histories.FORTNIGHT)) {
             var history = new Histories(cluster, stores);
-            history.upload("first");
+            for (SimulatedNode node : cluster.nodes()) {
+              new RunClient(cluster, stores, node.id()).tryUploadOn(node); // Makes its queue.
+            }
+            history.sleep(30);
             long begun = history.catalog().bucketCount().read().begun();
             long start = cluster.clock().nanoTime();
             var clients = new ArrayList<Future<Integer>>();
@@ -106,7 +109,6 @@ class LastMomentsTest {
             }
             double seconds = cluster.clock().since(start).toMillis() / 1000.0;
             long raised = history.catalog().bucketCount().read().begun() - begun;
-            System.out.println("FIGURES " + seconds + " s, " + raised);
             assertThat(raised / seconds).isLessThan(22);
             history.sleep(3);
             assertThat(history.bucket().seenBy(cluster.node("n0")).list("counts/"))

@@ -72,6 +72,7 @@ class OpenDeletionBugsTest {
           history.catalog().deleteRun("run");
           history.catalog().notes().awaitDeletions();
           history.restore(before);
+          history.stores().awaitReady();
           uploadAgainAsOlderVersion(history);
           history.rebuild();
           return run.entry().exists();
