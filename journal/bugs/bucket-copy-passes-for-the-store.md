@@ -15,7 +15,7 @@ the other members, and replaces the mark, so that no node at another bucket ackn
 
 `BucketCounter`: the catalog records which count the bucket had at the latest acknowledgement. A copy with a lower one is refused, even if its node starts first.
 
-A copy that was made within two seconds before the cluster's last write has that count, and passes if all nodes are stopped. That is open: [count-misses-the-last-moments](count-misses-the-last-moments.md).
+The count goes up before each acknowledgement: [count-misses-the-last-moments](count-misses-the-last-moments.md).
 
 ## Test
 

@@ -1,27 +1,28 @@
 # count-misses-the-last-moments
 
-Status: open
-
 ## How it showed
 
-In simulation, with a bucket, and only for what was acknowledged since its count last went up, which is every 2 s.
+In simulation, with a bucket, and only for what was acknowledged since its count last went up, which was every 2 s.
 
-- A copy of the bucket that lacks only such objects passes for it, if all nodes are stopped and pointed there. The sweep reports the runs that it lacks, and the original has them.
-- A catalog that has lost only such records is not known to be behind. It shows their batches without them until the sweep, which now begins with each session, has found them. A suite's edit may stay lost until the rebuild.
+- A copy of the bucket that lacked only such objects passed for it, if all nodes were stopped and pointed there.
+- A catalog that had lost only such records was not known to be behind. It showed their batches without them until the sweep had found them.
 
 ## Cause
 
-[The count](bucket-copy-passes-for-the-store.md) is the same before and after such a write.
+[The count](bucket-copy-passes-for-the-store.md) was the same before and after such a write.
 
 ## Fix
 
-Raising the count before each acknowledgement was tried, and made both tests pass. But of 300 uploads by 60 clients, 3 were refused, against none before, and the count went up by about 180 a second, while only 10 old numbers a second
-are deleted. So it was taken back. What is left to try: writers that share one number, and a trimming that keeps up.
+An acknowledgement waits for a number that was begun after its writes (`BucketCounter.awaitRaise`). A first attempt took a number for each, refused 3 of 300 uploads, and left numbers faster than they were deleted. Now:
+
+- The callers on one node share a round (`SharedRounds`). It reads the count, waits 50 ms, and takes any higher number: another node's, if there is one. So nobody loses a race, and the cluster begins at most 20 a second.
+- Whoever has put a number deletes the one 50 below it.
+- A round needs no listing, but for the first of a session. It looks whether the next number is there already, so that writers can't take a catalog past another cluster's count.
 
 ## Test
 
-`OpenBugsTest`, two cases, expected to fail. For the sweep, `MissingRunsTest.theSweepMissesARunOfTheLastMomentWhichTheBucketsCountDoesNotShow`.
+`LastMomentsTest`. Its first two cases were expected failures before.
 
 ## Cost
 
-A coordinator sweeps in each new session, and reads the manifests of the runs that are set aside once more. Not measured.
+Each round is a get, a put and a deletion, and two writes to the catalog. Verdicts do not wait for it. No format changes.
