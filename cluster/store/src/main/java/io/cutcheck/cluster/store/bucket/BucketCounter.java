@@ -251,14 +251,17 @@ final class BucketCounter {
   }
 
   private Count update(long session, UnaryOperator<Count> change) throws Unavailable {
-    Count count = catalog.bucketCount().update(c -> catalog.session() == session ? change.apply(c) : c);
+    Count count =
+        catalog.bucketCount().update(c -> catalog.session() == session ? change.apply(c) : c);
     if (catalog.session() != session) {
       throw new Unavailable("this node has lost its ZooKeeper session");
     }
     return count;
   }
 
-  /** Each writer deletes one number. This is for those that were skipped, or whose deletion failed. */
+  /**
+   * Each writer deletes one number. This is for those that were skipped, or whose deletion failed.
+   */
   private void trim(Reading reading) {
     int surplus = Math.clamp(reading.numbers().size() - KEPT, 0, DELETED_AT_ONCE);
     reading.numbers().subList(0, surplus).forEach(old -> deleteSoon(reading.folder(), old));
