@@ -1,25 +1,26 @@
-# After a restore, a batch's deletion destroys a run whose pin only absent replicas know of
+# After a restore, a batch's deletion destroyed a run whose pin only absent replicas knew of
 
-Status: open. LOST DATA.
+LOST DATA.
 
 ## How it showed
 
 In simulation, on disks. A run is pinned, or joins a second batch, while one replica is down. The catalog goes back to before that, the two others go down, and the first returns with a fourth node.
-The run's first batch is deleted. After all nodes are back and the catalog is rebuilt, no disk has the run. By reading, it is the same if the replicas that took the pin are of an older version.
+The run's first batch is deleted. After all nodes were back and the catalog was rebuilt, no disk had the run. [An expiry](lost-pin-on-other-replicas-expires.md) could do the same, also to a renewal.
 
 ## Cause
 
-[The deletion asks the replicas](restored-batch-takes-pinned-run.md), but `knowledgeOfMajority` does not wait for those that are down, and takes an older version's silence for a no. The tombstone then outweighs their manifests.
+[The deletion asks the replicas](restored-batch-takes-pinned-run.md), but not those that are down, or that the restored record does not name. The tombstone then outweighed their manifests.
 
 ## Fix
 
-None has been tried. Left to try: refuse the deletion until a majority of all the run's replicas have answered, or are released.
+The tombstone and the note of a run that nobody has named keep the record by which it went (`IndirectDeletion`). They spare a copy with a pin or a batch that this lacks, and an expiry also one with a later renewal.
+`TombstoneTable.contains` is the one place that says so. Such a copy is set aside, its batches get 503, and a rebuild brings it back under a new nonce, so that it stays when its pin is taken off.
+An expiry has no note, so the manifests of the next run of that name carry it. Refusing the deletion would not do: repair swaps replicas, and one that is gone for good would hold the batch up.
 
 ## Test
 
-`OpenDeletionBugsTest.aBatchsDeletionSparesARunThatOnlyAbsentReplicasKnowToBeKept` is expected to fail.
-It takes the steps of a batch's deletion on the store itself. With one of the two replicas up, it passes.
+`DeletionLimitsTest.aBatchsDeletionSparesARunThatOnlyAbsentReplicasKnowToBeKept`, `alsoIfNobodyWasAsked`, `anExpirySparesARunThatOnlyAbsentNodesKnowToBeKept` and `neitherSparesACopyThatIsOnlyStale`.
 
 ## Cost
 
-None yet.
+About 350 bytes more in such a tombstone or note (not measured), up to 32 KiB for a name. Earlier versions ignore the new fields.

@@ -18,4 +18,4 @@ A node that the record does not name puts a later pin back as soon as its clean-
 
 ## Cost
 
-None. Left, by reading: a run that falls due before any node that knows of the pin is up and has scanned its disk.
+None. If the run falls due before any node that knows of the pin is up, [its tombstone spares their copies](batch-deletion-misses-absent-pin.md).

@@ -23,4 +23,4 @@ and `oneSilentReplicaHoldsUpNoBatchsDeletionButTwoDo`.
 ## Cost
 
 On disks, one or two calls to peers for each run. With one of three nodes paused, 149 runs took 4 s in place of 2 s (one try each, on a loaded machine). While two of a run's replicas are members and silent, its batch's deletion gets 503 and is finished later.
-Replicas that are down are not waited for, and earlier versions tell nothing: if all that took the pin are such, it is not seen ([open](batch-deletion-misses-absent-pin.md)).
+Replicas that are down are not waited for, but [the tombstone spares their copies](batch-deletion-misses-absent-pin.md).

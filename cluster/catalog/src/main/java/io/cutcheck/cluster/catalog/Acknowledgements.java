@@ -30,4 +30,8 @@ public record Acknowledgements(
     tags = tags == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(tags));
     batches = batches == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(batches));
   }
+
+  boolean recallsAll() {
+    return tokens.size() < MOST_TOKENS;
+  }
 }

@@ -187,7 +187,7 @@ public final class BatchTable {
   public void rejectAndCopy(String batch, Rejected rejected) throws Unavailable {
     Rejected stored = reject(batch, rejected);
     var copy = SharedRecords.ofRejection(batch, stored, starts(List.of(batch)));
-    store(new Note(Note.Kind.REJECTION, batch, stored.ids(), null, null, copy));
+    store(new Note(Note.Kind.REJECTION, batch, stored.ids(), null, null, copy, null));
   }
 
   private static Rejected further(long clock) {

@@ -152,7 +152,7 @@ public final class Catalog {
       catchUp();
       RunEntry run = runs.read(name);
       deleted = run.exists() ? run : deleted; // An attempt may succeed, and its reply be lost.
-      if (!run.exists() || runs.deleteForClient(run, lostCalls)) {
+      if (!run.exists() || runs.deleteByName(run, lostCalls)) {
         return Optional.ofNullable(deleted);
       }
     }
@@ -206,6 +206,10 @@ public final class Catalog {
 
   List<CatalogListener> listeners() {
     return listeners;
+  }
+
+  RandomGenerator random() {
+    return random;
   }
 
   Znodes znodes() {

@@ -42,7 +42,7 @@ public final class CatalogArchive {
         checks.put(key, ownedBy("", check.record()));
       }
     }
-    List<Long> deleted = catalog.tombstones().nonces(name);
+    TombstoneTable.Tombstone deleted = catalog.tombstones().read(name);
     // The checks that were read must not be those of a later run of the same name.
     RunEntry again = catalog.runs().read(name);
     if (again.exists() && again.record().nonce() != run.record().nonce()) {
@@ -55,10 +55,11 @@ public final class CatalogArchive {
                 again.record(),
                 checks,
                 suites,
-                deleted,
+                deleted.nonces(),
                 entries.size(),
                 catalog.id(),
-                catalog.batches().starts(again.record().batches())))
+                catalog.batches().starts(again.record().batches()),
+                deleted.indirect().stream().filter(IndirectDeletion::expired).toList()))
         : Optional.empty();
   }
 
@@ -168,7 +169,12 @@ public final class CatalogArchive {
       RunEntry run, RunManifest manifest, Set<String> skipped, String owner) throws Unavailable {
     // The manifest may have read another clock than this one, so retention starts anew.
     long clock = catalog.clock().now();
-    RunRecord record = run.exists() ? run.record() : manifest.record().withClock(clock);
+    RunRecord record = 
+ run.exists() ? run.record() : manifest.record();
+    if (!run.exists() || manifest.deletedBefore().contains(record.nonce())) {
+      record = catalog.tombstones().revived(run.name(), record, catalog.random());
+    }
+    record = run.exists() ? record : record.withClock(clock);
     if (run.exists()
         && (lacksRenewal(record, manifest)
             || new RecordMerger(record, manifest.record()).lacksAcknowledgement())) {

@@ -75,8 +75,11 @@ public final class MissingRuns {
     for (RunManifest manifest : stored) {
       RunRecord record = manifest.record();
       List<String> suites = manifest.checks().keySet().stream().filter(NameRule::isValid).toList();
+      // If a tombstone has its nonce and does not hit it, that must not end the entry either.
+      boolean isSpared = catalog.tombstones().read(manifest.run()).spares(record);
+      long nonce = isSpared ? ~record.nonce() : record.nonce();
       var entry =
-          new Entry(record.nonce(), record.trace().hash(), record.batches(), suites, now, false);
+          new Entry(nonce, record.trace().hash(), record.batches(), suites, now, false);
       if (isOfThisCatalog(manifest)
           && lacks(manifest.run(), entry, _ -> true)
           && !catalog.tombstones().contains(manifest)

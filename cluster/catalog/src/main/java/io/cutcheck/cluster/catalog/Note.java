@@ -14,6 +14,7 @@ import java.util.Objects;
  * @param check a query's key
  * @param question its text
  * @param rejection an upload that a batch has refused
+ * @param withBatch null unless a run went with its batch
  */
 public record Note(
     Kind kind,
@@ -21,7 +22,8 @@ public record Note(
     List<Long> ids,
     String check,
     String question,
-    SharedRecords rejection) {
+    SharedRecords rejection,
+    IndirectDeletion withBatch) {
   /** Which call it was. */
   public enum Kind {
     /** Its ids are the run's {@linkplain RunRecord#calls calls}. */
@@ -41,6 +43,6 @@ public record Note(
   }
 
   static Note of(Kind kind, String name, List<Long> ids) {
-    return new Note(kind, name, ids, null, null, null);
+    return new Note(kind, name, ids, null, null, null, null);
   }
 }

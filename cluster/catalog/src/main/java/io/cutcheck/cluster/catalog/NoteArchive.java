@@ -29,12 +29,13 @@ public final class NoteArchive {
   }
 
   /** The step of a transaction that deletes the run for a client. */
-  static ZnodeOp owe(Znodes znodes, RunEntry run, List<Long> lostCalls) throws Unavailable {
+  static ZnodeOp owe(Znodes znodes, RunEntry run, List<Long> lostCalls, IndirectDeletion withBatch) throws Unavailable {
     RunRecord record = run.record();
     String path = CatalogPaths.deleting(run.name() + "," + record.identity());
     List<Long> seen =
         Stream.concat(record.calls().stream(), lostCalls.stream()).distinct().toList();
-    var owed = new Owed(Note.of(Note.Kind.RUN_DELETED, run.name(), seen), record.replicas());
+    var note = new Note(Note.Kind.RUN_DELETED, run.name(), seen, null, null, null, withBatch);
+    var owed = new Owed(note, record.replicas());
     return znodes.read(path).isEmpty() ? znodes.create(path, owed) : znodes.set(path, owed, -1);
   }
 
@@ -67,7 +68,7 @@ public final class NoteArchive {
   public void awaitQuery(RunEntry run, CheckId id, String question) throws Unavailable {
     List<Long> nonce = List.of(run.record().nonce());
     store(
-        new Note(Note.Kind.QUERY, run.name(), nonce, id.key(), question, null),
+        new Note(Note.Kind.QUERY, run.name(), nonce, id.key(), question, null, null),
         run.record().replicas());
   }
 
@@ -87,7 +88,7 @@ public final class NoteArchive {
       throws IOException {
     List<Long> ids = notes.stream().flatMap(note -> note.ids().stream()).toList();
     switch (kind) {
-      case RUN_DELETED -> deleteRun(name, ids);
+      case RUN_DELETED -> deleteRun(name, notes);
       case BATCH_CLEARED -> clearBatch(name, ids);
       case QUERY -> {
         for (Note note : notes) {
@@ -144,12 +145,19 @@ public final class NoteArchive {
     return all.reversed();
   }
 
-  private void deleteRun(String name, List<Long> identities) throws Unavailable {
-    catalog.tombstones().recall(name, identities);
+  /** Whether one of these deletions, made again, would take the record out of the catalog. */
+  public static boolean hits(List<Note> deletions, RunRecord record) {
+    return deletions.stream()
+        .filter(note -> note.ids().contains(record.lastCall()))
+        .anyMatch(note -> note.withBatch() == null || !note.withBatch().spares(record));
+  }
+
+  private void deleteRun(String name, List<Note> notes) throws Unavailable {
+    catalog.tombstones().recall(name, notes);
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
       if (!run.exists()
-          || !identities.contains(run.record().lastCall())
+          || !hits(notes, run.record())
           || catalog.runs().deleteAgain(run)) {
         return;
       }

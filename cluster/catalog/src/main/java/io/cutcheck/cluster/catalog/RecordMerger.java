@@ -37,6 +37,26 @@ record RecordMerger(RunRecord known, RunRecord saved) {
     return !known.identities().contains(saved.identity());
   }
 
+  /** Whether the copy has pinned the same logs, and the record does not know of that. */
+  boolean lacksPin() {
+    return saved.trace().equals(known.trace())
+        && saved.annotations().pinned()
+        && !known.annotations().pinned()
+        && saved.annotations().pinChanges() >= known.annotations().pinChanges();
+  }
+
+  /** Whether the copy would put the run into a batch that the record is not in. */
+  boolean lacksBatch() {
+    return !known.batches().containsAll(merged(0).batches());
+  }
+
+  /** Whether the copy was acknowledged later. Where tokens can't tell, the clocks do. */
+  boolean lacksRenewal() {
+    return isOrdered() && known.acks().recallsAll()
+        ? lacksAcknowledgement()
+        : saved.clock() > known.clock();
+  }
+
   /** Whether it lacks one, and no tag or batch that the call has changed. */
   boolean lacksOnlyAcknowledgement() {
     return isOrdered()
@@ -104,12 +124,12 @@ record RecordMerger(RunRecord known, RunRecord saved) {
     return savedBatches().stream()
         .filter(known::hasJoined)
         .filter(batch -> known.batches().contains(batch) != saved.batches().contains(batch))
-        .filter(batch -> isSetLater(Acknowledgements::batches, batch) || hasLeftSince(batch))
+        .filter(batch -> isSetLater(Acknowledgements::batches, batch) || isSameJoining(batch))
         .toList();
   }
 
-  /** Both know of the same joining, and only the copy of the batch's deletion. */
-  private boolean hasLeftSince(String batch) {
+  /** Whether the record is in the batch by the last joining that the copy knows of. */
+  boolean isSameJoining(String batch) {
     return isOrdered()
         && known.batches().contains(batch)
         && Objects.equals(known.acks().batches().get(batch), saved.acks().batches().get(batch));

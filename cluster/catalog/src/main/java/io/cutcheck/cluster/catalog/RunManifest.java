@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 /**
  * A copy of what the catalog says about one run. It is stored beside the run's files, so that they
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
  * @param catalog the id of the catalog whose clock the record has read; null in older manifests
  * @param batchStarts when each of the run's batches began, which is the order of the nights; older
  *     manifests have none
+ * @param expiredBefore those of the earlier runs that have expired, of which no note tells
  */
 public record RunManifest(
     String run,
@@ -30,15 +32,17 @@ public record RunManifest(
     List<Long> deletedBefore,
     int entries,
     String catalog,
-    SortedMap<String, String> batchStarts) {
+    SortedMap<String, String> batchStarts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<IndirectDeletion> expiredBefore) {
   public RunManifest {
     NameRule.require(run);
     batchStarts = batchStarts == null ? new TreeMap<>() : batchStarts;
+    expiredBefore = expiredBefore == null ? List.of() : List.copyOf(expiredBefore);
   }
 
   /** The manifest of a run that has no checks. */
   public static RunManifest of(String run, RunRecord record) {
-    return new RunManifest(run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null);
+    return new RunManifest(run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null, null);
   }
 
   public RunManifest withReplicas(List<String> nodes) {
@@ -50,7 +54,8 @@ public record RunManifest(
         deletedBefore,
         entries,
         catalog,
-        batchStarts);
+        batchStarts,
+        expiredBefore);
   }
 
   /**
@@ -64,7 +69,7 @@ public record RunManifest(
     open.keySet().retainAll(believedSuites);
     texts.keySet().retainAll(open.keySet());
     open.replaceAll((_, check) -> check.withoutVerdicts());
-    return new RunManifest(run, believed, open, texts, List.of(), entries, null, null);
+    return new RunManifest(run, believed, open, texts, List.of(), entries, null, null, null);
   }
 
   /** The trace, and then the reports. */
@@ -100,15 +105,12 @@ public record RunManifest(
 
   /** Whether it has pinned the same logs, and the record does not know of that. */
   public boolean hasPinThatIsLostIn(RunRecord other) {
-    return record.trace().equals(other.trace())
-        && record.annotations().pinned()
-        && !other.annotations().pinned()
-        && record.annotations().pinChanges() >= other.annotations().pinChanges();
+    return new RecordMerger(other, record).lacksPin();
   }
 
   /** Whether a rebuild would put the run into a batch that the record is not in. */
   public boolean hasBatchThatIsLostIn(RunRecord other) {
-    return !other.batches().containsAll(new RecordMerger(other, record).merged(0).batches());
+    return new RecordMerger(other, record).lacksBatch();
   }
 
   /** What a deletion of the record must name besides, or it would spare this copy. */

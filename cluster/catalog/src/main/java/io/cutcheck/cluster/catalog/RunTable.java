@@ -166,16 +166,27 @@ public final class RunTable {
    * record: from then on there is no such run, and any node may clear away what is left.
    */
   public boolean delete(RunEntry run) throws Unavailable {
-    return delete(run, List.of(tombstoneOf(run)));
+    return delete(run, List.of(tombstones.add(run, null)));
+  }
+
+  /** The same, because its time is up. */
+  public boolean expire(RunEntry run) throws Unavailable {
+    return delete(run, List.of(tombstones.add(run, IndirectDeletion.of(run.record(), true))));
   }
 
   /**
-   * The same, for a client, who is answered after {@link NoteArchive#awaitDeletionsOf}.
+   * The same, for a client who deletes its batch, and is answered after {@link
+   * NoteArchive#awaitDeletionsOf}.
    *
    * @param lostCalls those on this run that only the store knows of
    */
   public boolean deleteForClient(RunEntry run, List<Long> lostCalls) throws Unavailable {
-    return delete(run, List.of(tombstoneOf(run), NoteArchive.owe(znodes, run, lostCalls)));
+    return deleteAndOwe(run, lostCalls, IndirectDeletion.of(run.record(), false));
+  }
+
+  /** The same, for a client who has named the run, so that no pin keeps it. */
+  boolean deleteByName(RunEntry run, List<Long> lostCalls) throws Unavailable {
+    return deleteAndOwe(run, lostCalls, null);
   }
 
   /** The same, for a deletion that was {@linkplain TombstoneTable#recall recalled}. */
@@ -183,8 +194,12 @@ public final class RunTable {
     return delete(run, List.of());
   }
 
-  private ZnodeOp tombstoneOf(RunEntry run) throws Unavailable {
-    return tombstones.add(run.name(), List.of(run.record().nonce()));
+  private boolean deleteAndOwe(RunEntry run, List<Long> lostCalls, IndirectDeletion withBatch)
+      throws Unavailable {
+    return delete(
+        run,
+        List.of(
+            tombstones.add(run, withBatch), NoteArchive.owe(znodes, run, lostCalls, withBatch)));
   }
 
   private boolean delete(RunEntry run, List<ZnodeOp> evidence) throws Unavailable {

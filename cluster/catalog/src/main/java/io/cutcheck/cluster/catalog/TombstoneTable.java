@@ -8,11 +8,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 
 /**
  * Remembers which runs were deleted or have expired. That the catalog does not know a run is no
  * reason to remove its files, since the catalog may have been restored from a backup. A tombstone
- * is one.
+ * is one, and {@link #contains(String, RunRecord)} alone says for which copies.
  */
 public final class TombstoneTable {
   static final int MOST_NONCES = 100;
@@ -23,12 +27,28 @@ public final class TombstoneTable {
 
   private static final int MOST_SEEN_OF_A_RUN = 1000;
   private static final int MOST_SEEN_OF_A_BATCH = 30_000;
+  private static final int MOST_INDIRECT_BYTES = 32 << 10;
 
   /**
    * @param nonces tell the runs of this name apart, the latest first
    * @param clock the {@link ClusterClock} at the latest deletion
+   * @param indirect those of the deletions, made or recalled, that spare some copies
    */
-  record Tombstone(List<Long> nonces, long clock) {}
+  record Tombstone(
+      List<Long> nonces,
+      long clock,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<IndirectDeletion> indirect) {
+    Tombstone {
+      indirect = indirect == null ? List.of() : indirect;
+    }
+
+    /** One has no say once the run has come back from it, and has been deleted again. */
+    boolean spares(RunRecord copy) {
+      return indirect.stream()
+          .filter(one -> one.isOf(copy) && one.spares(copy))
+          .anyMatch(one -> indirect.stream().noneMatch(other -> other.follows(one)));
+    }
+  }
 
   private final Znodes znodes;
   private final ClusterClock clock;
@@ -46,12 +66,39 @@ public final class TombstoneTable {
 
   /** A recalled deletion is of another history, so it spares a run that was acknowledged since. */
   public boolean contains(String run, RunRecord record) throws Unavailable {
-    if (nonces(run).contains(record.nonce())) {
+    Tombstone made = read(run);
+    boolean isSpared = made.spares(record);
+    if (made.nonces().contains(record.nonce()) && !isSpared) {
       return true;
     }
     List<Long> seen = nonces(SEEN + run);
     return seen.contains(record.lastCall())
-        || record.acks() == null && seen.contains(succeeded(record.nonce()));
+        || !isSpared
+            && (seen.contains(withBatch(record.lastCall()))
+                || record.acks() == null && seen.contains(succeeded(record.nonce())));
+  }
+
+  /**
+   * The record under which a copy comes back. If an indirect deletion has spared it, it gets a
+   * nonce and a token that no deletion names, so that it stays when its pin is taken off.
+   */
+  RunRecord revived(String run, RunRecord copy, RandomGenerator random) throws Unavailable {
+    Tombstone made = read(run);
+    if (!made.spares(copy)) {
+      return copy;
+    }
+    RunRecord rest = copy;
+    for (IndirectDeletion deletion : made.indirect()) {
+      rest = deletion.isOf(copy) ? deletion.remainsOf(rest) : rest;
+    }
+    // A record without tokens would forget its old nonce, which the other copies have.
+    rest = rest.acks() == null ? rest.acknowledged(copy.nonce()) : rest;
+    return rest.acknowledged(random.nextLong()).withNonce(random.nextLong());
+  }
+
+  /** Stands for a call that the deletion of a batch had seen. */
+  private static long withBatch(long call) {
+    return SharedRecords.idOf("with batch", Long.toString(call));
   }
 
   /** Stands for all copies without tokens, once a later run is known to have had the name. */
@@ -63,9 +110,20 @@ public final class TombstoneTable {
   public void restore(RunManifest manifest) throws Unavailable {
     var deleted = new ArrayList<>(manifest.deletedBefore());
     if (!deleted.isEmpty()) {
-      List<Long> noted = deleted.stream().filter(nonces(SEEN + manifest.run())::contains).toList();
+      List<Long> seen = nonces(SEEN + manifest.run());
+      List<Long> noted =
+          deleted.stream().filter(it -> seen.contains(it) || seen.contains(withBatch(it))).toList();
       deleted.removeAll(noted);
-      recall(manifest.run(), noted.stream().map(TombstoneTable::succeeded).toList());
+      List<Long> made = nonces(manifest.run());
+      addIndirect(
+          manifest.run(),
+          manifest.expiredBefore().stream()
+              .filter(expiry -> !made.contains(expiry.seen().nonce()))
+              .toList());
+      addAll(
+          SEEN + manifest.run(),
+          noted.stream().map(TombstoneTable::succeeded).toList(),
+          MOST_SEEN_OF_A_RUN);
       addAll(manifest.run(), deleted, MOST_NONCES);
     }
   }
@@ -73,12 +131,48 @@ public final class TombstoneTable {
   /** Whether this catalog has made or recalled the deletion that the note tells of. */
   public boolean knowsOf(Note deletion) throws Unavailable {
     return !Collections.disjoint(nonces(deletion.name()), deletion.ids())
-        || nonces(SEEN + deletion.name()).containsAll(deletion.ids());
+        || nonces(SEEN + deletion.name()).containsAll(callsOf(deletion));
   }
 
-  /** Puts back a deletion that had seen these {@linkplain RunRecord#calls calls}. */
-  void recall(String run, List<Long> identities) throws Unavailable {
-    addAll(SEEN + run, identities, MOST_SEEN_OF_A_RUN);
+  /** Puts back the deletions of which these notes tell. What they spare comes first. */
+  void recall(String run, List<Note> deletions) throws Unavailable {
+    addIndirect(
+        run, deletions.reversed().stream().map(Note::withBatch).filter(Objects::nonNull).toList());
+    addAll(
+        SEEN + run,
+        deletions.stream().flatMap(note -> callsOf(note).stream()).toList(),
+        MOST_SEEN_OF_A_RUN);
+  }
+
+  private static List<Long> callsOf(Note deletion) {
+    return deletion.withBatch() == null
+        ? deletion.ids()
+        : deletion.ids().stream().map(TombstoneTable::withBatch).toList();
+  }
+
+  private void addIndirect(String run, List<IndirectDeletion> more) throws Unavailable {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      if (more.isEmpty()
+          || read(run).indirect().containsAll(more)
+          || znodes.commit(add(run, List.of(), MOST_NONCES, known -> both(known, more)))) {
+        return;
+      }
+    }
+    throw Catalog.contended(run);
+  }
+
+  /** As many as fit, and at least one. */
+  private static List<IndirectDeletion> both(
+      List<IndirectDeletion> first, List<IndirectDeletion> second) {
+    var kept = new ArrayList<IndirectDeletion>();
+    int bytes = 0;
+    for (var deletion : Stream.concat(first.stream(), second.stream()).distinct().toList()) {
+      if (bytes < MOST_INDIRECT_BYTES) {
+        kept.add(deletion);
+        bytes += CatalogJson.toBytes(deletion).length;
+      }
+    }
+    return kept;
   }
 
   /**
@@ -100,16 +194,21 @@ public final class TombstoneTable {
       if (attempt == Catalog.ATTEMPTS) {
         throw Catalog.contended(key);
       }
-      znodes.commit(add(key, kept, most));
+      znodes.commit(add(key, kept, most, known -> known));
     }
   }
 
   /** Those of the deleted runs of this name, the latest first. */
   public List<Long> nonces(String run) throws Unavailable {
-    return znodes
-        .read(CatalogPaths.tombstone(run))
-        .map(znode -> znode.as(Tombstone.class).nonces())
-        .orElse(List.of());
+    return read(run).nonces();
+  }
+
+  Tombstone read(String key) throws Unavailable {
+    return parse(znodes.read(CatalogPaths.tombstone(key)));
+  }
+
+  private static Tombstone parse(Optional<Znode> found) {
+    return found.map(znode -> znode.as(Tombstone.class)).orElse(new Tombstone(List.of(), 0, null));
   }
 
   /** Whether any run of this name was deleted. */
@@ -119,7 +218,7 @@ public final class TombstoneTable {
 
   /** Records that a client deletes the batch. No run can have the name under which that is kept. */
   public void addBatch(String batch) throws Unavailable {
-    for (int attempt = 0; !znodes.commit(add(BATCH + batch, List.of())); attempt++) {
+    for (int attempt = 0; !znodes.commit(add(BATCH + batch, List.of(), MOST_NONCES, known -> known)); attempt++) {
       if (attempt == Catalog.ATTEMPTS) {
         throw Catalog.contended(batch);
       }
@@ -153,19 +252,32 @@ public final class TombstoneTable {
     }
   }
 
-  /** The step of a transaction that records these deletions. */
-  ZnodeOp add(String run, List<Long> nonces) throws Unavailable {
-    return add(run, nonces, MOST_NONCES);
+  /**
+   * The step of a transaction that records the run's deletion.
+   *
+   * @param indirect null if it is to hit every copy
+   */
+  ZnodeOp add(RunEntry run, IndirectDeletion indirect) throws Unavailable {
+    List<Long> same = run.record().identities();
+    return add(
+        run.name(),
+        List.of(run.record().nonce()),
+        MOST_NONCES,
+        known ->
+            both(
+                Stream.ofNullable(indirect).toList(),
+                known.stream().filter(one -> !same.contains(one.seen().nonce())).toList()));
   }
 
-  private ZnodeOp add(String run, List<Long> nonces, int most) throws Unavailable {
+  private ZnodeOp add(
+      String run, List<Long> nonces, int most, UnaryOperator<List<IndirectDeletion>> indirect)
+      throws Unavailable {
     String path = CatalogPaths.tombstone(run);
     Optional<Znode> old = znodes.read(path);
-    Stream<Long> earlier =
-        old.stream().flatMap(znode -> znode.as(Tombstone.class).nonces().stream());
+    Tombstone earlier = parse(old);
     var tombstone =
         new Tombstone(
-            Stream.concat(nonces.stream(), earlier).distinct().limit(most).toList(), clock.now());
+            Stream.concat(nonces.stream(), earlier.nonces().stream()).distinct().limit(most).toList(), clock.now(), indirect.apply(earlier.indirect()));
     return old.isEmpty()
         ? znodes.create(path, tombstone)
         : znodes.set(path, tombstone, old.get().version());

@@ -102,7 +102,7 @@ public final class RetentionPolicy {
     if (store.knowledgeOf(run).mayExceedCatalog() || !isDue(run.record(), catalog.clock().now())) {
       return false;
     }
-    boolean deleted = catalog.runs().delete(run);
+    boolean deleted = catalog.runs().expire(run);
     if (deleted) {
       LOG.info("{} has expired", run.name());
     }

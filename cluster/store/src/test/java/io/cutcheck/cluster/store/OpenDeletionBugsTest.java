@@ -29,37 +29,6 @@ class OpenDeletionBugsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"pin", "batch"})
-  void aBatchsDeletionSparesARunThatOnlyAbsentReplicasKnowToBeKept(String keptBy) {
-    expectedToFail(
-        "batch-deletion-misses-absent-pin",
-        Medium.DISKS,
-        Histories.FORTNIGHT,
-        history -> {
-          RunClient run = history.upload("run");
-          history.sleep(1);
-          long before = history.backUp();
-          history.cluster().node("n2").kill();
-          if ("pin".equals(keptBy)) {
-            run.pin(true);
-          } else {
-            run.uploadAgainTo("other");
-          }
-          history.sleep(10);
-          history.cluster().node("n0").kill();
-          history.cluster().node("n1").kill();
-          history.restore(before);
-          start(history, "n2", "n3"); // The fourth node takes the second copy of the note.
-          history.sleep(30);
-          tryToDeleteWithItsBatch(history, history.cluster().node("n2"));
-          start(history, "n0", "n1");
-          history.sleep(700);
-          history.rebuild();
-          return run.entry().exists();
-        });
-  }
-
-  @ParameterizedTest
   @EnumSource
   void aDeletionSparesARunThatAnOlderVersionHasAcknowledgedInTheSameTick(Medium medium) {
     expectedToFail(
@@ -149,27 +118,6 @@ class OpenDeletionBugsTest {
       history.stores().start(node);
     }
     history.stores().awaitReady();
-  }
-
-  /** The steps that the deletion of its only batch takes for the run. */
-  private static void tryToDeleteWithItsBatch(Histories history, SimulatedNode node)
-      throws Exception {
-    Catalog catalog = node.catalog();
-    catalog.catchUp();
-    RunStore store = history.stores().of(node);
-    RunEntry run = catalog.runs().read("run");
-    StoredKnowledge stored;
-    try {
-      stored = store.prepareDeletion(run);
-    } catch (Unavailable refused) {
-      return;
-    }
-    if (!stored.pinLost()
-        && !stored.batchLost()
-        && catalog.runs().deleteForClient(run, stored.lostCalls())) {
-      catalog.notes().awaitDeletionsOf("run");
-      store.collectGarbage(run);
-    }
   }
 
   /** It renews the record, and keeps no tokens. */

@@ -1,0 +1,223 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.cutcheck.cluster.common.Blob;
+
+/** What a deletion hits and what it spares, if nodes were away or are of an older version. */
+@Isolated
+class DeletionLimitsTest {
+  private static final Duration SHORT = Duration.ofSeconds(200);
+
+  @ParameterizedTest
+  @CsvSource({"pin,false", "pin,true", "batch,false", "batch,true"})
+  void aBatchsDeletionSparesARunThatOnlyAbsentReplicasKnowToBeKept(String keptBy, boolean lost) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          history.sleep(1);
+          long before = history.backUp();
+          history.cluster().node("n2").kill();
+          if ("pin".equals(keptBy)) {
+            run.pin(true);
+          } else {
+            run.uploadAgainTo("other");
+          }
+          history.sleep(10);
+          history.cluster().node("n0").kill();
+          history.cluster().node("n1").kill();
+          history.restore(before);
+          start(history, "n2", "n3"); // The fourth node takes the second copy of the note.
+          history.sleep(30);
+          tryToDeleteWithItsBatch(history, history.cluster().node("n2"));
+          start(history, "n0", "n1");
+          history.sleep(700);
+          if ("batch".equals(keptBy)) {
+            assertThatThrownBy(() -> history.catalog().missing().requireWholeBatch("other"))
+                .hasMessageContaining("rebuild");
+          }
+          if (lost) {
+            history.loseCatalog();
+          }
+          history.rebuild();
+
+          assertThat(run.entry().exists()).isTrue();
+          assertThat(run.entry().record().annotations().pinned()).isEqualTo("pin".equals(keptBy));
+          assertThat(run.entry().record().batches())
+              .containsExactly("pin".equals(keptBy) ? "night" : "other");
+          run.pin(false);
+          assertItStaysUntilItIsDeleted(history, run);
+        });
+  }
+
+  /** A node puts a lost token back by itself, so the deletion has seen that, and not the pin. */
+  @ParameterizedTest
+  @EnumSource
+  void alsoIfNobodyWasAsked(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          run.pin(true);
+          history.restore(before);
+          history.sleep(700);
+          assertThat(history.catalog().runs().deleteForClient(run.entry(), List.of())).isTrue();
+          history.catalog().notes().awaitDeletions();
+          history.sleep(700);
+          history.rebuild();
+
+          run.assertAsAcknowledged();
+          run.pin(false);
+          assertItStaysUntilItIsDeleted(history, run);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pin", "renewal", "name is used again"})
+  void anExpirySparesARunThatOnlyAbsentNodesKnowToBeKept(String how) {
+    Histories.play(
+        Medium.DISKS,
+        SHORT,
+        history -> {
+          RunClient run = history.upload("run");
+          run.publish();
+          Blob logs = run.entry().record().trace();
+          start(history, "n3", "n4", "n5");
+          long before = history.backUp();
+          history.catalog().draining().update(_ -> Set.of("n0", "n1", "n2"));
+          history.sleep(100);
+          if ("renewal".equals(how)) {
+            run.uploadAgain();
+          } else {
+            run.pin(true);
+          }
+          history.sleep(1);
+          for (String node : List.of("n3", "n4", "n5")) {
+            history.cluster().node(node).kill();
+          }
+          history.restore(before);
+          // The first three have given their copies up, and any replica may expire a run.
+          assertThat(history.catalog().runs().expire(run.entry())).isTrue();
+          if (how.startsWith("name")) {
+            var later = new RunClient(history.cluster(), history.stores(), "run");
+            for (later.upload(); !later.entry().record().trace().equals(logs); later.upload()) {
+              later.delete();
+            }
+          }
+          start(history, "n3", "n4", "n5");
+          history.sleep(100);
+          if (how.startsWith("name")) {
+            history.loseCatalog();
+          }
+          history.rebuild();
+
+          RunRecord record = run.entry().record();
+          assertThat(record.annotations().pinned()).isEqualTo(!"renewal".equals(how));
+          assertThat(history.stores().of(history.cluster().node("n0")).bytes(run.entry(), logs))
+              .isNotEmpty();
+          assertThat(history.catalog().checks().of("run").getFirst().record().statuses())
+              .isEqualTo("n");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void neitherSparesACopyThatIsOnlyStale(boolean expires) {
+    Histories.play(
+        Medium.DISKS,
+        expires ? SHORT : Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          run.publish();
+          run.pin(true);
+          run.uploadAgainTo("other");
+          history.sleep(1);
+          history.cluster().node("n2").kill();
+          run.pin(false);
+          run.leave("other");
+          for (int i = 0; i < 70; i++) {
+            run.uploadAgain();
+          }
+          if (!expires) {
+            tryToDeleteWithItsBatch(history, history.cluster().node("n0"));
+          }
+          while (run.entry().exists()) {
+            history.sleep(10);
+          }
+          start(history, "n2");
+          history.catalog().missing().requireAllRuns();
+          history.sleep(30);
+
+          assertThat(history.stores().diskOf(history.cluster().node("n2")).setAside().runs())
+              .isEmpty();
+          history.rebuild();
+          assertThat(run.entry().exists()).isFalse();
+        });
+  }
+
+  private static void assertItStaysUntilItIsDeleted(Histories history, RunClient run)
+      throws Exception {
+    for (boolean deleted : List.of(false, true)) {
+      if (deleted) {
+        run.delete();
+      }
+      history.sleep(700);
+      history.loseCatalog();
+      history.rebuild();
+      assertThat(run.entry().exists()).isEqualTo(!deleted);
+      if (!deleted) {
+        RunRecord record = run.entry().record();
+        RunStore store = history.stores().of(history.cluster().node("n0"));
+        assertThat(store.bytes(run.entry(), record.trace())).isNotEmpty();
+      }
+    }
+  }
+
+  private static void start(Histories history, String... nodes) throws Exception {
+    for (String node : nodes) {
+      history.stores().start(node);
+    }
+    history.stores().awaitReady();
+  }
+
+  /** The steps that the deletion of its only batch takes for the run. */
+  private static void tryToDeleteWithItsBatch(Histories history, SimulatedNode node)
+      throws Exception {
+    Catalog catalog = node.catalog();
+    catalog.catchUp();
+    RunStore store = history.stores().of(node);
+    RunEntry run = catalog.runs().read("run");
+    StoredKnowledge stored;
+    try {
+      stored = store.prepareDeletion(run);
+    } catch (Unavailable refused) {
+      return;
+    }
+    if (!stored.pinLost()
+        && !stored.batchLost()
+        && catalog.runs().deleteForClient(run, stored.lostCalls())) {
+      catalog.notes().awaitDeletionsOf("run");
+      store.collectGarbage(run);
+    }
+  }
+}
