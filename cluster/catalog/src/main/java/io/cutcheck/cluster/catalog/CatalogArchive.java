@@ -169,8 +169,7 @@ public final class CatalogArchive {
       RunEntry run, RunManifest manifest, Set<String> skipped, String owner) throws Unavailable {
     // The manifest may have read another clock than this one, so retention starts anew.
     long clock = catalog.clock().now();
-    RunRecord record = 
- run.exists() ? run.record() : manifest.record();
+    RunRecord record = run.exists() ? run.record() : manifest.record();
     if (!run.exists() || manifest.deletedBefore().contains(record.nonce())) {
       record = catalog.tombstones().revived(run.name(), record, catalog.random());
     }

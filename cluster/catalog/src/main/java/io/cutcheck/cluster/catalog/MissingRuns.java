@@ -78,8 +78,7 @@ public final class MissingRuns {
       // If a tombstone has its nonce and does not hit it, that must not end the entry either.
       boolean isSpared = catalog.tombstones().read(manifest.run()).spares(record);
       long nonce = isSpared ? ~record.nonce() : record.nonce();
-      var entry =
-          new Entry(nonce, record.trace().hash(), record.batches(), suites, now, false);
+      var entry = new Entry(nonce, record.trace().hash(), record.batches(), suites, now, false);
       if (isOfThisCatalog(manifest)
           && lacks(manifest.run(), entry, _ -> true)
           && !catalog.tombstones().contains(manifest)

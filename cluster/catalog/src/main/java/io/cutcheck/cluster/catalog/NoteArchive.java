@@ -29,7 +29,8 @@ public final class NoteArchive {
   }
 
   /** The step of a transaction that deletes the run for a client. */
-  static ZnodeOp owe(Znodes znodes, RunEntry run, List<Long> lostCalls, IndirectDeletion withBatch) throws Unavailable {
+  static ZnodeOp owe(Znodes znodes, RunEntry run, List<Long> lostCalls, IndirectDeletion withBatch)
+      throws Unavailable {
     RunRecord record = run.record();
     String path = CatalogPaths.deleting(run.name() + "," + record.identity());
     List<Long> seen =
@@ -156,9 +157,7 @@ public final class NoteArchive {
     catalog.tombstones().recall(name, notes);
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
-      if (!run.exists()
-          || !hits(notes, run.record())
-          || catalog.runs().deleteAgain(run)) {
+      if (!run.exists() || !hits(notes, run.record()) || catalog.runs().deleteAgain(run)) {
         return;
       }
     }

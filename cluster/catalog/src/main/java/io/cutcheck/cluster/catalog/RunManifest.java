@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.NameRule;
 import java.util.List;
@@ -8,7 +9,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import com.fasterxml.jackson.annotation.JsonInclude;
 
 /**
  * A copy of what the catalog says about one run. It is stored beside the run's files, so that they
@@ -42,7 +42,8 @@ public record RunManifest(
 
   /** The manifest of a run that has no checks. */
   public static RunManifest of(String run, RunRecord record) {
-    return new RunManifest(run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null, null);
+    return new RunManifest(
+        run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null, null);
   }
 
   public RunManifest withReplicas(List<String> nodes) {

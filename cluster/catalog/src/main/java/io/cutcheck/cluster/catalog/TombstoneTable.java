@@ -1,17 +1,17 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
-import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Remembers which runs were deleted or have expired. That the catalog does not know a run is no
@@ -218,7 +218,9 @@ public final class TombstoneTable {
 
   /** Records that a client deletes the batch. No run can have the name under which that is kept. */
   public void addBatch(String batch) throws Unavailable {
-    for (int attempt = 0; !znodes.commit(add(BATCH + batch, List.of(), MOST_NONCES, known -> known)); attempt++) {
+    for (int attempt = 0;
+        !znodes.commit(add(BATCH + batch, List.of(), MOST_NONCES, known -> known));
+        attempt++) {
       if (attempt == Catalog.ATTEMPTS) {
         throw Catalog.contended(batch);
       }
@@ -277,7 +279,12 @@ public final class TombstoneTable {
     Tombstone earlier = parse(old);
     var tombstone =
         new Tombstone(
-            Stream.concat(nonces.stream(), earlier.nonces().stream()).distinct().limit(most).toList(), clock.now(), indirect.apply(earlier.indirect()));
+            Stream.concat(nonces.stream(), earlier.nonces().stream())
+                .distinct()
+                .limit(most)
+                .toList(),
+            clock.now(),
+            indirect.apply(earlier.indirect()));
     return old.isEmpty()
         ? znodes.create(path, tombstone)
         : znodes.set(path, tombstone, old.get().version());
