@@ -1,13 +1,25 @@
-# A large sum fills a small heap
-
-Status: open. PROMISE. No verdict is wrong. No fix has been tried.
+# A large sum filled a small heap
 
 ## How it showed
-`possibly sum(p.m[k] * p.x for p in procs for k in p.m) == 77`, on 120,000 events that each change `x` and one key, is `failed` with a heap of 500 MB. With 1 GiB it is `incomplete`.
+
+`possibly sum(p.m[k] * p.x for p in procs for k in p.m) == 77`, on 120,000 events that each change `x` and one key, was `failed` with a heap of 500 MB. With 1 GiB it was `incomplete`.
 
 ## Cause
-Writing out has one limit on memory for every heap, so that verdicts do not depend on the machine. `Accumulator` also charges an interval 16 bytes, where `LocalIntervals` takes 28, in arrays that grow in leaps.
-A truer charge would make some queries `incomplete` that are decided today.
+
+`Accumulator` charges an interval 16 bytes, where `LocalIntervals` takes 28, in arrays that grow in leaps. It kept every interval until the aggregate was complete.
+
+## Fix
+
+Once a process has twice as many intervals as states, they are merged into some that do not overlap. The charges are as they were, so no verdict changes.
+Groups of messages are [dropped sooner](group-limit-loses-verdicts.md) too.
+
+The limits stay the same for every heap. So a heap that is smaller than they are can still run out, and that must be `failed`, which is not final:
+an `incomplete` that depended on the machine would be a verdict that another machine contradicts.
 
 ## Test
-`open-bugs/large-sum-fills-a-small-heap/reproduce`, expected to fail.
+
+`LargeQueriesTest.aSumThatIsTooLargeToWriteOutDoesNotFillTheHeapFirst`, in 400 MB, and `LocalIntervalsTest`. Ten more sums, counts, extremes and peaks over that run ended in 500 MB, none as `failed`.
+
+## Cost
+
+Such an aggregate sorts up to twice as many intervals. Not timed.

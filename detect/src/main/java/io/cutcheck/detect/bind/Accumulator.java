@@ -8,6 +8,7 @@ import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Relation;
+import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class Accumulator {
   private static final int WORDS_PER_OTHER = 40;
 
   private final Fold fold;
+  private final Events events;
   private final FormulaFactory formulas;
   private final TermFactory terms;
   private final Int2ObjectSortedMap<LocalIntervals> byProcess = new Int2ObjectAVLTreeMap<>();
@@ -43,6 +45,7 @@ final class Accumulator {
   /** The fold is {@code any}, {@code sum}, {@code min} or {@code max}. */
   Accumulator(Fold fold, ExpressionTranslator translator) {
     this.fold = fold;
+    this.events = translator.trace.events();
     this.formulas = translator.formulas;
     this.flights = translator.flights;
     this.terms = formulas.terms();
@@ -167,6 +170,11 @@ final class Accumulator {
     formulas.memory().keep(WORDS_PER_INTERVAL);
     intervals++;
     last.add(start, end, value);
+    // An interval takes far more heap than it is charged, so their number must go by the run's size.
+    if (last.size() > 2L * (events.countOf(process) + 1)) {
+      last = last.merged(fold);
+      byProcess.put(process, last);
+    }
   }
 
   /** Whether any member takes part. Call this or {@link #term}, once. */

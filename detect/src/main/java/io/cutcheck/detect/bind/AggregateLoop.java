@@ -61,9 +61,13 @@ abstract class AggregateLoop {
           default -> new EventLoop(translator, aggregate);
         };
     translator.scope.leave();
+    boolean isOutermost = translator.scope.isEmpty();
     return () -> {
       Accumulator result = new Accumulator(loop.fold, translator);
       loop.addMembers(result);
+      if (isOutermost) {
+        translator.groupings.dropAllButTheLatest();
+      }
       return result;
     };
   }

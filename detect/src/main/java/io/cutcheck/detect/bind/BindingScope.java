@@ -130,6 +130,10 @@ final class BindingScope {
     slots.removeLast();
   }
 
+  boolean isEmpty() {
+    return slots.isEmpty();
+  }
+
   Slot find(String name) {
     return slots.reversed().stream().filter(s -> s.name.equals(name)).findFirst().orElseThrow();
   }

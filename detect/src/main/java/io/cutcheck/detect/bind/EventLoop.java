@@ -66,8 +66,7 @@ final class EventLoop extends AggregateLoop {
     }
     Accumulator into = accumulatorFor(outcome);
     if (stage == Expr.MessageStage.IN_FLIGHT) {
-      into.addInFlight(
-          new InFlightSums.WeightedGroup(messages.groups(), group, amountOf(outcome, into)));
+      into.addInFlight(new InFlightSums.WeightedGroup(messages, group, amountOf(outcome, into)));
       return;
     }
     Messages all = translator.trace.messages();

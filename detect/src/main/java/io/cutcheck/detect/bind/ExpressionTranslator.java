@@ -2,7 +2,6 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
-import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
@@ -38,15 +37,14 @@ final class ExpressionTranslator {
   final BindingScope scope;
   final RunSchema schema;
   final ReadTranslator reads;
-
-  /** For the groups of messages, which are dropped once the query is written out. */
-  final MemoryLimit groupings = new MemoryLimit();
+  final Groupings groupings;
 
   private final Map<Object, Supplier<Term>> totals = new HashMap<>();
   private int partsMade;
 
   ExpressionTranslator(RunValues values, Trace trace, FormulaFactory formulas) {
     this.flights = new InFlightSums(formulas.memory());
+    this.groupings = new Groupings(formulas.meter(), trace.messages().count());
     this.trace = trace;
     this.formulas = formulas;
     this.terms = formulas.terms();

@@ -10,7 +10,7 @@ import java.util.Map;
 
 /** Makes the terms for one query's messages in flight. */
 final class InFlightSums {
-  record WeightedGroup(Grouping grouping, int group, long weight) {}
+  record WeightedGroup(MessageMembers members, int group, long weight) {}
 
   private static final int MESSAGES_PER_SHARED_GROUP = 32;
   private static final int WORTH_A_SCAN = 8;
@@ -24,19 +24,19 @@ final class InFlightSums {
     this.memory = memory;
   }
 
-  /** There is at least one group, all are of one grouping, and no weight is 0. */
+  /** There is at least one group, all are of one aggregate, and no weight is 0. */
   Term of(List<WeightedGroup> groups) {
-    int size = groups.stream().mapToInt(it -> it.grouping.size(it.group)).sum();
+    Grouping grouping = groups.getFirst().members.groups();
+    int size = groups.stream().mapToInt(it -> grouping.size(it.group)).sum();
     return size / groups.size() < MESSAGES_PER_SHARED_GROUP
-        ? build(groups, size)
-        : known.computeIfAbsent(groups, _ -> build(groups, size));
+        ? build(grouping, groups, size)
+        : known.computeIfAbsent(groups, _ -> build(grouping, groups, size));
   }
 
-  private Term build(List<WeightedGroup> groups, int size) {
+  private Term build(Grouping grouping, List<WeightedGroup> groups, int size) {
     memory.keep(12 + size * 3L / 2);
     int[] messages = new int[size];
     long[] weights = new long[size];
-    Grouping grouping = groups.getFirst().grouping;
     if (size > grouping.size() / WORTH_A_SCAN) {
       // In ascending order, the messages' events are later read from neighbouring memory.
       long[] weightOfGroup = new long[grouping.groups()];

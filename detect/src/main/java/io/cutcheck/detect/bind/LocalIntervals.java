@@ -37,6 +37,30 @@ final class LocalIntervals {
     values.add(value);
   }
 
+  int size() {
+    return ends.size();
+  }
+
+  /**
+   * Intervals that do not overlap, and so are no more than the states, with the same fold. But for
+   * a sum, they also cover the same states.
+   */
+  LocalIntervals merged(Fold fold) {
+    StepFunction folded = fold(fold);
+    StepFunction covered = fold == Fold.MIN || fold == Fold.MAX ? fold(Fold.ANY) : folded;
+    LocalIntervals merged = new LocalIntervals(process);
+    for (int state = 0, step = 0, cover = 0; state != FOREVER; ) {
+      step = folded.stepAt(state, step);
+      cover = covered.stepAt(state, cover);
+      int end = Math.min(folded.end(step), covered.end(cover));
+      if (covered.value(cover) != 0) {
+        merged.add(state, end, folded.value(step));
+      }
+      state = end;
+    }
+    return merged;
+  }
+
   /** At each state, the fold of the intervals that contain it, or 0 if none does. */
   StepFunction fold(Fold fold) {
     long[] sorted = boundaries.elements();

@@ -25,6 +25,8 @@ final class MessageMembers {
   /** {@code attribute == value}, where the value does not depend on the message. */
   private record Demand(MessageAttribute attribute, Supplier<Term> value, boolean literal) {}
 
+  private record Literal(MessageAttribute attribute, long value) {}
+
   private final ExpressionTranslator translator;
   private final BindingScope.Slot slot;
   private final List<Demand> demands = new ArrayList<>();
@@ -32,10 +34,10 @@ final class MessageMembers {
   /** Every message that matters also meets one of these, if there are any. */
   private List<Demand> choices = List.of();
 
-  private Grouping groups;
+  private Supplier<Grouping> groups;
 
   /** The groups by a hash of some attributes. The aggregate itself tests each group found. */
-  private final Map<List<MessageAttribute>, Grouping> indexes = new HashMap<>();
+  private final Map<List<MessageAttribute>, Supplier<Grouping>> indexes = new HashMap<>();
 
   MessageMembers(
       ExpressionTranslator translator, Expr.Aggregate aggregate, BindingScope.Slot slot) {
@@ -76,28 +78,39 @@ final class MessageMembers {
     }
   }
 
+  /** They may be dropped and made again, with the same numbers. */
   Grouping groups() {
     if (groups == null) {
-      int[] messages = numbers(translator.trace.messages().count());
       List<MessageAttribute> read =
           new ArrayList<>(
               slot.isReadWhole() ? List.of(MessageAttribute.IDENTITY) : slot.attributesRead);
-      if (((Expr.Domain.MessageSet) slot.domain).stage() == Expr.MessageStage.RECEIVED) {
-        messages = MessageAttribute.of(Expr.Envelope.LOST, translator.trace).select(messages, 0);
-      }
+      List<Literal> literals = new ArrayList<>();
       for (Demand demand : demands.stream().filter(Demand::literal).toList()) {
-        messages = demand.attribute.select(messages, wanted(demand).orElseThrow());
+        literals.add(new Literal(demand.attribute, wanted(demand).orElseThrow()));
         read.remove(demand.attribute);
       }
-      int[] chosen = messages;
+      boolean received =
+          ((Expr.Domain.MessageSet) slot.domain).stage() == Expr.MessageStage.RECEIVED;
       groups =
-          read.stream()
-              .map(it -> new Grouping(chosen, place -> it.of(chosen[place])))
-              .reduce(Grouping::refinedBy)
-              .orElseGet(() -> new Grouping(chosen, _ -> 0));
-      kept(groups);
+          translator.groupings.of(
+              List.of(read, literals, received), () -> groupBy(read, literals, received));
     }
-    return groups;
+    return groups.get();
+  }
+
+  private Grouping groupBy(List<MessageAttribute> read, List<Literal> literals, boolean received) {
+    int[] messages = numbers(translator.trace.messages().count());
+    if (received) {
+      messages = MessageAttribute.of(Expr.Envelope.LOST, translator.trace).select(messages, 0);
+    }
+    for (Literal literal : literals) {
+      messages = literal.attribute.select(messages, literal.value);
+    }
+    int[] chosen = messages;
+    return read.stream()
+        .map(it -> new Grouping(chosen, place -> it.of(chosen[place])))
+        .reduce(Grouping::refinedBy)
+        .orElseGet(() -> new Grouping(chosen, _ -> 0));
   }
 
   private int[] candidates() {
@@ -121,21 +134,21 @@ final class MessageMembers {
         hash.add(value.getAsLong());
       }
     }
-    return indexes.computeIfAbsent(fixed, by -> kept(indexBy(by))).membersWith(hash.value());
+    return indexes.computeIfAbsent(fixed, this::index).get().membersWith(hash.value());
   }
 
-  private Grouping kept(Grouping grouping) {
-    translator.formulas.meter().poll(translator.trace.messages().count());
-    translator.groupings.keep(grouping.words());
-    return grouping;
+  private Supplier<Grouping> index(List<MessageAttribute> attributes) {
+    groups();
+    return translator.groupings.of(List.of(groups, attributes), () -> indexBy(attributes));
   }
 
   private Grouping indexBy(List<MessageAttribute> attributes) {
+    Grouping all = groups();
     return new Grouping(
-        numbers(groups().groups()),
+        numbers(all.groups()),
         group -> {
           Fingerprint hash = new Fingerprint();
-          attributes.forEach(attribute -> hash.add(attribute.of(groups.first(group))));
+          attributes.forEach(attribute -> hash.add(attribute.of(all.first(group))));
           return hash.value();
         });
   }

@@ -90,6 +90,9 @@ public final class EngineLimits {
 
   public static final long FORMULA_WORDS = 32L << 20;
 
+  /** For the groups of messages that are kept while a query is written out. */
+  public static final long GROUPING_WORDS = 32L << 20;
+
   /** Eight bytes each. The narrowest clusters get their clocks first. */
   public static final long CLUSTER_CLOCK_ENTRIES = 32L << 20;
 
