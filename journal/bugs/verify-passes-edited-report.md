@@ -29,4 +29,4 @@ two verdicts of one name, a witness or certificate beside a status that has none
 Without proofs, [a false verdict passed](verify-passes-false-verdict-on-trust.md).
 
 What still passes leaves every claim true: `run`, `engine`, the words of `method`, `coverage`, `certified` and `reason`, hints, and another true witness.
-A verdict that is replaced whole by an `incomplete` is "not confirmed", and exits 3 only with `--strict`: a report does not show its budget, so a true one looks the same.
+A verdict that was replaced whole [by an `incomplete`](verify-passes-hidden-answer.md) passed too.

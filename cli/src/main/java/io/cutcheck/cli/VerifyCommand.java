@@ -2,7 +2,9 @@ package io.cutcheck.cli;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
+import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Finding.Level;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,8 +36,9 @@ import picocli.CommandLine.Spec;
       "  cutcheck verify logs/ report.json",
       "",
       "Exits 1 if a verdict is false, or if its evidence is wrong or missing,",
-      "and 3 if a witness is too costly to evaluate, or if a verdict can neither be",
-      "confirmed nor decided again."
+      "and 3 if a witness is too costly to evaluate, if a verdict can neither be",
+      "confirmed nor decided again, if one is not final, or if one is incomplete",
+      "though its budget is enough."
     })
 final class VerifyCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -97,16 +101,24 @@ final class VerifyCommand implements Callable<Integer> {
       return ExitCode.UNEXPECTED.number();
     }
     boolean whole = counts.keySet().stream().allMatch(Level.IN_FULL::equals);
-    boolean inDoubt = counts.containsKey(Level.UNDECIDED) || counts.containsKey(Level.UNSUPPORTED);
+    boolean inDoubt = Stream.of(Level.UNDECIDED, Level.UNSUPPORTED, Level.UNANSWERED).anyMatch(counts::containsKey);
     return (strict && !whole || inDoubt ? ExitCode.INCOMPLETE : ExitCode.OK).number();
   }
 
   private ReportVerifier.Engine engineFor(Trace trace) {
     var checker = new Checker(trace);
     CheckOptions options = CheckOptions.DEFAULT.withCertify(false);
-    return (question, withProofs) -> {
-      long steps = Math.max(budget, Math.max(options.budget(), question.budget().orElse(0)));
-      return checker.decide(question.withBudget(steps), options.withProofs(withProofs));
+    return new ReportVerifier.Engine() {
+      @Override
+      public Verdict decide(Question question, boolean withProofs) {
+        long steps = Math.max(budget, Math.max(options.budget(), question.budget().orElse(0)));
+        return checker.decide(question.withBudget(steps), options.withProofs(withProofs));
+      }
+
+      @Override
+      public Verdict decideWithLeastBudget(Question question) {
+        return checker.decide(question, options.withBudget(0));
+      }
     };
   }
 }

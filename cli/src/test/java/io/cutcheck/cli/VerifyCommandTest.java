@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -264,7 +265,7 @@ class VerifyCommandTest {
     String measured = cutcheck("check", run, "--query", query, "--json").out();
     assertThat(verify(run, measured).out()).doesNotContain("false at every cut");
     String incomplete = "\"incomplete\",\"coverage\":\"\",\"%s\":%s".formatted(key, bound);
-    Ran verified = verify(run, measured.replaceFirst("\"measured\"", incomplete));
+    Ran verified = verify(run, ofAnOlderEngine(measured).replaceFirst("\"measured\"", incomplete));
     assertThat(verified.exit()).as(verified.out()).isEqualTo(exit);
     assertThat(verified.out()).contains(key);
   }
@@ -389,6 +390,45 @@ class VerifyCommandTest {
     assertThat(edited).allSatisfy(it -> assertThat(verify(run, it).exit()).isOne());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "possibly any(p.x > 0 for p in procs), 3",
+    "definitely any(p.x > 1 for p in procs), 3",
+    "possibly any(p.x > 1 for p in procs), 0",
+    "highest sum(p.x for p in procs), 0"
+  })
+  void aVerdictThatIsReplacedByOneWithoutAnAnswerDoesNotPass(String query, int exitIfOlder)
+      throws IOException {
+    Path run = runOfOneEvent();
+    Report honest = Report.parse(cutcheck("check", run, "--query", query, "--json").out().getBytes(UTF_8));
+    Function<Outcome, String> edited =
+        it -> honest.withVerdicts(List.of(Verdict.of(Question.adHoc(query), it, List.of()))).toJson();
+    String incomplete = edited.apply(new Outcome.Incomplete("search", "some", 4_000_000_000L));
+    assertThat(verify(run, incomplete).out()).contains("answer missing");
+    assertThat(verify(run, incomplete).exit()).isEqualTo(3);
+    assertThat(verify(run, ofAnOlderEngine(incomplete)).exit()).isEqualTo(exitIfOlder);
+    assertThat(List.of(new Outcome.Running(""), new Outcome.Cancelled(), new Outcome.Failed("")))
+        .allSatisfy(it -> assertThat(verify(run, edited.apply(it)).exit()).isEqualTo(3));
+  }
+
+  @Test
+  void aTrueIncompletePassesUnlessTheSuiteHasABudgetThatIsEnough() throws IOException {
+    Path run = runOfOneEvent();
+    for (int process = 1; process <= 10; process++) {
+      Files.writeString(
+          run.resolve("n" + process + ".jsonl"),
+          "{\"init\":{\"x\":0}}\n" + "{\"set\":{\"x\":%d}}\n".repeat(4).formatted(2, 4, 6, 8));
+    }
+    String question = "[q]\nquery = 'possibly sum(p.x for p in procs) == 25'\n";
+    Path suite = Files.writeString(run.resolve("suite.toml"), question);
+    String report = report(run, "--budget=0");
+    assertThat(report).contains("\"incomplete\"");
+    assertThat(verify(run, report).exit()).isZero();
+    assertThat(verify(run, report, "--suite=" + suite).exit()).isZero();
+    Files.writeString(suite, question + "budget = 1_000_000_000");
+    assertThat(verify(run, report, "--suite=" + suite).exit()).isEqualTo(3);
+  }
+
   @Test
   void aVerdictThatHasLostItsWarningIsRefused() throws IOException {
     Path run = runOfOneEvent();
@@ -466,6 +506,10 @@ class VerifyCommandTest {
         cutcheck("check", run, "--query", query, "--json", "--proofs", "--budget=4000000000").out();
     assertThat(report).contains("confirmed in full");
     assertThat(verify(run, report).exit()).isZero();
+  }
+
+  private static String ofAnOlderEngine(String report) {
+    return report.replace("\"engine\":\"" + Report.ENGINE, "\"engine\":\"2.0");
   }
 
   private Path runOfOneEvent() throws IOException {

@@ -14,6 +14,8 @@ public record Finding(Level level, String note) {
     UNSUPPORTED("neither confirmed nor decided again"),
     /** A witness could not be evaluated. It is all the evidence there is, so this is no pass. */
     UNDECIDED("witness not confirmed"),
+    /** It has no answer, though one is to be had. That may hide a violation, so it is no pass. */
+    UNANSWERED("answer missing"),
     /** The verdict is false, or its evidence is wrong or missing. */
     REFUSED("REFUSED");
 
@@ -46,6 +48,10 @@ public record Finding(Level level, String note) {
 
   static Finding undecided(String note) {
     return new Finding(Level.UNDECIDED, note);
+  }
+
+  static Finding unanswered(String note) {
+    return new Finding(Level.UNANSWERED, note);
   }
 
   static Finding refused(String note) {

@@ -5,6 +5,7 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.Verdict;
@@ -52,7 +53,11 @@ public record ReportVerifier(
 
   /** Whatever decides questions. Nothing is confirmed on its word. */
   public interface Engine {
+    /** With the largest budget that the report is known or taken to have had. */
     Verdict decide(Question question, boolean withProofs);
+
+    /** With the question's own budget, or else with 0, since {@code check} had at least that. */
+    Verdict decideWithLeastBudget(Question question);
   }
 
   /** The checker alone. */
@@ -158,6 +163,13 @@ public record ReportVerifier(
           && second.isPresent()
           && (verdict.status().isDecided() || PeakCheck.hasBounds(verdict))) {
         finding = second.get().of(validator.questionOf(verdict), verdict, finding);
+      }
+      if (!finding.isRefused() && !verdict.status().isFinal()) {
+        finding = Finding.unanswered("it is " + verdict.status().word() + ", which is not final");
+      } else if (!finding.isRefused()
+          && second.isPresent()
+          && verdict.status() == Status.INCOMPLETE) {
+        finding = second.get().ofIncomplete(validator, verdict, isOfThisEngine).orElse(finding);
       }
       if (finding.isRefused() && restsOnUnknownType(verdict, objection, run)) {
         var strings = UnsetKeys.asStrings(Queries.parse(verdict.expanded()).predicate(), run);

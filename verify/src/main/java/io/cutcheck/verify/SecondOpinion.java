@@ -2,8 +2,10 @@ package io.cutcheck.verify;
 
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Outcome;
+import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -35,6 +37,30 @@ record SecondOpinion(ReportVerifier.Engine engine, Function<Verdict, Finding> ch
     return again.status().isDecided() || !verdict.status().isDecided()
         ? open
         : Finding.unsupported(open.note() + "; give the --budget that check had");
+  }
+
+  /**
+   * An {@code incomplete} has no evidence, so anyone can put one in place of a verdict. This is no
+   * refusal, since an older node may have added a true one to a report that has this engine's name.
+   */
+  Optional<Finding> ofIncomplete(
+      QueryValidator validator, Verdict verdict, boolean isOfThisEngine) {
+    Verdict again;
+    try {
+      again =
+          engine.decideWithLeastBudget(validator.questionOf(verdict).withExpect(verdict.expect()));
+    } catch (QueryError _) {
+      return Optional.empty();
+    }
+    // Another engine may well have left open what this one decides, so only a violation counts.
+    boolean isOwn = isOfThisEngine && !verdict.details().containsKey("restored");
+    if (!(isOwn ? again.status().isDecided() : again.isUnexpected())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Finding.unanswered(
+            "it is incomplete, but decided again with no more budget, it is %s; check the run again"
+                .formatted(again.status().word())));
   }
 
   private Finding withHints(Verdict verdict, Json hints, Finding open) {
