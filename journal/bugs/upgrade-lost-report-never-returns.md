@@ -15,7 +15,7 @@ A check's record names the `engine` that gave all its final verdicts. Older node
 Of another engine's letters, only a contradiction between two decided verdicts is an alarm (`RecordedVerdicts`). Otherwise the recorded status is published,
 with a note under `restored`; a decided one is "not confirmed". A warning that is no longer given leaves one in its place, so `--strict` still fails.
 
-A `held` or a peak that this engine can't decide has no witness, and none is made up. That one verdict is shown as `failed`, with an error that says
+A `held` or a peak that this engine can't decide, [even with a larger budget](lost-witness-is-not-found-again.md), has no witness, and none is made up. That one verdict is shown as `failed`, with an error that says
 what it was. Summaries keep its status, and the other verdicts come back.
 
 A report that two engines worked on names both, as in `1.0+2.1`. A peak that comes back with another value is an alarm, which it was not.

@@ -12,10 +12,7 @@ A peer's rejection was final: see [small-peer-rejects-sound-logs](small-peer-rej
 
 The node validates for itself what a peer has rejected. One that takes no runs, as when it drains, asks a peer of its own version, if there is one.
 
-These relatives remain, by reading. They need logs or suites in 2.0's forms before the last node is upgraded, and end with the upgrade:
-
-- A 1.0 node that gets such logs from a client rejects them.
-- A check of such a suite or run that is given to a 1.0 node stays `running`, and a 1.0 node answers 500 for the reports and summaries of such a suite.
+What a 1.0 node itself answers [remains](old-node-cannot-read-newer-forms.md).
 
 ## Test
 

@@ -59,6 +59,7 @@ final class JobAttempt {
   private final List<Verdict> verdicts = new ArrayList<>();
   private final List<Integer> open = new ArrayList<>();
 
+  private RecordedVerdicts recorded;
   private Report header;
   private boolean news;
   private boolean wanted = true;
@@ -82,6 +83,7 @@ final class JobAttempt {
 
   /** Leaves out the questions that are cancelled, or that an earlier attempt has ended. */
   synchronized void resume(CheckRecord record, Optional<Report> stored) {
+    recorded = new RecordedVerdicts(record);
     hasFailedBefore = record.claim().failure() != null;
     stored.ifPresent(report -> Collections.copy(verdicts, report.verdicts()));
     open.removeIf(
@@ -124,7 +126,7 @@ final class JobAttempt {
   }
 
   private boolean decide(int at, Checker checker, Function<QuestionContext, CheckOptions> options) {
-    Question question = suite.questions().get(at);
+    Question question = recorded.toAsk(at, suite.questions().get(at));
     var limits =
         TimeLimits.forQuestion(
             job.usualClass(), run.record().events(), Math.max(0, job.turnsOf(at)));

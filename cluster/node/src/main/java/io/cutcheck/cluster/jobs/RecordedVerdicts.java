@@ -1,9 +1,11 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.check.Certification;
+import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.Status;
@@ -22,6 +24,9 @@ import java.util.TreeMap;
 record RecordedVerdicts(CheckRecord record) {
   private static final String LOST = "the report of an earlier engine was lost";
 
+  /** A peak's climb, of which 2.0 counted little, asks about so many questions. */
+  private static final int BUDGETS_FOR_A_LOST_WITNESS = 64;
+
   /** Whether this engine gave all of them, so that it must give the very same again. */
   boolean areOwn() {
     return Report.ENGINE.equals(record.engine()) || !StatusLetters.anyFinal(record.statuses());
@@ -29,6 +34,19 @@ record RecordedVerdicts(CheckRecord record) {
 
   Status status(int at) {
     return StatusLetters.status(record.statuses(), at);
+  }
+
+  /**
+   * The question as it is to be asked. Only a new witness can bring another engine's back, and this
+   * one may count more steps for finding it.
+   */
+  Question toAsk(int at, Question question) {
+    if (areOwn() || status(at) != Status.HELD && status(at) != Status.MEASURED) {
+      return question;
+    }
+    long budget = Math.max(CheckOptions.DEFAULT_BUDGET, question.budget().orElse(0));
+    return question.withBudget(
+        BUDGETS_FOR_A_LOST_WITNESS * Math.min(budget, Long.MAX_VALUE / BUDGETS_FOR_A_LOST_WITNESS));
   }
 
   /** Whether the verdict is final, and shows a bug or bad hardware. */

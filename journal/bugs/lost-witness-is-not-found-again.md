@@ -1,0 +1,25 @@
+# An earlier engine's lost witness may not be found again
+
+Status: open. PROMISE. No verdict is wrong, and nothing passes that failed.
+
+## How it showed
+
+Every copy of an earlier engine's report is lost, and this engine leaves one of its `held` or peaks `incomplete`. That verdict comes back as `failed`, with an error that says what it was.
+Summaries keep its status, and the other verdicts come back.
+
+## Cause
+
+The catalog has only the status, and `held` is never shown without a confirmed witness. This engine counts work that earlier ones did not, and has fixed limits on memory where they went as far as the heap did.
+
+## Fix
+
+In part. Such a question is asked with 64 times its budget, or the default (`RecordedVerdicts.toAsk`), which pays for a peak's climb, a search or a confirmation.
+No budget raises the fixed limits, as on a frontier or on one question's planning. Beyond those the witness would have to be made up, so it stays `failed`.
+
+## Test
+
+`LostWitnessTest.itIsLookedForWithALargerBudget`, and `oneThatNoBudgetFindsComesBackToo`, which is expected to fail.
+
+## Cost
+
+A report whose witness can't be found stays 503 for as long as that budget lasts: minutes, at the default. Not timed.
