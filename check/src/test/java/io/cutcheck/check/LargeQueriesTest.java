@@ -52,7 +52,15 @@ class LargeQueriesTest {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
     Process process =
-        new ProcessBuilder(java, "-Xmx400m", "-XX:+UseSerialGC", "-cp", classes, getClass().getName(), run, query)
+        new ProcessBuilder(
+                java,
+                "-Xmx400m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                classes,
+                getClass().getName(),
+                run,
+                query)
             .redirectErrorStream(true)
             .start();
     String output = new String(process.getInputStream().readAllBytes());
@@ -86,7 +94,11 @@ class LargeQueriesTest {
     for (int process = 0; process < 4; process++) {
       logs.put(
           "n" + process + ".jsonl",
-          lines(30_000, _ -> line.formatted(random.nextInt(1_000), random.nextInt(60_000), random.nextInt(50))));
+          lines(
+              30_000,
+              _ ->
+                  line.formatted(
+                      random.nextInt(1_000), random.nextInt(60_000), random.nextInt(50))));
     }
     return Traces.read(RunSource.ofLogs("run", logs));
   }
@@ -102,7 +114,11 @@ class LargeQueriesTest {
       logs.put(
           "n" + process + ".jsonl",
           "{\"init\":{\"k\":%d}}\n".formatted(first + 77)
-              + lines(80_000, at -> line.formatted(first + at, FIELDS.chars().skip(1).mapToObj(field).collect(joining()))));
+              + lines(
+                  80_000,
+                  at ->
+                      line.formatted(
+                          first + at, FIELDS.chars().skip(1).mapToObj(field).collect(joining()))));
     }
     return Traces.read(RunSource.ofLogs("run", logs));
   }

@@ -101,7 +101,9 @@ final class VerifyCommand implements Callable<Integer> {
       return ExitCode.UNEXPECTED.number();
     }
     boolean whole = counts.keySet().stream().allMatch(Level.IN_FULL::equals);
-    boolean inDoubt = Stream.of(Level.UNDECIDED, Level.UNSUPPORTED, Level.UNANSWERED).anyMatch(counts::containsKey);
+    boolean inDoubt =
+        Stream.of(Level.UNDECIDED, Level.UNSUPPORTED, Level.UNANSWERED)
+            .anyMatch(counts::containsKey);
     return (strict && !whole || inDoubt ? ExitCode.INCOMPLETE : ExitCode.OK).number();
   }
 

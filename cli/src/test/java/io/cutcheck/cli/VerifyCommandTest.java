@@ -400,9 +400,11 @@ class VerifyCommandTest {
   void aVerdictThatIsReplacedByOneWithoutAnAnswerDoesNotPass(String query, int exitIfOlder)
       throws IOException {
     Path run = runOfOneEvent();
-    Report honest = Report.parse(cutcheck("check", run, "--query", query, "--json").out().getBytes(UTF_8));
+    Report honest =
+        Report.parse(cutcheck("check", run, "--query", query, "--json").out().getBytes(UTF_8));
     Function<Outcome, String> edited =
-        it -> honest.withVerdicts(List.of(Verdict.of(Question.adHoc(query), it, List.of()))).toJson();
+        it ->
+            honest.withVerdicts(List.of(Verdict.of(Question.adHoc(query), it, List.of()))).toJson();
     String incomplete = edited.apply(new Outcome.Incomplete("search", "some", 4_000_000_000L));
     assertThat(verify(run, incomplete).out()).contains("answer missing");
     assertThat(verify(run, incomplete).exit()).isEqualTo(3);

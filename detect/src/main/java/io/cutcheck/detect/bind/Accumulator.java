@@ -170,7 +170,8 @@ final class Accumulator {
     formulas.memory().keep(WORDS_PER_INTERVAL);
     intervals++;
     last.add(start, end, value);
-    // An interval takes far more heap than it is charged, so their number must go by the run's size.
+    // An interval takes far more heap than it is charged, so their number must go by the run's
+    // size.
     if (last.size() > 2L * (events.countOf(process) + 1)) {
       last = last.merged(fold);
       byProcess.put(process, last);

@@ -50,7 +50,8 @@ class LostWitnessTest {
   void oneThatNoBudgetFindsComesBackToo() {
     var tooLarge = new Outcome.Incomplete("search", "nothing", 0);
     var verdicts = List.of(Verdict.of(Question.adHoc("possibly true"), tooLarge, List.of()));
-    var computed = new Report("run", Report.ENGINE, 1, 2, true, false, List.of(), verdicts, Map.of());
+    var computed =
+        new Report("run", Report.ENGINE, 1, 2, true, false, List.of(), verdicts, Map.of());
     Report restored = new RecordedVerdicts(record("h")).restoredFrom(computed).orElseThrow();
     assumeTrue(
         restored.verdicts().getFirst().status() == Status.HELD,
