@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,6 +104,61 @@ class RecoveryTest {
         var report = api.get("/v1/runs/" + run + "/checks/s?wait=60").is(200).json();
         assertThat(report.at("/verdicts/0/status").asText()).isEqualTo("held");
       }
+    }
+  }
+
+  @Test
+  void aRestoredCatalogDeniesNoCallThatItHasLost() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      api.put("/v1/suites/s", "[q]\nquery = 'possibly any(p.x for p in procs)'").is(201);
+      for (String run : List.of("deleted", "reused", "pinned", "tagged", "asked", "same")) {
+        api.put("/v1/runs/" + run, tar(false)).is(201);
+      }
+      for (String night : List.of("mon", "tue")) {
+        api.put("/v1/runs/%s?suite=s&batch=%1$s".formatted(night), tar(true)).is(201);
+        api.get("/v1/runs/" + night + "/checks/s?wait=60").is(200);
+      }
+      String issue =
+          "suites/s/issues/" + api.get("/v1/suites/s/issues").json().at("/issues/0/id").asText();
+      node.kill();
+      Path old = node.copyDisk();
+      node.start();
+      cluster.awaitReady(0);
+      api.send("DELETE", "/v1/runs/deleted", BodyPublishers.noBody()).is(204);
+      api.send("DELETE", "/v1/runs/reused", BodyPublishers.noBody()).is(204);
+      api.send("DELETE", "/v1/batches/mon", BodyPublishers.noBody()).is(200);
+      api.put("/v1/runs/pinned/pin", "").is(204);
+      api.put("/v1/runs/tagged?tag=build=2", tar(false)).is(200);
+      Api.Answer asked = api.post("/v1/runs/asked/queries", "{\"query\": \"possibly true\"}");
+      String query = asked.response().headers().firstValue("Location").orElseThrow().substring(4);
+      node.kill();
+      Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
+      Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
+      node.start();
+      cluster.awaitReady(0);
+
+      var kept =
+          new ArrayList<>(List.of("runs", "runs/pinned", "runs/tagged", query, issue, "batches"));
+      kept.add("batches/tue/checks/s/digest");
+      var gone = List.of("runs/deleted", "runs/mon/checks/s", "batches/mon");
+      for (String path : Stream.concat(kept.stream(), gone.stream()).toList()) {
+        assertThat(api.get("/v1/" + path).is(503).text()).contains("cluster rebuild");
+      }
+      api.put("/v1/runs/deleted/pin", "").is(503);
+      api.put("/v1/runs/deleted/checks/s", "").is(503);
+      api.get("/v1/runs/same").is(200);
+      api.put("/v1/runs/reused", tar(true)).is(201);
+
+      assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
+      for (String path : kept) {
+        api.get("/v1/" + path + (path.equals(query) ? "?wait=60" : "")).is(200);
+      }
+      for (String path : gone) {
+        api.get("/v1/" + path).is(404);
+      }
+      api.get("/v1/runs/reused").is(200);
     }
   }
 

@@ -195,6 +195,11 @@ public final class Catalog {
     return znodes.tree().session();
   }
 
+  /** See {@link ZnodeTree#connection}. */
+  public long connection() {
+    return znodes.tree().connection();
+  }
+
   /** After this, reads see everything that any node had committed before it was called. */
   public void catchUp() throws Unavailable {
     barrier.pass();

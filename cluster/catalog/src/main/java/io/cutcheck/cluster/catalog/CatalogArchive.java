@@ -258,7 +258,7 @@ public final class CatalogArchive {
     throw Catalog.contended(saved.run());
   }
 
-  private static boolean isBehind(CheckEntry known, CheckRecord saved) {
+  static boolean isBehind(CheckEntry known, CheckRecord saved) {
     return known == null
         || saved.hasTurnedSince(known.record())
         || known.record().finalVerdicts() < saved.finalVerdicts() && !known.record().isFinal();

@@ -139,6 +139,17 @@ public record CheckRecord(
         && !other.isFinal();
   }
 
+  /** Whether it has counted cancellations that the other has lost, even if they were undone. */
+  boolean hasMoreTurnsThan(CheckRecord other) {
+    return turns != null && other.turns != null && turns > other.turns && !other.isFinal();
+  }
+
+  /** Only what tells whether another copy is behind it. */
+  CheckRecord outline() {
+    JobClaim anyone = finished() ? null : new JobClaim("", JobOrigin.BACKGROUND, 0, null);
+    return new CheckRecord(null, anyone, null, statuses, false, null, null, turns, null);
+  }
+
   private boolean isOpen() {
     return !finished() && statuses.indexOf('r') >= 0;
   }

@@ -74,14 +74,14 @@ public final class IssueTable {
   }
 
   /**
-   * Takes from a copy the later states of the entries that the catalog has, such as the end of a
-   * mute. Until a rebuild, a restored catalog would otherwise let that failure pass.
+   * Takes from a copy the mutes and merges, and their ends, that the catalog lacks, with the issues
+   * that they name. Until a rebuild, a restored catalog would otherwise deny them.
    */
   public void revise(SortedMap<String, StoredIssue> copy) throws Unavailable {
-    for (var entry : copy.entrySet()) {
-      if (entry.getValue().changed() > 0 && znodes.read(path(entry.getKey())).isPresent()) {
-        put(entry.getKey(), entry.getValue());
-      }
+    if (copy.values().stream().anyMatch(entry -> entry.changed() > 0)) {
+      var lacking = new TreeMap<>(copy);
+      lacking.entrySet().removeAll(export().entrySet());
+      restore(lacking);
     }
   }
 

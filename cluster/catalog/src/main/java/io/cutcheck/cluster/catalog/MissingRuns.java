@@ -2,7 +2,9 @@ package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * What the stored manifests show that the catalog has lost by going back in time. Until a rebuild,
  * no batch is shown without such a run, and its name goes to no other logs. An entry counts only
- * while the catalog really lacks what it says, so a stale one refuses nothing.
+ * while the catalog really lacks what it says, so a stale one refuses nothing. The same goes for
+ * each {@link LostCall} on a run or a batch that it still has: nothing is shown that would deny it.
  */
 public final class MissingRuns {
   private static final int MOST_BYTES = 256 << 10;
@@ -26,6 +29,7 @@ public final class MissingRuns {
 
   /**
    * @param noted the {@link ClusterClock} then
+   * @param cancelled true if a check of it was, and otherwise null
    * @param givenUp whether a rebuild has ended without it, and has said so
    */
   record Entry(
@@ -33,21 +37,61 @@ public final class MissingRuns {
       String logs,
       List<String> batches,
       List<String> suites,
+      Boolean cancelled,
       long noted,
-      boolean givenUp) {}
+      boolean givenUp) {
+    Entry giveUp() {
+      return new Entry(nonce, logs, batches, suites, cancelled, noted, true);
+    }
+  }
+
+  /** Dated and given up as an {@link Entry} is. */
+  record NotedCall(LostCall call, long noted, boolean givenUp) {}
 
   /**
    * @param overflowed the clock when there was no room for an entry, or null
    * @param surveyed the bucket's count as of which it was read through; negative while it is read
    * @param mixedUntil the clock when a node of an older version was last seen, or null
+   * @param unheard null until a disk has shown a loss. Then the holders whose disks have not been
+   *     compared since, or none once those are too few to know more than the others
    */
-  record Known(SortedMap<String, Entry> runs, Long overflowed, long surveyed, Long mixedUntil) {
+  record Known(
+      SortedMap<String, Entry> runs,
+      Long overflowed,
+      long surveyed,
+      Long mixedUntil,
+      List<NotedCall> calls,
+      List<String> unheard) {
+    Known {
+      calls = calls == null ? List.of() : List.copyOf(calls);
+    }
+
     Known with(SortedMap<String, Entry> entries, Long overflow) {
-      return new Known(entries, overflow, surveyed, mixedUntil);
+      return new Known(entries, overflow, surveyed, mixedUntil, calls, unheard);
     }
 
     Known withSurvey(long count) {
-      return new Known(runs, overflowed, count, mixedUntil);
+      return new Known(runs, overflowed, count, mixedUntil, calls, unheard);
+    }
+
+    Known withMixed(long until) {
+      return new Known(runs, overflowed, surveyed, until, calls, unheard);
+    }
+
+    Known withCalls(List<NotedCall> lost) {
+      return new Known(runs, overflowed, surveyed, mixedUntil, lost, unheard);
+    }
+
+    Known withUnheard(List<String> nodes) {
+      return new Known(runs, overflowed, surveyed, mixedUntil, calls, nodes);
+    }
+
+    boolean awaitsNodes() {
+      return unheard != null && !unheard.isEmpty();
+    }
+
+    List<LostCall> openCalls(Predicate<LostCall> which) {
+      return calls.stream().filter(c -> !c.givenUp()).map(NotedCall::call).filter(which).toList();
     }
   }
 
@@ -60,7 +104,7 @@ public final class MissingRuns {
   }
 
   /**
-   * Records whatever runs, batches and checks these manifests have beyond the catalog.
+   * Records whatever these manifests have beyond the catalog.
    *
    * @param retention for so long the catalog remembers a deletion
    */
@@ -72,22 +116,104 @@ public final class MissingRuns {
     long now = catalog.clock().now();
     long rememberedSince = Math.max(now - retention.toMillis(), unmixedSince());
     var found = new TreeMap<String, Entry>();
+    var calls = new ArrayList<LostCall>();
     for (RunManifest manifest : stored) {
-      RunRecord record = manifest.record();
-      List<String> suites = manifest.checks().keySet().stream().filter(NameRule::isValid).toList();
-      // If a tombstone has its nonce and does not hit it, that must not end the entry either.
-      boolean isSpared = catalog.tombstones().read(manifest.run()).spares(record);
-      long nonce = isSpared ? ~record.nonce() : record.nonce();
-      var entry = new Entry(nonce, record.trace().hash(), record.batches(), suites, now, false);
-      if (isOfThisCatalog(manifest)
-          && lacks(manifest.run(), entry, _ -> true)
-          && !catalog.tombstones().contains(manifest)
-          && !mayHaveBeenDeleted(manifest, rememberedSince)) {
-        found.merge(manifest.run(), entry, MissingRuns::joined);
+      if (!isOfThisCatalog(manifest)) {
+        continue;
+      }
+      Entry entry = entryOf(manifest, now);
+      boolean lacking = lacks(manifest.run(), entry, _ -> true);
+      List<LostCall> lost = LostCall.in(manifest, catalog);
+      if ((lacking || !lost.isEmpty()) && !catalog.tombstones().contains(manifest)) {
+        calls.addAll(lost);
+        if (lacking && !mayHaveBeenDeleted(manifest, rememberedSince)) {
+          found.merge(manifest.run(), entry, MissingRuns::joined);
+        }
       }
     }
-    if (!found.isEmpty()) {
-      update(known -> with(known, found, now));
+    add(found, calls, now);
+  }
+
+  /**
+   * The same for the deletions and queries of these notes. The caller has caught up since it listed
+   * them.
+   */
+  public void noteCalls(Collection<Note> stored) throws Unavailable {
+    // Nearly all are of queries that are there, which one request shows.
+    List<CheckId> queries =
+        stored.stream().filter(note -> note.check() != null).map(MissingRuns::queryOf).toList();
+    var asked = new HashSet<CheckId>();
+    catalog.checks().readAll(queries).forEach(check -> check.ifPresent(c -> asked.add(c.id())));
+    var calls = new ArrayList<LostCall>();
+    for (Note note : stored) {
+      if (note.check() == null || !asked.contains(queryOf(note))) {
+        calls.addAll(LostCall.in(note, catalog));
+      }
+    }
+    add(new TreeMap<>(), calls, catalog.clock().now());
+  }
+
+  /**
+   * Says that this node's disk has been compared. Returns whether the others must be asked to do
+   * that again, since it is the first to show a loss.
+   */
+  public boolean hearFrom(String node, Roster roster, int copies) throws Unavailable {
+    Known before = read();
+    boolean first = before.unheard() == null && lacksAnything(before);
+    Known after =
+        update(
+            known -> {
+              if (known.unheard() == null && !first) {
+                return known;
+              }
+              List<String> left =
+                  roster.holders(
+                      other ->
+                          !other.equals(node)
+                              && (known.unheard() == null || known.unheard().contains(other)));
+              return known.withUnheard(roster.mayHaveOnlyCopies(left, copies) ? left : List.of());
+            });
+    return first && after.awaitsNodes();
+  }
+
+  private boolean lacksAnything(Known known) throws Unavailable {
+    for (var run : known.runs().entrySet()) {
+      if (!run.getValue().givenUp() && lacks(run.getKey(), run.getValue(), _ -> true)) {
+        return true;
+      }
+    }
+    for (LostCall call : known.openCalls(_ -> true)) {
+      if (call.isLackingIn(catalog)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static CheckId queryOf(Note note) {
+    return CheckId.adHoc(note.name(), note.check());
+  }
+
+  private Entry entryOf(RunManifest manifest, long now) throws Unavailable {
+    RunRecord record = manifest.record();
+    // If a tombstone has its nonce and does not hit it, that must not end the entry either.
+    boolean isSpared = catalog.tombstones().read(manifest.run()).spares(record);
+    return new Entry(
+        isSpared ? ~record.nonce() : record.nonce(),
+        record.trace().hash(),
+        record.batches(),
+        manifest.checks().keySet().stream().filter(NameRule::isValid).toList(),
+        manifest.checks().values().stream().anyMatch(CheckRecord::hasCancelledVerdicts)
+            ? true
+            : null,
+        now,
+        false);
+  }
+
+  private void add(SortedMap<String, Entry> runs, List<LostCall> calls, long now)
+      throws Unavailable {
+    if (!runs.isEmpty() || !calls.isEmpty()) {
+      update(known -> with(with(known, runs, now), calls, now));
     }
   }
 
@@ -96,9 +222,7 @@ public final class MissingRuns {
     long now = catalog.clock().now();
     update(
         known ->
-            known.mixedUntil() != null && known.mixedUntil() >= now
-                ? known
-                : new Known(known.runs(), known.overflowed(), known.surveyed(), now));
+            known.mixedUntil() != null && known.mixedUntil() >= now ? known : known.withMixed(now));
   }
 
   /** From this reading of the clock on, no older version has had a part in deletions. */
@@ -119,7 +243,17 @@ public final class MissingRuns {
     update(known -> known.withSurvey(Math.abs(known.surveyed())));
   }
 
+  /** Fails while nodes that may know of further losses have not been heard. */
+  public void requireHeard() throws Unavailable {
+    requireHeard(read());
+  }
+
   /** Fails if the batch lacks a run or a check. */
+  public void requireAllRunsOf(String batch) throws Unavailable {
+    requireRuns(complete(), batch::equals);
+  }
+
+  /** Fails if it lacks anything else too: a deletion, a verdict, a cancellation. */
   public void requireWholeBatch(String batch) throws Unavailable {
     requireWhole(batch::equals);
   }
@@ -129,10 +263,45 @@ public final class MissingRuns {
     requireWhole(_ -> true);
   }
 
-  /** Fails if the catalog lacks anything of any run. */
+  /** Fails if the catalog lacks any run, or anything that a list of them shows. */
   public void requireAllRuns() throws Unavailable {
-    for (var run : complete().runs().entrySet()) {
+    Known known = complete();
+    for (var run : known.runs().entrySet()) {
       require(run.getKey(), run.getValue(), _ -> true);
+    }
+    requireCalls(known, call -> call.check() == null && !call.clearsBatch());
+  }
+
+  /** Fails if the catalog lacks anything at all of this run. */
+  public void requireWholeRun(String run) throws Unavailable {
+    Known known = complete();
+    if (known.runs().get(run) instanceof Entry entry) {
+      require(run, entry, _ -> true);
+    }
+    requireCalls(known, call -> call.concernsRun(run));
+  }
+
+  /** Fails if it has lost one of these checks or queries, or a later state of one. */
+  public void requireChecks(Collection<CheckId> ids) throws Unavailable {
+    Set<CheckId> wanted = new HashSet<>(ids);
+    requireCalls(complete(), call -> call.concernsAny(wanted));
+  }
+
+  /** Fails if a rebuild might undo a cancellation or resumption of one that is made now. */
+  public void requireTurnsOf(Collection<CheckId> ids) throws Unavailable {
+    Set<CheckId> wanted = new HashSet<>(ids);
+    requireCalls(complete(), call -> call.turnsCheck() && call.concernsAny(wanted));
+  }
+
+  /** Makes a lost deletion of the run again, so that an upload finds its name free. */
+  public void repeatDeletion(String run) throws IOException {
+    Known known = complete();
+    for (LostCall call : known.openCalls(call -> call.deletesRun() && call.concernsRun(run))) {
+      if (call.isLackingIn(catalog)) {
+        // A lost pin or upload may spare the run, which only a rebuild can settle.
+        requireCalls(known, other -> other.record() != null && other.concernsRun(run));
+        catalog.notes().restore(Note.Kind.RUN_DELETED, run, List.of(call.deletion()), null);
+      }
     }
   }
 
@@ -141,16 +310,45 @@ public final class MissingRuns {
     requireNoOtherLogs(run, null);
   }
 
-  /** Fails if it has lost one with other logs than those of this hash. */
+  /**
+   * Fails if it has lost one with other logs than those of this hash, or one whose cancellation a
+   * rebuild would give to the new run's check.
+   */
   public void requireNoOtherLogs(String run, String logs) throws Unavailable {
-    if (complete().runs().get(run) instanceof Entry entry && !entry.logs().equals(logs)) {
+    if (complete().runs().get(run) instanceof Entry entry
+        && (!entry.logs().equals(logs) || entry.cancelled() != null)) {
       require(run, entry, _ -> false);
     }
   }
 
   /** Fails if the name stands for a lost run, and not for this entry, which need not exist. */
   public void requireCurrent(RunEntry run) throws Unavailable {
-    requireNoOtherLogs(run.name(), run.exists() ? run.record().trace().hash() : null);
+    requireCurrent(complete(), run);
+  }
+
+  /** The same, and also if its deletion was lost. */
+  public void requireUndeleted(RunEntry run) throws Unavailable {
+    Known known = complete();
+    requireCurrent(known, run);
+    requireCalls(known, call -> call.deletesRun() && call.concernsRun(run.name()));
+  }
+
+  private void requireCurrent(Known known, RunEntry run) throws Unavailable {
+    if (known.runs().get(run.name()) instanceof Entry entry && !isOf(entry, run)) {
+      require(run.name(), entry, _ -> false);
+    }
+  }
+
+  private void requireCalls(Known known, Predicate<LostCall> which) throws Unavailable {
+    for (LostCall call : known.openCalls(which)) {
+      require(call);
+    }
+  }
+
+  private void require(LostCall call) throws Unavailable {
+    if (call.isLackingIn(catalog)) {
+      throw new Unavailable("the catalog lacks " + call.description() + CURE);
+    }
   }
 
   private void require(String run, Entry entry, Predicate<String> batches) throws Unavailable {
@@ -162,26 +360,54 @@ public final class MissingRuns {
   /** A rebuild has brought back all that it could. */
   public void giveUp() throws Unavailable {
     Set<String> mended = mended(Long.MIN_VALUE);
+    Set<LostCall> made = madeAgain(Long.MIN_VALUE);
     update(
         known -> {
           var left = new TreeMap<>(known.runs());
           left.keySet().removeAll(mended);
-          left.replaceAll(
-              (_, e) -> new Entry(e.nonce(), e.logs(), e.batches(), e.suites(), e.noted(), true));
-          return known.with(left, null).withSurvey(Math.abs(known.surveyed()));
+          left.replaceAll((_, entry) -> entry.giveUp());
+          List<NotedCall> calls =
+              without(known.calls(), made).stream()
+                  .map(lost -> new NotedCall(lost.call(), lost.noted(), true))
+                  .toList();
+          return known
+              .with(left, null)
+              .withCalls(calls)
+              .withUnheard(null)
+              .withSurvey(Math.abs(known.surveyed()));
         });
   }
 
   /** Forgets what is back or deleted, and what was noted before that time, and would expire. */
   public void expire(long before) throws Unavailable {
     Set<String> mended = mended(before);
+    Set<LostCall> made = madeAgain(before);
     update(
         known -> {
           var left = new TreeMap<>(known.runs());
           left.keySet().removeAll(mended);
           boolean over = known.overflowed() == null || known.overflowed() < before;
-          return known.with(left, over ? null : known.overflowed());
+          List<NotedCall> calls = without(known.calls(), made);
+          boolean whole = over && left.isEmpty() && calls.isEmpty() && !known.awaitsNodes();
+          return known
+              .with(left, over ? null : known.overflowed())
+              .withCalls(calls)
+              .withUnheard(whole ? null : known.unheard());
         });
+  }
+
+  private Set<LostCall> madeAgain(long notedBefore) throws Unavailable {
+    var calls = new HashSet<LostCall>();
+    for (NotedCall lost : read().calls()) {
+      if (lost.noted() < notedBefore || !lost.call().isLackingIn(catalog)) {
+        calls.add(lost.call());
+      }
+    }
+    return calls;
+  }
+
+  private static List<NotedCall> without(List<NotedCall> calls, Set<LostCall> gone) {
+    return calls.stream().filter(lost -> !gone.contains(lost.call())).toList();
   }
 
   private Set<String> mended(long notedBefore) throws Unavailable {
@@ -195,7 +421,17 @@ public final class MissingRuns {
   }
 
   private void requireWhole(Predicate<String> batches) throws Unavailable {
-    for (var run : complete().runs().entrySet()) {
+    Known known = complete();
+    requireRuns(known, batches);
+    for (LostCall call : known.openCalls(_ -> true)) {
+      if (call.batches(catalog).stream().anyMatch(batches)) {
+        require(call);
+      }
+    }
+  }
+
+  private void requireRuns(Known known, Predicate<String> batches) throws Unavailable {
+    for (var run : known.runs().entrySet()) {
       Entry entry = run.getValue();
       if (!entry.givenUp()
           && entry.batches().stream().filter(batches).findFirst().orElse(null)
@@ -220,14 +456,29 @@ public final class MissingRuns {
     if (known.surveyed() < 0) {
       throw new Unavailable("the catalog is older than the bucket, and may lack runs" + CURE);
     }
+    requireHeard(known);
     return known;
+  }
+
+  private static void requireHeard(Known known) throws Unavailable {
+    if (known.awaitsNodes()) {
+      throw new Unavailable(
+          "the catalog has lost records, and may lack more that only %s know of%s"
+              .formatted(known.unheard().stream().limit(10).toList(), CURE));
+    }
+  }
+
+  /** The same logs may have been uploaded anew, and then lack the lost run's pin and verdicts. */
+  private static boolean isOf(Entry entry, RunEntry run) {
+    return run.exists()
+        && run.record().trace().hash().equals(entry.logs())
+        && Stream.of(entry.nonce(), ~entry.nonce()).anyMatch(run.record().identities()::contains);
   }
 
   private boolean lacks(String name, Entry entry, Predicate<String> batches) throws Unavailable {
     RunEntry run = catalog.runs().read(name);
     boolean whole =
-        run.exists()
-            && run.record().trace().hash().equals(entry.logs())
+        isOf(entry, run)
             && entry.batches().stream().filter(batches).allMatch(run.record()::hasJoined)
             && catalog.checks().suitesOf(name).containsAll(entry.suites());
     return !whole && !catalog.tombstones().nonces(name).contains(entry.nonce());
@@ -266,9 +517,28 @@ public final class MissingRuns {
     return known.with(all, known.overflowed());
   }
 
+  private static Known with(Known known, List<LostCall> found, long now) {
+    var all = new ArrayList<>(known.calls());
+    var seen = new HashSet<>(all.stream().map(NotedCall::call).toList());
+    long bytes = CatalogJson.toBytes(known).length;
+    for (LostCall call : found) {
+      if (seen.add(call)) {
+        var lost = new NotedCall(call, now, false);
+        bytes += CatalogJson.toBytes(lost).length;
+        if (bytes > MOST_BYTES) {
+          return known.withCalls(all).with(known.runs(), now);
+        }
+        all.add(lost);
+      }
+    }
+    return known.withCalls(all);
+  }
+
   /** Of two runs of one name, the one that was noted first stands for both. */
   private static Entry joined(Entry old, Entry next) {
-    if (old.batches().containsAll(next.batches()) && old.suites().containsAll(next.suites())) {
+    if (old.batches().containsAll(next.batches())
+        && old.suites().containsAll(next.suites())
+        && (old.cancelled() != null || next.cancelled() == null)) {
       return old;
     }
     return new Entry(
@@ -276,6 +546,7 @@ public final class MissingRuns {
         old.logs(),
         union(old.batches(), next.batches()),
         union(old.suites(), next.suites()),
+        old.cancelled() == null ? next.cancelled() : old.cancelled(),
         next.noted(),
         false);
   }
@@ -288,13 +559,13 @@ public final class MissingRuns {
     return parse(znodes.read(CatalogPaths.MISSING));
   }
 
-  private void update(UnaryOperator<Known> change) throws Unavailable {
-    znodes.update(CatalogPaths.MISSING, MissingRuns::parse, change);
+  private Known update(UnaryOperator<Known> change) throws Unavailable {
+    return znodes.update(CatalogPaths.MISSING, MissingRuns::parse, change);
   }
 
   private static Known parse(Optional<Znode> znode) {
     return znode
         .map(found -> found.as(Known.class))
-        .orElse(new Known(new TreeMap<>(), null, 0, null));
+        .orElse(new Known(new TreeMap<>(), null, 0, null, null, null));
   }
 }

@@ -12,8 +12,16 @@ import java.util.function.Consumer;
  * sees this session's own writes, and may lag behind those of others.
  */
 public interface ZnodeTree {
-  /** The session's id. Within one session the tree never goes back in time. */
+  /** The session's id. Within one {@link #connection} the tree never goes back in time. */
   long session();
+
+  /**
+   * Changes whenever the session has been connected again. Its server may have other znodes than
+   * the last, if an earlier version had split the catalog, or most servers were replaced at once.
+   */
+  default long connection() {
+    return 0;
+  }
 
   /** Reads in the order given. Two records may be read at different times. */
   List<Optional<Znode>> read(List<String> paths) throws Unavailable;

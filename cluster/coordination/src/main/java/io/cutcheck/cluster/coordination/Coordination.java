@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -45,6 +46,7 @@ public final class Coordination implements Membership, AutoCloseable {
   private final Optional<EmbeddedServer> server;
   private final CuratorFramework curator;
   private final MemberList members = new MemberList();
+  private final AtomicLong connections = new AtomicLong();
   private final MembershipWatcher watcher;
   private final Optional<Thread> reconfiguring;
   private final String ensemble;
@@ -69,6 +71,9 @@ public final class Coordination implements Membership, AutoCloseable {
     Member self = OwnMachine.member(options, server.isPresent());
     watcher = new MembershipWatcher(curator, members, self, () -> serverAddress().isPresent());
     server.ifPresent(embedded -> embedded.onRoleChange(watcher::refresh));
+    curator
+        .getConnectionStateListenable()
+        .addListener((_, state) -> connections.addAndGet(state.isConnected() ? 1 : 0));
     curator.start();
     reconfiguring =
         options
@@ -190,7 +195,8 @@ public final class Coordination implements Membership, AutoCloseable {
   public ZnodeTree tree() {
     return new ZooKeeperTree(
         curator,
-        (external ? EXTERNAL_PACKET_BYTES : EmbeddedServer.MAX_PACKET_BYTES) - HEADER_BYTES);
+        (external ? EXTERNAL_PACKET_BYTES : EmbeddedServer.MAX_PACKET_BYTES) - HEADER_BYTES,
+        connections);
   }
 
   /** The address of this node's ZooKeeper server, unless it has none or that has been replaced. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.apache.curator.framework.CuratorFramework;
@@ -33,8 +34,10 @@ import org.apache.zookeeper.data.Stat;
  * lacks: many reads under way at once, and a deadline for a call.
  *
  * @param mostRequestBytes what the servers take
+ * @param connections how often the client has connected
  */
-record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes) implements ZnodeTree {
+record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes, AtomicLong connections)
+    implements ZnodeTree {
   /** Long enough to ride out an election, short enough that a client soon hears 503. */
   private static final Duration DEADLINE = Duration.ofSeconds(6);
 
@@ -69,6 +72,11 @@ record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes) implements 
     } catch (Exception none) {
       return 0;
     }
+  }
+
+  @Override
+  public long connection() {
+    return connections.get();
   }
 
   @Override

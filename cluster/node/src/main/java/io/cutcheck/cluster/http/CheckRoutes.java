@@ -44,11 +44,12 @@ public record CheckRoutes(
   private void cancelCheck(HttpCall call) throws IOException {
     String run = lookup.run(call).name();
     String name = call.name("suite");
+    lookup.catalog().missing().requireNotLost(run);
     cancel(call, SuiteVersion.bareName(name), lookup.checksOf(List.of(run), name));
   }
 
   private void cancelQuery(HttpCall call) throws IOException {
-    CheckId id = CheckId.adHoc(lookup.run(call).name(), call.name("query"));
+    CheckId id = lookup.query(call);
     cancel(call, CallIntent.subjectOf(id), List.of(id));
   }
 
@@ -70,7 +71,9 @@ public record CheckRoutes(
     Duration wait = call.waitTime();
     String question = AdHocQuestion.read(call, lookup).toml();
     String run = lookup.run(call).name();
-    var intent = CallIntent.ask(run, CallIntent.subjectOf(JobSubmitter.idOf(run, question)));
+    CheckId asked = JobSubmitter.idOf(run, question);
+    lookup.catalog().missing().requireChecks(List.of(asked));
+    var intent = CallIntent.ask(run, CallIntent.subjectOf(asked));
     CheckId id =
         call.change(intent, () -> submitter.ask(run, question))
             .orElseThrow(() -> HttpProblem.notFound("run " + run));
@@ -79,9 +82,8 @@ public record CheckRoutes(
   }
 
   private void verdict(HttpCall call) throws IOException, InterruptedException {
-    CheckId id = CheckId.adHoc(call.name("run"), call.name("query"));
     Duration wait = call.waitTime();
-    lookup.run(call);
+    CheckId id = lookup.query(call);
     send(call, await(call, id, wait, "such query").verdicts().getFirst());
   }
 

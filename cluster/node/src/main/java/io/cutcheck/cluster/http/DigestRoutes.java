@@ -64,6 +64,12 @@ public record DigestRoutes(
               + batch.name()
               + " itself, in which nothing would be new; name another batch");
     }
+    // What is new depends on the earlier nights too.
+    if (since.isPresent()) {
+      lookup.catalog().missing().requireWholeBatch(since.get());
+    } else {
+      lookup.catalog().missing().requireWholeBatches();
+    }
     DigestCache.Source source = () -> digest(batch, suite, since, names, patience);
     return call.flag("recent")
         ? recent.of(new DigestCache.Key(batch.name(), suite.displayName(), names, since), source)

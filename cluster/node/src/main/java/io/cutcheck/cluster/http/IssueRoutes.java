@@ -35,7 +35,6 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
 
   private void list(HttpCall call) throws IOException, InterruptedException {
     IssueTracker tracker = track(call);
-    lookup.catalog().missing().requireWholeBatches();
     List<Issue> all = tracker.issues();
     call.reply(
         200,
@@ -120,6 +119,7 @@ public record IssueRoutes(ResourceLookup lookup, IssueService issues) {
   private IssueTracker track(HttpCall call) throws IOException, InterruptedException {
     String suite = suite(call);
     lookup.catalog().catchUp();
+    lookup.catalog().missing().requireWholeBatches();
     if (lookup.versions().candidates(suite).isEmpty()) {
       throw HttpProblem.notFound("suite " + suite);
     }

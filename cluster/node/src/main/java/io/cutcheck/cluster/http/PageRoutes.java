@@ -40,14 +40,11 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
     routes.open("/", call -> file(call, "index.html"));
     routes.open("/page/{file}", call -> file(call, call.name("file")));
     routes.get("/v1/runs/{run}/checks/{suite}/diagram", call -> diagram(call, lookup.check(call)));
-    routes.get(
-        "/v1/runs/{run}/queries/{query}/diagram",
-        call -> diagram(call, CheckId.adHoc(call.name("run"), call.name("query"))));
+    routes.get("/v1/runs/{run}/queries/{query}/diagram", call -> diagram(call, lookup.query(call)));
     routes.get(
         "/v1/runs/{run}/checks/{suite}/diagnosis", call -> diagnosis(call, lookup.check(call)));
     routes.get(
-        "/v1/runs/{run}/queries/{query}/diagnosis",
-        call -> diagnosis(call, CheckId.adHoc(call.name("run"), call.name("query"))));
+        "/v1/runs/{run}/queries/{query}/diagnosis", call -> diagnosis(call, lookup.query(call)));
     routes.get(
         "/v1/runs/{run}/vocabulary",
         call -> call.reply(200, jobs.views().vocabulary(lookup.run(call), call::clientHasGone)));

@@ -27,7 +27,7 @@ public record ResourceLookup(
     String name = call.name("run");
     catalog.catchUp();
     RunEntry run = catalog.runs().read(name);
-    catalog.missing().requireCurrent(run);
+    catalog.missing().requireUndeleted(run);
     if (!run.exists()) {
       throw HttpProblem.notFound("run " + name);
     }
@@ -73,6 +73,9 @@ public record ResourceLookup(
       catalog.catchUp();
     }
     Optional<String> bound = catalog.bindings().read(batch, name);
+    if (bound.isEmpty() && versions.candidates(name).size() > 1) {
+      catalog.missing().requireAllRunsOf(batch); // Those that it lacks may have bound the name.
+    }
     String stored =
         bound.isPresent()
             ? bound.get()
@@ -102,9 +105,19 @@ public record ResourceLookup(
         candidates.size() == 1
             ? Optional.of(candidates.getFirst())
             : versions.preferred(name, catalog.checks().suitesOf(run));
-    return version
-        .map(found -> new CheckId(run, found.storedName()))
-        .orElseThrow(() -> HttpProblem.notFound("check of " + run + " against " + name));
+    CheckId id =
+        version
+            .map(found -> new CheckId(run, found.storedName()))
+            .orElseThrow(() -> HttpProblem.notFound("check of " + run + " against " + name));
+    catalog.missing().requireChecks(List.of(id));
+    return id;
+  }
+
+  /** The ad-hoc query that the call names, which need not exist. */
+  public CheckId query(HttpCall call) throws Unavailable {
+    CheckId id = CheckId.adHoc(run(call).name(), call.name("query"));
+    catalog.missing().requireChecks(List.of(id));
+    return id;
   }
 
   /**

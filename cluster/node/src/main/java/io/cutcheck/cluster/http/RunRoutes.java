@@ -103,6 +103,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
 
   private void describe(HttpCall call) throws IOException {
     RunEntry run = lookup.run(call);
+    lookup.catalog().missing().requireWholeRun(run.name());
     ObjectNode answer = outline(run);
     var checks = answer.putArray("checks");
     var queries = answer.putArray("running_queries");
@@ -131,6 +132,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
         () -> {
           // The rebuild would bring a lost one back.
           lookup.catalog().missing().requireCurrent(lookup.catalog().runs().read(run));
+          store.requireLastingDeletions();
           store.delete(run);
           return null;
         });

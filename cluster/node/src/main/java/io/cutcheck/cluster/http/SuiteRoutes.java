@@ -30,6 +30,7 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
 
   private void list(HttpCall call) throws IOException {
     catalog.catchUp();
+    catalog.missing().requireHeard();
     var versions = new TreeMap<String, Integer>();
     lookup
         .versions()
@@ -84,6 +85,7 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   private void listVersions(HttpCall call) throws IOException {
     String name = call.name("suite");
     catalog.catchUp();
+    catalog.missing().requireHeard();
     var names = new ArrayList<String>();
     for (SuiteVersion version : lookup.versions().candidates(name)) {
       lookup.versions().text(version).ifPresent(_ -> names.add(version.exactName()));
@@ -97,6 +99,7 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   private void get(HttpCall call) throws IOException {
     String name = call.name("suite");
     catalog.catchUp();
+    catalog.missing().requireHeard();
     Optional<SuiteVersion> version = lookup.versions().meaning(name);
     Optional<String> text =
         version.isEmpty() ? Optional.empty() : lookup.versions().text(version.get());

@@ -86,6 +86,7 @@ public final class UploadRoutes {
     long arrivedAt = stages.now();
     String asked = call.nameParameter("suite").orElse(null);
     Map<String, String> tags = call.tags();
+    lookup.catalog().missing().repeatDeletion(run);
     String likely = asked == null ? null : lookup.likelySuite(asked, batch).storedName();
     if (call.length() > mostTarBytes) {
       throw rejectedUnread(call, run, batch, tooLarge(call.length()));

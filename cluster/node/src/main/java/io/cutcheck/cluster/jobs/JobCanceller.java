@@ -27,6 +27,7 @@ public record JobCanceller(Catalog catalog, Peers peers, SuiteCache suites) {
 
   /** Returns how many of these checks exist. The caller has caught up with the catalog. */
   public int cancel(List<CheckId> ids) throws Unavailable {
+    catalog.missing().requireTurnsOf(ids);
     var owners = new TreeSet<String>();
     var touched = new ArrayList<String>();
     int found = 0;

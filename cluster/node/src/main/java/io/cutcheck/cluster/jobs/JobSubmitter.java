@@ -79,6 +79,7 @@ public final class JobSubmitter {
   private int check(List<String> names, String suite, Map<String, Integer> counts)
       throws Unavailable {
     List<CheckId> ids = names.stream().map(run -> new CheckId(run, suite)).toList();
+    catalog.missing().requireTurnsOf(ids);
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       List<RunEntry> runs = catalog.runs().readAll(names);
       List<Optional<CheckEntry>> checks = catalog.checks().readAll(ids);
@@ -119,6 +120,7 @@ public final class JobSubmitter {
       RunTransaction change, RunEntry run, String suite, Predicate<CheckEntry> mayResume)
       throws Unavailable {
     var id = new CheckId(run.name(), suite);
+    catalog.missing().requireTurnsOf(List.of(id));
     Optional<CheckEntry> check = catalog.checks().read(id);
     if (needsJob(check) && check.map(mayResume::test).orElse(true)) {
       withJob(

@@ -1,17 +1,19 @@
 package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -80,37 +82,41 @@ class JobSubmitterTest {
     }
   }
 
-  /** Expected to fail: see {@code journal/bugs/rebuild-cancels-check-asked-again.md}. */
+  /** Asking for a check that is running changes nothing, so the rebuild would cancel it. */
   @Test
   void aCheckThatIsAskedAgainAfterARestoreOutlivesItsLostCancellation(@TempDir Path folder)
       throws Exception {
-    try (var node = LoneStore.start(folder.resolve("lost"));
-        var restored = LoneStore.start(folder.resolve("restored"))) {
+    try (var node = LoneStore.start(folder)) {
       var id = new CheckId("run", "suite");
-      for (LoneStore each : List.of(node, restored)) {
-        each.store().bind();
-        each.catalog().suites().put("suite", "[q]\nquery = 'possibly true'");
-        each.record(each.catalog().runs().read("run"), each.keep("run", "logs"));
-        check(each);
-      }
-      var peers = LoneStore.peers(node.coordination());
-      new JobCanceller(node.catalog(), peers, new SuiteCache(node.catalog())).cancel(List.of(id));
-      RunManifest cancelled = node.catalog().archive().manifest("run").orElseThrow();
+      Catalog catalog = node.catalog();
+      node.store().bind();
+      catalog.suites().put("suite", "[q]\nquery = 'possibly true'");
+      node.record(catalog.runs().read("run"), node.keep("run", "logs"));
+      check(node);
+      RunManifest cancelled = catalog.archive().manifest("run").orElseThrow();
+      cancelled
+          .checks()
+          .put("suite", new CheckRecord(null, null, null, "c", false, null, null, 1, null));
 
-      check(restored);
-      Catalog catalog = restored.catalog();
-      if (catalog
-              .archive()
-              .restoreSome(catalog.runs().read("run"), cancelled, Set.of(), restored.self())
-              .orElse(null)
-          instanceof RunTransaction rebuild) {
-        rebuild.commit();
-      }
+      catalog.missing().note(List.of(cancelled), Duration.ofDays(1));
+      assertThatThrownBy(() -> check(node)).hasMessageContaining("cluster rebuild");
+      assertThat(rebuild(node, cancelled)).isTrue();
+      assertThat(catalog.checks().read(id).orElseThrow().record().finished()).isTrue();
 
-      if (catalog.checks().read(id).orElseThrow().record().finished()) {
-        abort("an open bug: the rebuild has cancelled it");
-      }
+      check(node);
+      rebuild(node, cancelled);
+      assertThat(catalog.checks().read(id).orElseThrow().record().finished()).isFalse();
     }
+  }
+
+  private static boolean rebuild(LoneStore node, RunManifest saved) throws Unavailable {
+    Catalog catalog = node.catalog();
+    return catalog
+                .archive()
+                .restoreSome(catalog.runs().read("run"), saved, Set.of(), node.self())
+                .orElse(null)
+            instanceof RunTransaction change
+        && change.commit();
   }
 
   private static void check(LoneStore node) throws Unavailable {

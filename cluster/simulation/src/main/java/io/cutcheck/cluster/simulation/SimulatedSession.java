@@ -120,6 +120,11 @@ final class SimulatedSession implements ZnodeTree, Membership {
   }
 
   @Override
+  public long connection() {
+    return ensemble.treesReplaced();
+  }
+
+  @Override
   public long session() {
     return self.incarnation();
   }

@@ -16,6 +16,7 @@ public final class SimulatedZooKeeper {
   private final List<SimulatedSession> sessions = new ArrayList<>();
   private final SortedMap<String, Member> members = new TreeMap<>();
   private long sessionsMade;
+  private long treesReplaced;
   private boolean down;
   private String leader;
   private long electedAtNanos;
@@ -61,9 +62,17 @@ public final class SimulatedZooKeeper {
     List.copyOf(sessions).forEach(SimulatedSession::expire);
   }
 
-  /** The same while all sessions go on, as when a server with other znodes gives way. */
+  /**
+   * The same while all sessions go on, as when a server with other znodes gives way. Its clients
+   * connect to another.
+   */
   public void replaceTree(long backup) {
     tree.rollBack(backup);
+    treesReplaced++;
+  }
+
+  long treesReplaced() {
+    return treesReplaced;
   }
 
   /** Takes the other's present state, before any node has started. */

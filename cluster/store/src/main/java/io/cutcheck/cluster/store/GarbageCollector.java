@@ -1,16 +1,20 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class GarbageCollector {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+  private static final int RUNS_AT_ONCE = 2000;
 
   private final Catalog catalog;
   private final NodeDisk disk;
@@ -145,20 +150,41 @@ final class GarbageCollector {
   List<RunManifest> manifestsThatDiffer() throws IOException {
     String id = catalog.id();
     var stored = new ArrayList<RunManifest>();
-    for (RunEntry run : catalog.runs().readAll(replicas.runs())) {
-      try {
-        manifests
-            .read(run.name())
-            .filter(local -> !local.isCurrent(run, id))
-            .ifPresent(stored::add);
-      } catch (IOException e) {
-        LOG.warn("can't read the manifest of {}: {}", run.name(), e.toString());
+    for (var some : replicas.runs().stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
+      var finished = new ArrayList<RunManifest>();
+      for (RunEntry run : catalog.runs().readAll(some)) {
+        try {
+          manifests
+              .read(run.name())
+              .ifPresent(local -> (local.isCurrent(run, id) ? finished : stored).add(local));
+        } catch (IOException e) {
+          LOG.warn("can't read the manifest of {}: {}", run.name(), e.toString());
+        }
       }
+      stored.addAll(withLostVerdicts(finished));
     }
     for (String run : setAside.runs()) {
       stored.addAll(setAside.manifests(run));
     }
     return stored;
+  }
+
+  /** A run's entry does not show how far its checks have come. */
+  private List<RunManifest> withLostVerdicts(List<RunManifest> finished) throws Unavailable {
+    List<CheckId> ids =
+        finished.stream()
+            .flatMap(m -> m.checks().keySet().stream().map(name -> new CheckId(m.run(), name)))
+            .toList();
+    var open = new HashSet<String>();
+    for (var some : ids.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
+      List<Optional<CheckEntry>> checks = catalog.checks().readAll(some);
+      for (int i = 0; i < some.size(); i++) {
+        if (checks.get(i).filter(check -> check.record().isFinal()).isEmpty()) {
+          open.add(some.get(i).run());
+        }
+      }
+    }
+    return finished.stream().filter(manifest -> open.contains(manifest.run())).toList();
   }
 
   /** What this node's manifests of the run know, in use or set aside. */

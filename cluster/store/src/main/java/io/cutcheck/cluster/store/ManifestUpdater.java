@@ -148,6 +148,7 @@ public final class ManifestUpdater implements CatalogListener {
 
   @Override
   public void recallSuites() throws Unavailable {
+    catalog.missing().requireHeard();
     try {
       destination.recallSuites();
     } catch (IOException e) {

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,7 @@ public final class ReplicatedStore implements RunStore {
   private final ReplicaRepair repair;
   private final RetentionPolicy retention;
   private final RosterCopy roster;
+  private final CatalogComparison comparison;
 
   /**
    * From a start without runs until the first {@link #bind}. Peers may bring copies meanwhile, and
@@ -84,6 +86,7 @@ public final class ReplicatedStore implements RunStore {
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     retention = new RetentionPolicy(catalog, terms);
     manifests = new ManifestReplicator(catalog, peers, folders, collector, retention, tasks);
+    comparison = new CatalogComparison(catalog, peers, terms, this::findLosses);
     updater = ManifestUpdater.listening(catalog, manifests, tasks);
     copies = new ReplicaFetcher(folders, scratch, peers, throttle, clock);
     replicator =
@@ -119,9 +122,15 @@ public final class ReplicatedStore implements RunStore {
     roster.follow();
     disk.bindTo(catalog);
     roster.requireNoLoss();
-    catalog.missing().note(collector.manifestsThatDiffer(), settings.retention());
-    recallSuites();
     terms.promise();
+    comparison.compare();
+  }
+
+  /** Puts back what can only keep a batch from passing, and notes the rest for a rebuild. */
+  private void findLosses() throws IOException {
+    catalog.missing().note(collector.manifestsThatDiffer(), settings.retention());
+    folders.notes().noteLostCalls(catalog);
+    recallSuites();
     folders.notes().restoreRejections(catalog, retention);
   }
 
@@ -145,6 +154,7 @@ public final class ReplicatedStore implements RunStore {
   @Override
   public void start() {
     updater.start();
+    comparison.start(tasks);
     new StoreMaintenance(
             catalog, peers, folders, manifests, repairs, repair, collector, retention, settings,
             terms, tasks)
@@ -425,9 +435,18 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return new ReplicaEndpoints(
-            catalog, collector, disk, replicator, manifests, repairs, throttle, terms, () -> vacant)
-        .all();
+    var replicas =
+        new ReplicaEndpoints(
+            catalog,
+            collector,
+            disk,
+            replicator,
+            manifests,
+            repairs,
+            throttle,
+            terms,
+            () -> vacant);
+    return Stream.concat(replicas.all().stream(), Stream.of(comparison.endpoint())).toList();
   }
 
   @Override

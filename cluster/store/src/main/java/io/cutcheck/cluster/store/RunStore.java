@@ -101,6 +101,11 @@ public interface RunStore extends StoredKnowledge.Source {
   /** The calls that this store answers for the stores of other nodes. */
   List<PeerEndpoint> endpoints();
 
+  /** Fails if a deletion that a client asks for now might not last. */
+  default void requireLastingDeletions() throws IOException {
+    // On disks, its note is found by whichever catalog comes next.
+  }
+
   /** Deletes a run with its records, if there is one, so that no rebuild brings it back. */
   void delete(String run) throws IOException;
 

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public record StoredNotes(Shelf shelf) {
   private static final int LISTINGS = 4;
   private static final int READS = 3;
+  private static final int AT_ONCE = 500;
   private static final int HASH_DIGITS = 40;
   private static final int ID_DIGITS = 16;
   private static final Pattern KEY =
@@ -195,6 +197,36 @@ public record StoredNotes(Shelf shelf) {
         catalog.notes().restoreRejections(batch.getKey(), notes);
       }
     }
+  }
+
+  /** Notes the deletions and queries that the catalog lacks. */
+  public void noteLostCalls(Catalog catalog) throws IOException {
+    for (Note.Kind kind :
+        List.of(Note.Kind.RUN_DELETED, Note.Kind.BATCH_CLEARED, Note.Kind.QUERY)) {
+      List<Listed> listed = list(prefix(kind));
+      for (List<Listed> some : listed.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
+        catalog.catchUp();
+        List<RunEntry> runs = catalog.runs().readAll(some.stream().map(Listed::name).toList());
+        var notes = new ArrayList<Note>();
+        for (int i = 0; i < some.size(); i++) {
+          if (kind == Note.Kind.BATCH_CLEARED || runs.get(i).exists()) {
+            notes.addAll(readOrRedated(kind, some.get(i)));
+          }
+        }
+        catalog.missing().noteCalls(notes);
+      }
+    }
+  }
+
+  /** After a restore, a sweep dates the very notes anew that the catalog lacks. */
+  private List<Note> readOrRedated(Note.Kind kind, Listed entry) throws IOException {
+    if (readIfSound(entry).orElse(null) instanceof Note note) {
+      return List.of(note);
+    }
+    return list(prefix(kind) + entry.name() + "/").stream()
+        .filter(other -> !other.equals(entry) && hashOf(other.key()).equals(hashOf(entry.key())))
+        .flatMap(other -> readIfSound(other).stream())
+        .toList();
   }
 
   /** One that is damaged must not hold up a node for good. A rebuild reports it. */

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,27 +57,6 @@ class OpenDeletionBugsTest {
           run.delete();
           history.sleep(1500); // Until the sweeps have met its tombstone and its notes.
           start(history, "n2");
-          history.rebuild();
-          return !run.entry().exists();
-        });
-  }
-
-  @Test
-  void aDeletionInARestoredCatalogOutlivesTheReturnOfTheBucketsLatest() {
-    expectedToFail(
-        "latest-catalog-returns-deleted-run",
-        Medium.BUCKET,
-        Histories.FORTNIGHT,
-        history -> {
-          RunClient run = history.upload("run");
-          long before = history.backUp();
-          run.tag(Map.of("key", "value"));
-          history.sleep(10);
-          long latest = history.backUp();
-          history.restore(before);
-          run.delete();
-          history.restore(latest);
-          history.sleep(30);
           history.rebuild();
           return !run.entry().exists();
         });

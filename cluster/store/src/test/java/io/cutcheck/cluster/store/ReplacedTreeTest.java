@@ -1,24 +1,22 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.abort;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The nodes keep their sessions while a catalog that was split gives way to its other half. */
 @Isolated
 class ReplacedTreeTest {
-  /** Expected to fail: journal/bugs/healed-split-hides-its-runs.md. */
-  @Test
-  void noBatchIsShownWithoutARunThatOnlyTheOtherHalfHad() {
-    var refusals = new ArrayList<Throwable>();
+  @ParameterizedTest
+  @EnumSource
+  void noBatchIsShownWithoutARunThatOnlyTheOtherHalfHad(Medium medium) {
     Histories.play(
-        Medium.DISKS,
+        medium,
         Histories.FORTNIGHT,
         history -> {
           history.upload("early");
@@ -26,16 +24,16 @@ class ReplacedTreeTest {
           history.upload("late");
           history.sleep(5);
           history.cluster().zooKeeper().replaceTree(without);
-          history.sleep(1500);
-          assertThat(history.catalog().runs().read("late").exists()).isFalse();
-          MissingRuns missing = history.catalog().missing();
-          refusals.add(catchThrowable(() -> missing.requireWholeBatch("night")));
+          for (int seconds : new int[] {20, 1500}) {
+            history.sleep(seconds);
+            assertThat(history.catalog().runs().read("late").exists()).isFalse();
+            MissingRuns missing = history.catalog().missing();
+            assertThatThrownBy(() -> missing.requireWholeBatch("night"))
+                .hasMessageContaining("cluster rebuild");
+          }
 
           history.rebuild();
           assertThat(history.catalog().runs().read("late").exists()).isTrue();
         });
-    if (refusals.contains(null)) {
-      abort("an open bug: the batch is shown without that run");
-    }
   }
 }

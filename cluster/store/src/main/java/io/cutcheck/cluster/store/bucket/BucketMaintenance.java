@@ -34,6 +34,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +73,10 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final Semaphore surveysWanted = new Semaphore(0);
   private final Semaphore sweepsWanted = new Semaphore(1);
   private volatile Long recalledInSession;
+  private volatile long seenConnection;
+
+  /** Whether the next sweep is also to hold the notes against the catalog. */
+  private final AtomicBoolean notesWanted = new AtomicBoolean();
 
   BucketMaintenance(
       Catalog catalog,
@@ -157,6 +162,12 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     if (ownership.isBehind()) {
       recallSuites(); // Or a bare name would mean the text before a lost edit.
     }
+    sweepForLosses();
+  }
+
+  private void sweepForLosses() {
+    seenConnection = catalog.connection();
+    notesWanted.set(true);
     sweepsWanted.release();
   }
 
@@ -278,7 +289,11 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     surveysWanted.drainPermits();
     if (peers.isCoordinator() && catalog.missing().awaitsSurvey()) {
       noteMissing(layout.runs());
+      notes.noteLostCalls(catalog);
       catalog.missing().endSurvey();
+    }
+    if (seenConnection != catalog.connection()) {
+      sweepForLosses();
     }
   }
 
@@ -314,6 +329,14 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     sweeper.sweep();
     ownership.require();
     noteMissing(sweeper.findings().setAside()); // The count can't show a loss of the last moments.
+    if (notesWanted.getAndSet(false)) {
+      try {
+        notes.noteLostCalls(catalog);
+      } catch (IOException e) {
+        notesWanted.set(true);
+        throw e;
+      }
+    }
     if (ownership.mayDestroy()) {
       new BucketNotes(layout, ownership::isBehind).settle(catalog);
       notes.sweep(catalog, retention);

@@ -201,6 +201,16 @@ public final class BucketStore implements RunStore {
     maintenance.collectSoon(run.name());
   }
 
+  /** To the bucket, such a catalog may be a copy, whose deletions must not reach the owner. */
+  @Override
+  public void requireLastingDeletions() throws IOException {
+    if (ownership.isBehind() && !ownership.mayDestroy()) {
+      throw new Unavailable(
+          "the catalog is older than the bucket, as after a restore, and the later one would undo a"
+              + " deletion. First run \"cutcheck cluster rebuild --server URL\"");
+    }
+  }
+
   @Override
   public void delete(String run) throws IOException {
     RunEntry entry = catalog.runs().read(run);

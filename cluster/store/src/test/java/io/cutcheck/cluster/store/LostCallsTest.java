@@ -1,0 +1,315 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.catalog.BatchTable;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.MissingRuns;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Until its rebuild, a restored catalog shows nothing that would deny a call which it has lost. */
+@Isolated
+class LostCallsTest {
+  private static final List<String> CHANGED =
+      List.of("deleted", "pinned", "unpinned", "tagged", "left", "asked", "cancelled", "decided");
+
+  @ParameterizedTest
+  @EnumSource
+  void eachKindOfCallIsMissedFromTheFirstMomentAndHoldsUpNothingElse(Medium medium) {
+    play(
+        medium,
+        history -> {
+          var runs = new ArrayList<RunClient>();
+          for (String name : CHANGED) {
+            runs.add(new RunClient(history.cluster(), history.stores(), name));
+            runs.getLast().uploadInto(name);
+          }
+          history.upload("same").publish();
+          runs.get(2).pin(true);
+          runs.get(4).uploadAgainTo("other");
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), 0);
+          history.catalog().batches().rejectAndCopy("rejected", rejected);
+          history.sleep(5);
+          long before = history.backUp();
+          runs.get(0).delete();
+          runs.get(1).pin(true);
+          runs.get(2).pin(false);
+          runs.get(3).tag(Map.of("key", "value"));
+          runs.get(4).leave("other");
+          runs.get(5).ask();
+          cancel(history, "cancelled");
+          runs.get(7).publish();
+          history.catalog().deleteBatch("rejected");
+          history.sleep(5);
+          restore(history, before);
+
+          MissingRuns missing = history.catalog().missing();
+          for (int seconds : new int[] {0, 30, 700}) {
+            history.sleep(seconds);
+            CHANGED.forEach(run -> assertRefused(() -> missing.requireWholeRun(run)));
+            for (String batch :
+                List.of("deleted", "tagged", "other", "cancelled", "decided", "rejected")) {
+              assertRefused(() -> missing.requireWholeBatch(batch));
+            }
+            assertRefused(() -> missing.requireUndeleted(runs.getFirst().entry()));
+            assertRefused(() -> missing.requireChecks(checkOf("decided")));
+            assertRefused(() -> missing.requireTurnsOf(checkOf("cancelled")));
+            assertRefused(missing::requireAllRuns);
+          }
+          missing.requireWholeRun("same");
+          missing.requireUndeleted(runs.get(1).entry());
+          missing.requireChecks(checkOf("asked"));
+          missing.requireTurnsOf(checkOf("decided"));
+          for (String batch : List.of("night", "pinned", "asked", "left")) {
+            missing.requireWholeBatch(batch);
+          }
+
+          history.rebuild();
+          history.stores().start("n1");
+          history.stores().awaitReady();
+          history.sleep(30);
+          assertNothingRefused(history, CHANGED);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aQueryIsMissedThoughOnlyItsNoteTellsOfIt(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunEntry run = history.upload("run").entry();
+          long before = history.backUp();
+          CheckId query = CheckId.adHoc("run", "key");
+          history.catalog().notes().awaitQuery(run, query, "question");
+          history.sleep(5);
+          restore(history, before);
+          history.sleep(30);
+          assertRefused(() -> history.catalog().missing().requireChecks(List.of(query)));
+          history.catalog().missing().requireChecks(checkOf("run"));
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theSameLogsDoNotPassForTheRunThatWasLostWithItsPin(Medium medium) {
+    play(
+        medium,
+        history -> {
+          long before = history.backUp();
+          RunClient run = history.upload("run");
+          run.pin(true);
+          history.sleep(5);
+          restore(history, before);
+          history.sleep(30);
+          run.uploadAgain();
+          assertRefused(() -> history.catalog().missing().requireCurrent(run.entry()));
+          history.rebuild();
+          run.assertAsAcknowledged();
+          assertNothingRefused(history, List.of("run"));
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theFirstMuteOfAnIssueIsBackBeforeTheNodesServe(Medium medium) {
+    play(
+        medium,
+        history -> {
+          long before = history.backUp();
+          history.sleep(5);
+          history.catalog().issues().change("suite", "issue.mute", TextNode.valueOf("muted"), 1);
+          restore(history, before);
+          assertThat(history.catalog().issues().of("suite")).containsKey("issue.mute");
+        });
+  }
+
+  @Test
+  void aDiskThatHasMissedAllThoseCallsHoldsUpNoSoundCluster() {
+    play(
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          RunClient reused = history.upload("reused");
+          run.pin(true);
+          run.tag(Map.of("key", "old"));
+          run.uploadAgainTo("other");
+          reused.ask();
+          history.sleep(5);
+          history.cluster().node("n2").leave();
+          run.pin(false);
+          for (int i = 0; i < 70; i++) {
+            run.tag(Map.of("key", "new" + i));
+          }
+          run.leave("other");
+          history.catalog().deleteBatch("other");
+          reused.uploadAgainTo("other");
+          run.publish();
+          reused.delete();
+          reused.upload();
+          history.stores().start("n2");
+          history.stores().awaitReady();
+          assertNothingRefused(history, List.of("run", "reused"));
+        });
+  }
+
+  @Test
+  void onceALossIsKnownNothingIsShownUntilEnoughDisksHaveBeenCompared() {
+    play(
+        Medium.DISKS,
+        history -> {
+          history.upload("early");
+          history.sleep(5);
+          long before = history.backUp();
+          history.upload("late");
+          history.sleep(5);
+          history.cluster().node("n1").kill();
+          history.cluster().node("n2").kill();
+          restore(history, before);
+          assertRefused(() -> history.catalog().missing().requireWholeRun("early"));
+          assertRefused(() -> history.catalog().suites().recall());
+          history.stores().start("n1");
+          history.stores().awaitReady();
+          history.catalog().missing().requireWholeRun("early");
+          history.catalog().suites().recall();
+        });
+  }
+
+  @Test
+  void aNodeThatHadFoundNothingIsAskedAgain() {
+    play(
+        Medium.DISKS,
+        history -> {
+          long before = loseWhatOnlyAbsentNodesKnow(history);
+          restore(history, before);
+          history.stores().start("n2");
+          history.stores().awaitReady();
+          history.sleep(5);
+          history.catalog().missing().requireHeard();
+          assertRefused(() -> history.catalog().missing().requireWholeRun("run"));
+        });
+  }
+
+  /** Expected to fail: journal/bugs/loss-is-unknown-until-a-disk-shows-it.md. */
+  @Test
+  void aCallIsMissedThoughAllThatKnowOfItAreDown() {
+    var refusals = new ArrayList<Throwable>();
+    play(
+        Medium.DISKS,
+        history -> {
+          restore(history, loseWhatOnlyAbsentNodesKnow(history));
+          refusals.add(catchThrowable(() -> history.catalog().missing().requireWholeRun("run")));
+        });
+    assumeFalse(refusals.contains(null), "an open bug: the run is shown without its pin");
+  }
+
+  /** The latest catalog would undo it, since a copy's deletions must not reach the owner. */
+  @Test
+  void aCatalogThatIsBehindItsBucketTakesNoDeletionUntilItIsRebuilt() {
+    play(
+        Medium.BUCKET,
+        history -> {
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          run.tag(Map.of("key", "value"));
+          history.sleep(10);
+          long latest = history.backUp();
+          restore(history, before);
+          for (SimulatedNode node : history.cluster().nodes()) {
+            assertRefused(history.stores().of(node)::requireLastingDeletions);
+          }
+          history.rebuild();
+          for (SimulatedNode node : history.cluster().nodes()) {
+            history.stores().of(node).requireLastingDeletions();
+          }
+          run.delete();
+          history.restore(latest);
+          history.sleep(30);
+          history.rebuild();
+          assertThat(run.entry().exists()).isFalse();
+        });
+  }
+
+  /** Only n0 is up afterwards. Returns the state before the pin that it has missed. */
+  private static long loseWhatOnlyAbsentNodesKnow(Histories history) throws Exception {
+    RunClient run = history.upload("run");
+    history.sleep(5);
+    long before = history.backUp();
+    history.cluster().node("n0").leave();
+    SimulatedNode node = history.cluster().node("n1");
+    node.catalog().catchUp();
+    for (boolean done = false; !done; ) {
+      RunEntry entry = node.catalog().runs().read(run.name());
+      var pinned = history.stores().of(node).preparePin(entry, true);
+      done = node.call(() -> node.catalog().change(entry).put(pinned).commit());
+    }
+    history.cluster().node("n1").kill();
+    history.cluster().node("n2").kill();
+    history.restore(before);
+    history.stores().start("n0");
+    return before;
+  }
+
+  private static void cancel(Histories history, String run) throws IOException {
+    Catalog catalog;
+    CheckEntry check;
+    do {
+      catalog = history.catalog();
+      check = catalog.checks().read(checkOf(run).getFirst()).orElseThrow();
+    } while (!catalog
+        .change(catalog.runs().read(run))
+        .update(check, check.record().withStatuses("c").with(null))
+        .commit());
+    catalog.archive().awaitManifests(List.of(run));
+  }
+
+  private static List<CheckId> checkOf(String run) {
+    return List.of(new CheckId(run, "suite"));
+  }
+
+  private static void play(Medium medium, Histories.Scenario scenario) {
+    Histories.play(medium, Histories.FORTNIGHT, scenario);
+  }
+
+  /** Returns as soon as the nodes serve. */
+  private static void restore(Histories history, long backup) throws InterruptedException {
+    history.cluster().zooKeeper().restore(backup);
+    do {
+      history.cluster().clock().sleep(Duration.ofMillis(1));
+    } while (!history.cluster().nodes().stream()
+        .allMatch(node -> node.isKilled() || history.stores().isReady(node)));
+  }
+
+  private static void assertRefused(ThrowingCallable call) {
+    assertThatThrownBy(call).hasMessageContaining("cluster rebuild");
+  }
+
+  private static void assertNothingRefused(Histories history, List<String> runs)
+      throws Unavailable {
+    MissingRuns missing = history.catalog().missing();
+    missing.requireWholeBatches();
+    missing.requireAllRuns();
+    for (String run : runs) {
+      missing.requireWholeRun(run);
+    }
+  }
+}
