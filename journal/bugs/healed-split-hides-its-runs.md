@@ -1,26 +1,24 @@
-# A split catalog that heals can show a batch without its runs
-
-Status: open. WRONG. It needs a catalog that an earlier version had already split. No fix has been tried.
+# A split catalog that healed could show a batch without its runs
 
 ## How it showed
 
 By reading [split-catalog-outlives-upgrade](split-catalog-outlives-upgrade.md), and then in the simulated cluster. Two upgrades of a split cluster of real nodes did not show it.
 
-When one of the two trees gives way, the runs that only it had are gone from the catalog. If every holder of such a run has begun its session on that tree, the run's batch is shown without it, and may pass.
-The other tree had shown it so since the split. Nothing is lost: the run is set aside, `set_aside` counts it, and `cutcheck cluster rebuild` gives it back.
+When one of the two trees gave way, the runs that only it had were gone from the catalog. If every holder of such a run had begun its session on that tree, the run's batch was shown without it, and could pass.
 
 ## Cause
 
-A node [holds its manifests against the catalog](restored-catalog-passes-without-its-runs.md) only in a new session. Both trees have the same sessions, so those go on.
+A node [held its manifests against the catalog](restored-catalog-passes-without-its-runs.md) only in a new session. Both trees have the same sessions, so those go on.
 
 ## Fix
 
-None yet. A server whose tree has been replaced should have every node do that again. To note a run when it is set aside would only shorten the time.
+A server stops to give up its tree, so its clients connect again. After every new connection a node compares its disk again (`CatalogComparison`), and with a bucket the coordinators sweep.
+That also covers a session that outlasts the replacement of most servers. The node goes on serving meanwhile, or every election would stop the cluster: see [what is open](loss-is-unknown-until-a-disk-shows-it.md).
 
 ## Test
 
-`ReplacedTreeTest`, which is expected to fail.
+`ReplacedTreeTest`, on disks and on a bucket.
 
 ## Cost
 
-None yet.
+After each election, every node reads its manifests and notes in the background, or the bucket is listed. Not measured.

@@ -1,24 +1,22 @@
-# A deleted run returns with a bucket's latest catalog
-
-Status: open. WRONG. Nothing is lost.
+# A deleted run returned with a bucket's latest catalog
 
 ## How it showed
 
-In simulation, with a bucket. The catalog is restored, and a run is deleted. Before any rebuild, the latest state of the catalog takes the restored one's place. The run is there again, and a rebuild leaves it.
+In simulation, with a bucket. The catalog was restored, and a run was deleted. Before any rebuild, the latest state of the catalog took the restored one's place. The run was there again, and a rebuild left it.
 
 ## Cause
 
-To the bucket, the restored catalog looks like [a copy beside its owner](copied-catalog-empties-bucket.md), whose deletions must not reach the owner's runs.
+To the bucket, the restored catalog looks like [a copy beside its owner](copied-catalog-empties-bucket.md), whose deletions must not reach the owner's runs. So such a deletion can't be kept, and must not be acknowledged.
 
 ## Fix
 
-None has been tried. Left to try: a catalog that is behind its bucket refuses deletions until the rebuild.
+A catalog that is behind its bucket answers the deletion of a run or a batch with 503, and names the rebuild (`RunStore.requireLastingDeletions`).
+The provisional notes stay, for a deletion that had passed that check when the catalog fell behind.
 
 ## Test
 
-`OpenDeletionBugsTest.aDeletionInARestoredCatalogOutlivesTheReturnOfTheBucketsLatest` is expected to fail.
-If the restored catalog stays, it passes.
+`LostCallsTest.aCatalogThatIsBehindItsBucketTakesNoDeletionUntilItIsRebuilt`.
 
 ## Cost
 
-None yet.
+With a bucket, nothing can be deleted between a restore and its rebuild. That freed no space before either.

@@ -1,11 +1,8 @@
-# A rebuild cancels a check that was asked for again after a restore
-
-Status: open
+# A rebuild cancelled a check that was asked for again after a restore
 
 ## How it showed
 
-A check is cancelled, and a restore loses that, so it runs on. Somebody asks for it again. If it is still unfinished at the rebuild, that makes the cancellation again.
-Its open verdicts are `cancelled`, so nothing passes and no verdict is lost, and asking once more resumes it.
+A check was cancelled, and a restore lost that, so it ran on. Somebody asked for it again. If it was still unfinished at the rebuild, that made the cancellation again.
 
 ## Cause
 
@@ -13,12 +10,12 @@ Asking for a check that is running changes no record, so nothing says that the r
 
 ## Fix
 
-None yet. Each such request would have to write the record under its worker, or the lost cancellations be made before a node serves the restored catalog.
+The lost cancellation is [noted before a node serves](restored-catalog-is-read-until-rebuilt.md). Until the rebuild, asking for that check or cancelling it gets 503, also through its batch or a repeated upload.
 
 ## Test
 
-`JobSubmitterTest.aCheckThatIsAskedAgainAfterARestoreOutlivesItsLostCancellation` is expected to fail.
+`JobSubmitterTest.aCheckThatIsAskedAgainAfterARestoreOutlivesItsLostCancellation`, and `LostCallsTest`.
 
 ## Cost
 
-None.
+Those 503s, and a read of `/missing` for each such call (not measured).

@@ -52,7 +52,7 @@ and get 503 without. A deletion takes one more transaction, and a batch's takes 
 Older nodes store no notes, and drop `turns`, `acks` and `ids`; such copies are not ordered, and what is in doubt stays. So does a run that returns from a disk
 which was away for longer than `--retention`, or for more than 64 repeated uploads and pins. No time was measured.
 
-Still open: [rebuild-cancels-check-asked-again](rebuild-cancels-check-asked-again.md).
+Fixed since: [rebuild-cancels-check-asked-again](rebuild-cancels-check-asked-again.md).
 
 ## Review
 
@@ -67,7 +67,7 @@ The third and the last were shown only in simulation.
 - A reader got a new note for an unfinished query with each tick of the clock, and each stayed for `--retention`. The sweep, every ten minutes, now keeps only the last.
 
 Two ways back for a deleted run stay, and neither loses data or changes a verdict. One is [a rebuild from a disk](long-absent-disk-returns-deleted-run.md) that was away for longer than `--retention`: by then that disk
-can't be told from the only one that has the run. The other is [a bucket's catalog](latest-catalog-returns-deleted-run.md) that was restored, deleted the run, and gave way to the latest state again before any rebuild: that is just what a copy beside its owner looks like.
+can't be told from the only one that has the run. The other is [a bucket's catalog](latest-catalog-returns-deleted-run.md) that was restored, deleted the run, and gave way to the latest state again before any rebuild: that is just what a copy beside its owner looks like, so such a catalog now refuses deletions.
 
 `StoreSimulationTest.aMisleadingBucketCostsOnlyTimeEvenInARebuild` failed in two of about 750 histories. In the one that was traced, a verdict's commit had failed after taking effect, so no manifest followed before the restore.
 That is [fixed](lost-reply-keeps-verdict-from-manifest.md). The test lets a verdict be computed again, as documented, only if its node was killed.

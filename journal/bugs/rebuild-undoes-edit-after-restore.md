@@ -19,4 +19,5 @@ Before a suite is stored, edited or deleted, the stored copies' texts go back in
 ## Cost
 
 The first such call in a node's session reads the bucket's copy, or asks each member `/peer/recall-suites`; in a large cluster, only the coordinators. A silent one may cost 2 s. Not measured.
-Left, by reading: a version whose copies are all out of reach then, or that the bucket's `shared-records` did not have yet.
+Once any loss is known, an edit gets 503 until enough disks have been compared (`LostCallsTest.onceALossIsKnownNothingIsShownUntilEnoughDisksHaveBeenCompared`).
+If none is, and all copies of the version are down, [nobody can know](loss-is-unknown-until-a-disk-shows-it.md). A catalog that is behind its bucket reads each edit's own object, and not only `shared-records`.

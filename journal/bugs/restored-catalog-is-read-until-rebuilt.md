@@ -1,25 +1,32 @@
-# A catalog that has gone back in time is read until it is rebuilt
-
-Status: open. WRONG until `cutcheck cluster rebuild`. Nothing is lost.
+# A catalog that had gone back in time was read until it was rebuilt
 
 ## How it showed
 
 In the races `most_keepers_lost` and `catalog_restored` ([run 13](../promise-checks.md)), and then on one real node. It takes no restore by an operator: it is enough that the one ZooKeeper server
-that keeps its folder had lagged. A run that was deleted in the lost time is there again, and a check of it gets 202. A pin is not shown, and an ad-hoc query that was answered is 404.
-An issue whose mute was taken back was muted again, so `digest --fail-on-new` exited with 0; that part is fixed.
+that keeps its folder had lagged. A run that was deleted in the lost time was there again, and a check of it got 202. A pin was not shown, and an ad-hoc query that had been answered was 404.
+An issue whose mute was taken back was muted again, so `digest --fail-on-new` exited with 0.
 
 ## Cause
 
-The nodes stay ready, and [refuse only what concerns a run or a check that the catalog lacks](restored-catalog-passes-without-its-runs.md). They put back suites and rejections. The manifests, notes and shared records know of the other changes too, but only a rebuild reads those.
+The nodes [refused only what concerned a run or a check that the catalog lacked](restored-catalog-passes-without-its-runs.md). The manifests, notes and shared records knew of the other changes too, but only a rebuild read those.
 
 ## Fix
 
-Before it serves, a node now puts back the later states of the catalog's mutes and merges (`MissingRunsTest.soIsTheEndOfAMute`). For the rest, none has been tried. What is left to try: a node that finds any note, pin or shared record that the catalog lacks either puts it back before it serves, or closes the cluster as after a total loss.
+- Suites, rejections, mutes and merges are put back before a node serves.
+- Every other difference is noted as a `LostCall` in `MissingRuns`: the deletion of a run or of a batch, a pin, a tag, a batch that was joined or left, a query, a cancellation or resumption, a final verdict.
+  What would deny it gets 503 with the cure: the run, that check, its batches, the lists, every issue, and the digests that compare with such a batch. A call counts only while the catalog lacks it.
+  These are not put back at once, so that no start of a node deletes or unpins anything on one disk's word.
+- The same logs, uploaded anew, no longer pass for the run that was lost. An upload under a name whose deletion was lost makes that deletion first, and gets 201.
+- Once one disk has shown a loss, all reads and uploads get 503 until so many disks have been compared that no other can know more (`CatalogComparison`).
+- Pins, tags, uploads and deletions of the other runs go on, since those [order themselves after what was lost](rebuild-undoes-pin-and-renewal.md).
+
+What no node can know is [still open](loss-is-unknown-until-a-disk-shows-it.md).
 
 ## Test
 
-`open-bugs/restored-catalog-is-read-until-rebuilt/reproduce`, which is expected to fail. The two races can fail by it too.
+`LostCallsTest`, on disks and on a bucket, and `RecoveryTest.aRestoredCatalogDeniesNoCallThatItHasLost` for the routes.
 
 ## Cost
 
-None yet.
+More gets 503 between a restore and its rebuild, and with more than about a thousand lost calls everything does. One or two more reads of `/missing` for most calls.
+In each new session a node reads its notes and its runs' checks. None of that is measured. `/missing` has the new keys `calls` and `unheard`, and there is the call `/peer/compare`.

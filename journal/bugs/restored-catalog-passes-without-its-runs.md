@@ -14,7 +14,7 @@ Before it serves in a new session, a node holds its manifests against the catalo
 Then those runs and their batches, other logs under their names, and the lists of runs, batches and issues get 503 with the cure. An entry counts only while the catalog lacks it, and a rebuild gives up those that it could not restore.
 A manifest so old that its deletion would be forgotten is not noted, so an old disk holds up no sound cluster.
 
-Before it serves, a node also puts back the suites' versions and the rejections of which it has a copy. A run whose holders are all down, or still starting, is not known to be missing.
+Before it serves, a node also puts back the suites' versions and the rejections of which it has a copy. A run whose holders are all down [is not known to be missing](loss-is-unknown-until-a-disk-shows-it.md).
 
 ## Test
 

@@ -33,4 +33,4 @@ No sound server was set aside. Three real servers took 161,000 transactions that
 ZooKeeper logged passing differences on each. Nor was one set aside by `scripts/test-upgrade`, from 1.0 and from 54240ace.
 
 Real nodes of 54240ace were split, with a failed run in each half, and upgraded with the odd server first, and with it last. Each tree won once. Both times the batch of the other half's run got 503 from every node, until the rebuild gave it back.
-So it does not matter which tree wins. But that rests on a new session: see [healed-split-hides-its-runs](healed-split-hides-its-runs.md).
+So it does not matter which tree wins. That no longer rests on a new session: see [healed-split-hides-its-runs](healed-split-hides-its-runs.md).
