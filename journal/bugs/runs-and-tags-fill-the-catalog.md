@@ -1,27 +1,29 @@
-# Runs and their tags can fill the catalog's heap
-
-Status: open
+# Runs and their tags could fill the catalog's heap
 
 ## How it showed
 
-About 110 tiny runs, each uploaded 20 times with another tag of 6 KB, exhausted a node with a heap of 64 MB. No upload was refused before. It takes the write token.
+About 110 tiny runs, each uploaded 20 times with another tag of 6 KB, exhausted a node with a heap of 64 MB. So did 60 suites of 250 KB with 96 MB, far within their quota. No call was refused before. It takes the write token.
 
 ## Cause
 
-One run's tags, batches and ad-hoc queries are bounded, and so are all queries and suites. All runs together are not: each takes 2.1 KB of every ZooKeeper server's heap, and up to 128 KiB for its tags.
-The anti-entropy scan, which failed first, also reads records by their number and not by their size.
+Nothing bounded all runs together, nor batches, rejections, or the marks that even the deletion of an unknown name leaves. A fixed quota can't: it protects no smaller heap, and refuses a larger cluster that is sound.
+Scans read all their records at once. A node held about seven more copies of all suites while it rewrote its file of the shared records.
 
 ## Fix
 
-None yet, and none was tried. A fixed quota that allows the 600 MiB of 14 nights of 20,000 runs protects no smaller heap, and refuses a larger cluster that is sound.
-So the quota must follow the heaps of a majority of the ZooKeeper servers, which no node knows of the others, and must count what is stored already. That takes a new record and a new protocol.
-
-Until then, [size the heap](../../docs/operations.md) for the runs that are kept. A server whose heap is full needs a larger one before runs can be deleted.
+- Each ZooKeeper server's node measures its own tree every 50 ms (`CatalogGauge`), against a share of its own heap (`HeapShares`). If it is short of room it says so in an ephemeral znode under `/full`.
+- `CallGuard`, which every transaction of a client's call passes, reads that with the call's marks. `Fullness` has three levels: ad-hoc queries stop first, then all that adds, and at last all but the deletion of what exists.
+  Jobs, repair, expiry and rebuilds pass no guard, and go on.
+- A check's record grows with its verdicts, which must not be refused. So it is made with that many blanks after it.
+- Checks get less memory as the catalog grows beyond an eighth of the heap, which the operator had to see to.
+- Records are read in parts that fit a sixteenth of the heap if each has all its tags. The shared records are streamed to and from their file, and count five times.
 
 ## Test
 
-`open-bugs/runs-and-tags-fill-the-catalog`, which is expected to fail.
+`FullCatalogTest` with a real node, `FullnessTest`, `HeapSharesTest`, `SharedRecordsFileTest`, `ZooKeeperLimitsTest.aCheckTakesTheRoomOfItsVerdictsWhenItIsAsked`, and `SchedulerTest.withLessMemoryLessIsAdmittedAndLargerWorkGoesAlone`.
 
 ## Cost
 
-None.
+The smallest server that is up decides for all. A deleted run leaves about 1 KB until its retention is over, so deleting tiny runs frees little at once. An upload makes one more read, and a scan one round trip for each 200 records; neither is measured.
+Older nodes neither say nor heed any of it. The heap of an external ensemble can't be seen, and is its operator's to watch.
+A job that moves to another node loses its blanks, so only the room above the bound is there for its verdicts.

@@ -1,15 +1,16 @@
-# A stop waits for an upload that a slower peer is reading
-
-Status: open. It costs only time. No fix has been tried.
+# A stop waited for an upload that a slower peer was reading
 
 ## How it showed
-`SchedulingRulesTest` allows a stopping node 14 s for each check that it has begun. Of seeds 0 to 599 (less 193 to 199), 192 took 14.3 s.
+`SchedulingRulesTest` allows a stopping node 14 s for each check that it has begun. Of seeds 0 to 599 (less 193 to 199), 192 took 14.3 s. With a peer that needs 30 s for a run, a node with no work of its own took 22 s.
 
 ## Cause
-In the history that was traced, an earlier one, the node had passed an upload on, and `Handover` waits up to 22 s for every open upload. Seed 192 itself was not traced.
+`Handover` waited up to 22 s for every open upload, also for one that the node had only passed on. Seed 192 itself was not traced, and its history has changed since.
 
 ## Fix
-None yet. For a while the test excused that wait. That was not as strict, so it has its limit back. Left to try: let the client go with a 503 once the node's own work is done, and some seconds have passed.
+It waits 10 s for those, or as long as it has work of its own. Then their clients get 503.
 
 ## Test
-`SchedulingRulesTest.anUploadThatWasPassedOnKeepsNoStoppingNodeLongerThanItsChecks`, expected to fail.
+`SchedulingRulesTest.aStoppingNodeLetsTheClientOfASlowPeerGoAndWaitsForAQuickOne`.
+
+## Cost
+Such a client sends its upload again, and what the peer has read of it is lost.

@@ -22,4 +22,4 @@ Each transaction is serialised once more, to learn its size (not measured). A fo
 
 ## Review
 
-See the live attack in [read-token-wedges-cluster-for-good](read-token-wedges-cluster-for-good.md). Runs and their tags have no quota in all, so the write token can still fill the catalog by storing enough of them.
+See the live attack in [read-token-wedges-cluster-for-good](read-token-wedges-cluster-for-good.md). The write token could still fill the catalog with runs: [runs-and-tags-fill-the-catalog](runs-and-tags-fill-the-catalog.md).

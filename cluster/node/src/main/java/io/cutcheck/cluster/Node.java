@@ -1,5 +1,9 @@
 package io.cutcheck.cluster;
 
+import io.cutcheck.cluster.coordination.CatalogGauge;
+
+import io.cutcheck.cluster.catalog.Fullness;
+
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -123,6 +127,9 @@ public final class Node implements AutoCloseable {
           settings.repairBytesASecond(), jobs.scheduler()::isBusy, jobs.scheduler()::usesAllCores);
       new Gauges(metrics).watch(this::ready, coordination, store, jobs);
       settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
+      if (settings.place().server().isPresent()) {
+        own(new CatalogGauge(coordination, this::shareHeap)).start();
+      }
       addRoutes();
       var arrivals = own(new ArrivalClock(catalog, tasks.clock()));
       arrivals.start(tasks);
@@ -141,6 +148,15 @@ public final class Node implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** Has the checks make way for the catalog, and says how much room that has left. */
+  private Fullness shareHeap(long bytes) {
+    long heap = Runtime.getRuntime().maxMemory();
+    var shares = new HeapShares(heap, settings.jobs().memoryBytes());
+    jobs.scheduler().admitUpTo(shares.forChecksBeside(bytes));
+    return Fullness.of(
+        bytes, (peers.isLarge() ? new HeapShares(heap, 0) : shares).roomForCatalog());
   }
 
   private RunStore openStore() throws IOException {

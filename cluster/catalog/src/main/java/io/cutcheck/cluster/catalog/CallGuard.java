@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
+import java.util.stream.Stream;
+
 import io.cutcheck.cluster.catalog.MarkTable.Mark;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
@@ -44,7 +46,11 @@ record CallGuard(Znodes znodes, CallArrival arrival, CallIntent intent) {
     var all = new LinkedHashSet<>(yieldsTo);
     all.addAll(intent.leaves());
     List<String> marks = List.copyOf(all);
-    List<Optional<Znode>> found = znodes.readAll(marks.stream().map(CatalogPaths::mark).toList());
+    List<Optional<Znode>> found =
+        znodes.readAll(
+            Stream.concat(marks.stream().map(CatalogPaths::mark), Stream.of(CatalogPaths.FULL))
+                .toList());
+    var newMarks = new ArrayList<String>();
     var conditions = new ArrayList<>(new MarkTable(znodes).stillKnows(arrival));
     long clock = ClusterClock.read(znodes).as(Long.class);
     for (int i = 0; i < marks.size(); i++) {
@@ -60,9 +66,14 @@ record CallGuard(Znodes znodes, CallArrival arrival, CallIntent intent) {
             mark == null ? znodes.expectNone(path) : List.of(znodes.expect(path, mark.version())));
       } else if (mark == null) {
         conditions.add(znodes.create(path, own));
+        newMarks.add(marks.get(i));
       } else {
         conditions.add(znodes.set(path, own, yields ? mark.version() : -1));
       }
+    }
+    if (found.getLast().filter(notices -> notices.children() > 0).isPresent()
+        && needsRoom(newMarks, operations)) {
+      intent.refusedFrom().refuseIfReached(znodes);
     }
     // So whoever has seen the barrier knows that this mark is no longer news.
     conditions.add(znodes.set(CatalogPaths.BARRIER, null, -1));
@@ -91,6 +102,19 @@ record CallGuard(Znodes znodes, CallArrival arrival, CallIntent intent) {
       }
     }
     return marks;
+  }
+
+  /** A deletion makes room, unless there is nothing to delete: then it only leaves its mark. */
+  private boolean needsRoom(List<String> newMarks, List<ZnodeOp> operations) throws Unavailable {
+    if (!intent.deletes()) {
+      return !intent.equals(CallIntent.DRAIN)
+          && (!newMarks.isEmpty()
+              || operations.stream().anyMatch(op -> op.data() != null && op.data().length > 0));
+    }
+    return operations.isEmpty()
+        && znodes
+            .readAll(newMarks.stream().map(CallIntent::deletedBy).toList())
+            .contains(Optional.empty());
   }
 
   private boolean isLater(Znode znode) {

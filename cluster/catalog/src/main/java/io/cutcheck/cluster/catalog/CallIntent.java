@@ -33,6 +33,9 @@ public record CallIntent(
   private static final String ASKED = "asked";
   private static final String CANCELLED = "cancelled";
 
+  /** There is one such mark, and one such record, so it never needs room. */
+  static final CallIntent DRAIN = replacing("drained");
+
   private CallIntent(List<String> leaves, List<String> yieldsTo) {
     this(leaves, yieldsTo, (_, _) -> List.of(), MeantFor.OLDER_RUNS);
   }
@@ -140,7 +143,30 @@ public record CallIntent(
 
   /** Starting or cancelling a drain. */
   public static CallIntent drain() {
-    return replacing("drained");
+    return DRAIN;
+  }
+
+  boolean deletes() {
+    return leaves.getFirst().startsWith(DELETED);
+  }
+
+  /** How full the catalog must be for this call to be refused, if it adds anything. */
+  Fullness refusedFrom() {
+    String mark = leaves.getFirst();
+    return switch (mark.split(",")[0]) {
+      case DELETED, CANCELLED, "pinned", "unpinned" -> Fullness.OVERFULL;
+      default -> mark.contains(",?") ? Fullness.CROWDED : Fullness.FULL;
+    };
+  }
+
+  /** The path of the run, batch or suite whose deletion leaves this mark. */
+  static String deletedBy(String mark) {
+    String[] words = mark.split(",");
+    return switch (words[1]) {
+      case RUN -> CatalogPaths.run(words[2]);
+      case BATCH -> CatalogPaths.batch(words[2]);
+      default -> CatalogPaths.SUITES + "/" + words[2];
+    };
   }
 
   static String deletionOf(String run) {

@@ -205,6 +205,11 @@ public final class Catalog {
     barrier.pass();
   }
 
+  /** Fails if no new run would be recorded, so that its logs need not be stored first. */
+  public void requireRoom() throws Unavailable {
+    Fullness.FULL.refuseIfReached(znodes);
+  }
+
   public RunTransaction change(RunEntry run) {
     return new RunTransaction(znodes, runs, batches, run, listeners);
   }

@@ -25,6 +25,7 @@ final class CatalogPaths {
   static final String DRAINING = "/draining";
   static final String TERMS = "/terms";
   static final String LIMITS = "/limits";
+  static final String FULL = "/full";
   static final String ROSTER = "/roster";
   static final String MISSING = "/missing";
   static final String STORE = "/store";
@@ -50,7 +51,7 @@ final class CatalogPaths {
 
   /** Whether the znode has no data: it is read for its version, or to count its children. */
   static boolean isIndex(String path) {
-    return INDEX.matcher(path).matches();
+    return FULL.equals(path) || INDEX.matcher(path).matches();
   }
 
   static List<String> runShards() {

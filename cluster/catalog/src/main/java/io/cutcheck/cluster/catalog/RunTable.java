@@ -1,5 +1,9 @@
 package io.cutcheck.cluster.catalog;
 
+import java.util.Collections;
+
+import java.util.Iterator;
+
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
@@ -18,6 +22,12 @@ import java.util.stream.Stream;
  * Reads, moves and deletes the records of runs. Other writes go through a {@link RunTransaction}.
  */
 public final class RunTable {
+  /**
+   * How many records to hold at once. With all its tags one takes about 400 KB while it is read, so
+   * these take at most a sixteenth of the heap.
+   */
+  public static final int READS_AT_ONCE = Math.clamp(Runtime.getRuntime().maxMemory() / 16 / 400_000, 8, 200);
+
   private static final int DELETES_AT_ONCE = 1000;
 
   private final Znodes znodes;
@@ -71,6 +81,29 @@ public final class RunTable {
               run.map(znode -> znode.children()).orElse(0)));
     }
     return entries;
+  }
+
+  /** Reads any number of runs, in the order given, and holds only a few of them at a time. */
+  public Scan scan(List<String> names) {
+    return new Scan(names);
+  }
+
+  /** The runs of one {@link #scan}. */
+  public final class Scan {
+    private final Iterator<List<String>> parts;
+    private Iterator<RunEntry> part = Collections.emptyIterator();
+
+    private Scan(List<String> names) {
+      parts = names.stream().gather(Gatherers.windowFixed(READS_AT_ONCE)).iterator();
+    }
+
+    /** Null after the last. */
+    public RunEntry next() throws Unavailable {
+      if (!part.hasNext() && parts.hasNext()) {
+        part = readAll(parts.next()).iterator();
+      }
+      return part.hasNext() ? part.next() : null;
+    }
   }
 
   /** Every run's name, sorted. */

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
+import java.util.Arrays;
+
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
@@ -66,8 +68,19 @@ public final class RunTransaction {
   }
 
   public RunTransaction add(CheckId id, CheckRecord record) {
+    return add(id, record, 0);
+  }
+
+  /**
+   * The same, with so many blanks after the record. They stand for the verdicts to come, which are
+   * never refused, so the catalog must count them now.
+   */
+  public RunTransaction add(CheckId id, CheckRecord record, int reserved) {
     changesChecks |= id.isSuite() || id.isAdHoc();
-    operations.add(znodes.create(CatalogPaths.check(id), record));
+    byte[] json = CatalogJson.toBytes(record);
+    byte[] data = Arrays.copyOf(json, json.length + reserved);
+    Arrays.fill(data, json.length, data.length, (byte) ' ');
+    operations.add(new ZnodeOp(ZnodeOp.Type.CREATE, CatalogPaths.check(id), data, -1));
     if (record.question() != null) {
       CatalogPaths.asked(id, record.question())
           .forEach(entry -> operations.add(znodes.create(entry, null)));

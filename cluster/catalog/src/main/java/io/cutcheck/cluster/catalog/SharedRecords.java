@@ -28,6 +28,9 @@ public record SharedRecords(
     SortedMap<String, String> bindings,
     SortedMap<String, StoredIssue> issues,
     SortedMap<String, String> started) {
+  /** Where they are in the catalog. */
+  public static final List<String> PATHS = List.of(CatalogPaths.SUITES, CatalogPaths.rejected("*"), CatalogPaths.BINDINGS, CatalogPaths.ISSUES);
+
   public SharedRecords {
     bindings = bindings == null ? new TreeMap<>() : bindings;
     issues = issues == null ? new TreeMap<>() : issues;

@@ -199,6 +199,16 @@ public final class Coordination implements Membership, AutoCloseable {
         connections);
   }
 
+  /** About how much of this node's heap its ZooKeeper server's znodes take. */
+  public long catalogBytes() {
+    return server.map(EmbeddedServer::heapBytes).orElse(0L);
+  }
+
+  /** See {@link EmbeddedServer#dataBytesUnder}. */
+  long dataBytesUnder(String pattern) {
+    return server.map(own -> own.dataBytesUnder("/" + NAMESPACE + pattern)).orElse(0L);
+  }
+
   /** The address of this node's ZooKeeper server, unless it has none or that has been replaced. */
   public Optional<ServerAddress> serverAddress() {
     return server.filter(embedded -> !embedded.isRetired()).map(EmbeddedServer::address);

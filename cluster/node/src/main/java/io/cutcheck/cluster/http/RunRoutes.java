@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.RunTable;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -28,6 +30,9 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
   private static final String TAR = "application/x-tar";
   private static final int PAGE = 1000;
 
+  /** In one listing. Sixteen are made at once, and each holds them about four times. */
+  private static final long MOST_TAG_BYTES = Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 256);
+
   public void addTo(Routes routes) {
     routes.listing("/v1/runs", this::list);
     routes.walk("/v1/runs/{run}", this::describe);
@@ -46,12 +51,17 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
     ObjectNode answer =
         HttpJson.MAPPER.createObjectNode().put("count", names.size()).putPOJO("runs", page);
     if (call.flag("details")) {
-      answer.putPOJO(
-          "details",
-          lookup.catalog().runs().readAll(page).stream()
-              .filter(RunEntry::exists)
-              .map(RunRoutes::outline)
-              .toList());
+      var details = answer.putArray("details");
+      long tagBytes = 0;
+      for (var scan = lookup.catalog().runs().scan(page); scan.next() instanceof RunEntry run; ) {
+        if (run.exists()) {
+          tagBytes += run.record().annotations().tagBytes();
+          if (tagBytes > MOST_TAG_BYTES && !details.isEmpty()) {
+            throw new HttpProblem(400, "these runs' tags are too long for one answer; set limit to " + details.size());
+          }
+          details.add(outline(run));
+        }
+      }
     }
     call.reply(200, answer);
   }
@@ -71,7 +81,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
       return named.toList();
     }
     var found = new ArrayList<String>();
-    for (List<String> some : named.gather(Gatherers.windowFixed(PAGE)).toList()) {
+    for (List<String> some : named.gather(Gatherers.windowFixed(RunTable.READS_AT_ONCE)).toList()) {
       for (RunEntry run : catalog.runs().readAll(some)) {
         RunAnnotations has = run.exists() ? run.record().annotations() : null;
         if (has != null

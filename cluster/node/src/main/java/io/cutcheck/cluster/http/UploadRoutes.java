@@ -84,6 +84,7 @@ public final class UploadRoutes {
   private void upload(HttpCall call, String run, String batch)
       throws IOException, InterruptedException {
     long arrivedAt = stages.now();
+    lookup.catalog().requireRoom();
     String asked = call.nameParameter("suite").orElse(null);
     Map<String, String> tags = call.tags();
     lookup.catalog().missing().repeatDeletion(run);

@@ -51,7 +51,7 @@ public final class CheckpointCensus {
     boolean all = true;
     for (List<String> some :
         catalog.runs().names().stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
-      for (RunEntry run : catalog.runs().readAll(some)) {
+      for (var scan = catalog.runs().scan(some); scan.next() instanceof RunEntry run; ) {
         // A checkpoint comes with the check that saved it.
         all &= run.checks() < 2 || checkpoints.countUnlisted(run.name());
       }

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.cluster.catalog.RunTable;
+
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -23,7 +25,7 @@ public record JobCanceller(Catalog catalog, Peers peers, SuiteCache suites) {
   /** Makes a node call {@link JobDispatcher#review}. */
   public static final String REVIEW_PATH = "/peer/jobs/review";
 
-  private static final int CHECKS_AT_ONCE = 200;
+  private static final int CHECKS_AT_ONCE = RunTable.READS_AT_ONCE;
 
   /** Returns how many of these checks exist. The caller has caught up with the catalog. */
   public int cancel(List<CheckId> ids) throws Unavailable {

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.cluster.catalog.RunTable;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.AdHocQuota;
@@ -34,7 +36,7 @@ import java.util.stream.Stream;
 public final class JobSubmitter {
   public static final int MAX_QUESTION_BYTES = 64 << 10;
 
-  private static final int RUNS_AT_ONCE = 200;
+  private static final int RUNS_AT_ONCE = RunTable.READS_AT_ONCE;
   private static final int MOST_CHECKS_A_RUN = 10_000;
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
   private static final int MOST_JOBS_A_NODE = 100_000;
@@ -49,6 +51,7 @@ public final class JobSubmitter {
   private static final int NEARLY_FULL_BYTES = 16 << 20;
 
   private final Catalog catalog;
+  private final SuiteCache suites;
   private final OwnerSelector owners;
   private final long querySpaceBytes;
   private final Clock clock;
@@ -60,6 +63,11 @@ public final class JobSubmitter {
   private final Semaphore longQuestions = new Semaphore(1, true);
 
   public JobSubmitter(Catalog catalog, OwnerSelector owners, long querySpaceBytes, Clock clock) {
+    this(catalog, new SuiteCache(catalog), owners, querySpaceBytes, clock);
+  }
+
+  public JobSubmitter(Catalog catalog, SuiteCache suites, OwnerSelector owners, long querySpaceBytes, Clock clock) {
+    this.suites = suites;
     this.clock = clock;
     this.querySpaceBytes = querySpaceBytes;
     this.catalog = catalog;
@@ -134,18 +142,23 @@ public final class JobSubmitter {
     return false;
   }
 
+  /** Adds the check against a suite that the run does not have yet, with room for its verdicts. */
+  public RunTransaction addNew(RunTransaction change, CheckId id, JobClaim claim) throws Unavailable {
+    return change.add(id, CheckRecord.pending(null, claim), suites.bytesOfVerdicts(id.name()));
+  }
+
   private static boolean needsJob(Optional<CheckEntry> check) {
     return check.isEmpty() || check.get().record().isResumable();
   }
 
-  private static RunTransaction withJob(
+  private RunTransaction withJob(
       RunTransaction change,
       CheckId id,
       Optional<CheckEntry> check,
       String question,
-      JobClaim claim) {
+      JobClaim claim) throws Unavailable {
     if (check.isEmpty()) {
-      return change.add(id, CheckRecord.pending(question, claim));
+      return id.isSuite() ? addNew(change, id, claim) : change.add(id, CheckRecord.pending(question, claim));
     }
     CheckRecord old = check.get().record();
     return change.update(

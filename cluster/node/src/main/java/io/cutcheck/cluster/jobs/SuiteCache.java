@@ -88,6 +88,14 @@ public final class SuiteCache {
     return check.isSuite() ? BYTES_A_WEIGHT * parsed(check.name()).orElseThrow().weight() : 0;
   }
 
+  /** The most that the verdicts of this suite add to a check's record: a letter, a place, a peak. */
+  int bytesOfVerdicts(String name) throws Unavailable {
+    return suite(name).stream()
+        .flatMap(suite -> suite.questions().stream())
+        .mapToInt(question -> question.query().modality().isPeak() ? 36 : 7)
+        .sum();
+  }
+
   private Optional<Parsed> parsed(String name) throws Unavailable {
     var key = new Key(catalog.session(), name);
     Parsed parsed = lentOut(key).orElseGet(() -> cache.getIfPresent(key));

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.reports;
 
+import io.cutcheck.cluster.catalog.RunTable;
+
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckTiming;
@@ -26,7 +28,7 @@ import java.util.stream.Stream;
  * that or, where it has none, the {@link CheckTiming}.
  */
 public record BatchSuites(Catalog catalog) {
-  private static final int RUNS_AT_ONCE = 200;
+  private static final int RUNS_AT_ONCE = RunTable.READS_AT_ONCE;
 
   /** Why the batch's runs have a version, the surest first. */
   private enum Origin {

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class DigestBuilder {
   private static final int MOST_AT_ONCE = 2;
   private static final int OPENED_AT_ONCE = 4;
+  private static final long MOST_TAG_BYTES = Runtime.getRuntime().maxMemory() / 32;
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
   private static final long CACHED_BYTES = 48 << 20;
 
@@ -136,8 +137,13 @@ public final class DigestBuilder {
 
   private Map<String, RunTraits> traits(List<String> runs) throws Unavailable {
     Map<String, RunTraits> traits = new HashMap<>();
-    for (RunEntry run : catalog.runs().readAll(runs)) {
+    long tagBytes = 0;
+    for (var scan = catalog.runs().scan(runs); scan.next() instanceof RunEntry run; ) {
       if (run.exists()) {
+        tagBytes += run.record().annotations().tagBytes();
+        if (tagBytes > MOST_TAG_BYTES) {
+          throw new Unavailable("the tags of this batch's runs are too long for this node's heap; ask a node with more");
+        }
         List<String> tags =
             run.record().annotations().tags().entrySet().stream()
                 .map(tag -> tag.getKey() + "=" + tag.getValue())

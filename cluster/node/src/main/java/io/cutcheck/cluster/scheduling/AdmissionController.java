@@ -36,13 +36,13 @@ final class AdmissionController {
   private static final int MOST_OVERTAKERS = 7;
 
   private final int cores;
-  private final long budget;
   private final List<Permit> permits;
   private final InteractiveBoost boost;
 
   /** The admitted permits. They are few, so a decision looks only at these for each that waits. */
   private final List<Permit> inside = new ArrayList<>();
 
+  private long budget;
   private int overtakers;
 
   AdmissionController(int cores, long budget, List<Permit> permits, InteractiveBoost boost) {
@@ -52,12 +52,20 @@ final class AdmissionController {
     this.boost = boost;
   }
 
+  /** Returns whether that is a change. Work that has been admitted stays. */
+  boolean setBudget(long bytes) {
+    boolean changed = bytes != budget;
+    budget = bytes;
+    return changed;
+  }
+
   long freeMemory() {
     return budget - memoryOf(_ -> true);
   }
 
   /** Spare work is left out, since it gives way to any other. */
-  boolean hasRoomFor(WorkClass workClass, long wanted) {
+  boolean hasRoomFor(WorkClass workClass, long memory) {
+    long wanted = Math.min(memory, budget);
     long held = memoryOf(p -> p.workClass != WorkClass.SPARE);
     long others = held - memoryOf(p -> p.workClass == WorkClass.UPLOAD);
     return held + wanted <= budget
@@ -104,7 +112,7 @@ final class AdmissionController {
       boolean isOverdue = overdue.get(permit.workClass) == permit;
       long besideLongWork = budget - memoryOf(p -> p.workClass == WorkClass.LONG);
       long wanted =
-          permit.memory == Permit.ALL_MEMORY ? Math.max(besideLongWork, 1) : permit.memory;
+          permit.memory == Permit.ALL_MEMORY ? Math.max(besideLongWork, 1) : Math.min(permit.memory, budget);
       Predicate<Permit> rivals;
       if (!hasPlaceInClass(permit, wanted, onlySpareWaits)) {
         if (permit.workClass == WorkClass.LONG) {

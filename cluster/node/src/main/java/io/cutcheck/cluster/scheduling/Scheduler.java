@@ -80,6 +80,13 @@ public final class Scheduler {
     return memoryBytes;
   }
 
+  /** Lets less work in at once, while something else needs the heap. Larger work goes alone. */
+  public synchronized void admitUpTo(long bytes) {
+    if (admission.setBudget(bytes)) {
+      update(() -> {});
+    }
+  }
+
   /**
    * Puts work in line, and returns at once.
    *
@@ -141,7 +148,7 @@ public final class Scheduler {
 
   /** Whether such work would be admitted at once, and would take nothing from work that is here. */
   public synchronized boolean hasRoomFor(WorkClass workClass, long memory) {
-    return admission.hasRoomFor(workClass, Math.min(memory, memoryBytes));
+    return admission.hasRoomFor(workClass, memory);
   }
 
   /** The memory that no preemption can free at present, not even for an acknowledgement. */

@@ -19,6 +19,10 @@ public record Handover(NodeServices node, Clock clock) {
   private static final Duration TO_FINISH = Duration.ofSeconds(22);
 
   private static final Duration TO_PUBLISH = Duration.ofSeconds(3);
+
+  /** A peer needs about half of it for a full-size run, unless that has to wait there. */
+  private static final Duration FOR_PEERS = Duration.ofSeconds(10);
+
   private static final Duration POLL = Duration.ofMillis(100);
 
   public void run() throws InterruptedException {
@@ -26,13 +30,14 @@ public record Handover(NodeServices node, Clock clock) {
     node.dispatcher().stop();
     node.uploads().admission().stop();
     boolean inTouch = giveAwayWaitingJobs();
-    while (inTouch && hasWorkToFinish() && !clock.hasElapsed(TO_FINISH, start)) {
+    while (inTouch && hasWorkToFinish(start) && !clock.hasElapsed(TO_FINISH, start)) {
       clock.sleep(POLL);
       inTouch = giveAwayWaitingJobs();
     }
+    node.uploads().forwarder().leave();
     node.executor().stopAll();
     for (long stoppedAt = clock.nanoTime();
-        node.dispatcher().hasAnyUnderWay() && !clock.hasElapsed(TO_PUBLISH, stoppedAt); ) {
+        (node.dispatcher().hasAnyUnderWay() || node.uploads().forwarder().open() > 0) && !clock.hasElapsed(TO_PUBLISH, stoppedAt); ) {
       clock.sleep(POLL);
     }
     if (inTouch) {
@@ -41,8 +46,9 @@ public record Handover(NodeServices node, Clock clock) {
     LOG.info("handed over in {} ms", clock.since(start).toMillis());
   }
 
-  private boolean hasWorkToFinish() {
-    return node.uploads().hasOpenUploads() || node.dispatcher().isAtFirstCheck();
+  private boolean hasWorkToFinish(long start) {
+    return node.uploads().hasOwnUploads() || node.dispatcher().isAtFirstCheck()
+        || node.uploads().hasOpenUploads() && !clock.hasElapsed(FOR_PEERS, start);
   }
 
   /** False if the catalog is out of reach. Then nothing could be finished either. */

@@ -105,7 +105,7 @@ public record NodeServices(
         new JobExecutor(catalog, peers, publisher, searches::optionsFor, owners, metrics, tasks);
     var dispatcher =
         new JobDispatcher(catalog, peers, scheduler, loader, suites, executor, stages, tasks);
-    var submitter = new JobSubmitter(catalog, owners, settings.querySpaceBytes(), clock);
+    var submitter = new JobSubmitter(catalog, suites, owners, settings.querySpaceBytes(), clock);
     var validator = new UploadValidator(scheduler, loader, settings.limits(), stages);
     var recorder = new UploadRecorder(catalog, peers, store, validator, submitter, clock);
     var pipeline =

@@ -63,11 +63,29 @@ public final class UploadForwarder {
   private final ForwardingLoad forwardingLoad;
   private final Map<String, Path> offered = new ConcurrentHashMap<>();
   private final PeerSelector selector = new PeerSelector();
+  private volatile boolean leaving;
 
   UploadForwarder(Peers peers, ForwardingLoad forwardingLoad, BackgroundTasks tasks) {
     this.tasks = tasks;
     this.forwardingLoad = forwardingLoad;
     this.peers = peers;
+  }
+
+  /** How many uploads this node is only passing on. */
+  public int open() {
+    return offered.size();
+  }
+
+  /** The node is about to leave, so the clients that wait for its peers are sent elsewhere. */
+  public void leave() {
+    leaving = true;
+  }
+
+  private void requireWaiting() throws Unavailable {
+    WaitingClient.require();
+    if (leaving) {
+      throw new Unavailable("this node is stopping; send the upload to another");
+    }
   }
 
   /** The tar of an upload that is on offer. */
@@ -109,7 +127,7 @@ public final class UploadForwarder {
         try {
           return Optional.of(send(offer, peer.get()));
         } catch (IOException e) {
-          WaitingClient.require();
+          requireWaiting();
           LOG.debug("{} was not taken: {}", upload.run(), e.getMessage());
         }
       }
@@ -157,7 +175,7 @@ public final class UploadForwarder {
             });
     try {
       while (!receipt.isDone() && !tasks.clock().await(LOOK_EVERY, ended::await)) {
-        WaitingClient.require();
+        requireWaiting();
         if (peers.isSilent(peer.id())) {
           throw new Unavailable(peer.id() + " is silent");
         }

@@ -3,7 +3,7 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunAnnotations;
@@ -86,7 +86,9 @@ public record UploadRecorder(
       RunRecord record = recordOf(upload, tar, replicas, trace).with(tags);
       RunTransaction change = catalog.change(run).put(record);
       var claim = new JobClaim(peers.self().id(), JobOrigin.UPLOAD, 0, null);
-      upload.check().ifPresent(check -> change.add(check, CheckRecord.pending(null, claim)));
+      if (upload.check().orElse(null) instanceof CheckId check) {
+        submitter.addNew(change, check, claim);
+      }
       if (commit(change, upload, CallIntent.upload(upload.run(), upload.batch()))) {
         return Optional.of(
             new RunEntry(run.name(), record, 0, run.fence(), upload.check().isEmpty() ? 0 : 1));

@@ -84,6 +84,11 @@ public final class UploadRouter {
     return open.get() > 0;
   }
 
+  /** Whether this node is at work on any of those itself. */
+  public boolean hasOwnUploads() {
+    return open.get() > forwarder.open();
+  }
+
   /** Takes an upload from a client. */
   public UploadReceipt accept(
       UploadRequest upload, ReceivedUpload received, BooleanSupplier clientHasGone)

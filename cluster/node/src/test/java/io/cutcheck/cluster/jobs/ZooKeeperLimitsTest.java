@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
+import java.util.stream.Collectors;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -130,6 +132,27 @@ class ZooKeeperLimitsTest {
         assertThat(CatalogJson.MAPPER.readValue(stored, String.class)).isEqualTo(text + odd);
       }
     }
+  }
+
+  @Test
+  void aCheckTakesTheRoomOfItsVerdictsWhenItIsAsked() throws IOException {
+    node.store().bind();
+    var suite = new StringBuilder();
+    for (int i = 0; i < 1000; i++) {
+      suite.append("[q%d]\nquery = 'highest 1'\n".formatted(i));
+    }
+    catalog.suites().put("peaks", suite.toString());
+    long before = node.coordination().catalogBytes();
+    submitter().check(List.of("run"), "peaks");
+    long asked = node.coordination().catalogBytes();
+    assertThat(asked).isGreaterThan(before);
+
+    CheckEntry job = catalog.checks().read(new CheckId("run", "peaks")).orElseThrow();
+    List<Integer> places = IntStream.range(0, 1000).boxed().toList();
+    var peaks = places.stream().collect(Collectors.toMap(place -> place, _ -> Long.MIN_VALUE));
+    var done = new CheckRecord(null, null, null, "m".repeat(1000), false, places, peaks);
+    assertThat(catalog.change(catalog.runs().read("run")).update(job, done).commit()).isTrue();
+    assertThat(node.coordination().catalogBytes()).isLessThanOrEqualTo(asked);
   }
 
   private static Comparator<CheckEntry> byName() {

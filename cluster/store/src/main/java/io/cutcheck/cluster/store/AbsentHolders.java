@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.RunTable;
+
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -22,7 +24,7 @@ import java.util.stream.Gatherers;
  * from this session, or the word of all the nodes that would have such a run too.
  */
 final class AbsentHolders {
-  private static final int RUNS_AT_ONCE = 5000;
+  private static final int RUNS_AT_ONCE = RunTable.READS_AT_ONCE;
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(2);
   private static final Duration PAUSE_A_RUN = Duration.ofMillis(5);
 

@@ -55,7 +55,7 @@ public final class CatalogBackup {
 
   /** The caller has caught up with the catalog. */
   public static void write(Catalog catalog, OutputStream out) throws IOException {
-    out.write(RecordCodec.encode(new Line(FORMAT, catalog.archive().sharedRecords(), null, null)));
+    RecordCodec.write(new Line(FORMAT, catalog.archive().sharedRecords(), null, null), out);
     int runs = 0;
     try (Stream<Optional<RunManifest>> manifests =
         catalog.runs().names().stream()

@@ -1,5 +1,11 @@
 package io.cutcheck.cluster.store;
 
+import java.nio.channels.SeekableByteChannel;
+
+import java.io.OutputStream;
+
+import io.cutcheck.cluster.catalog.SharedRecords;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -18,10 +24,17 @@ import java.util.stream.Stream;
 final class DurableFiles {
   private DurableFiles() {}
 
-  /** Replaces the file with an encoded record, atomically. */
+  /** Replaces the file with an encoded record, atomically. Only the shared ones can be huge. */
   static void write(Path file, Object record) throws IOException {
     Path draft = file.resolveSibling("." + file.getFileName());
-    sync(Files.write(draft, RecordCodec.encode(record)));
+    if (record instanceof SharedRecords) {
+      try (OutputStream out = Files.newOutputStream(draft)) {
+        RecordCodec.write(record, out);
+      }
+    } else {
+      Files.write(draft, RecordCodec.encode(record));
+    }
+    sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(file.getParent());
   }
@@ -29,6 +42,11 @@ final class DurableFiles {
   /** Empty if the file is missing or damaged. */
   static <T> Optional<T> read(Path file, Class<T> type) throws IOException {
     try {
+      if (type == SharedRecords.class) {
+        try (SeekableByteChannel channel = Files.newByteChannel(file)) {
+          return RecordCodec.read(channel, type);
+        }
+      }
       return RecordCodec.decode(Files.readAllBytes(file), type);
     } catch (NoSuchFileException missing) {
       return Optional.empty();

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.RunTable;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class GarbageCollector {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
-  private static final int RUNS_AT_ONCE = 2000;
+  private static final int RUNS_AT_ONCE = RunTable.READS_AT_ONCE;
 
   private final Catalog catalog;
   private final NodeDisk disk;
@@ -130,7 +131,7 @@ final class GarbageCollector {
     List<String> aside = setAside.runs();
     List<String> names =
         Stream.concat(replicas.runs().stream(), aside.stream()).distinct().toList();
-    for (RunEntry run : catalog.runs().readAll(names)) {
+    for (var scan = catalog.runs().scan(names); scan.next() instanceof RunEntry run; ) {
       var stored = new ArrayList<RunManifest>();
       manifests.read(run.name()).filter(local -> !local.isCurrent(run, id)).ifPresent(stored::add);
       stored.addAll(setAside.manifests(run.name()));

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.RunTable;
+
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -181,7 +183,7 @@ public final class ReplicatedStore implements RunStore {
       return;
     }
     var owed = new ArrayList<String>();
-    for (var some : catalog.runs().names().stream().gather(Gatherers.windowFixed(5000)).toList()) {
+    for (var some : catalog.runs().names().stream().gather(Gatherers.windowFixed(RunTable.READS_AT_ONCE)).toList()) {
       for (RunEntry run : catalog.runs().readAll(some)) {
         int files = disk.files(run.name()).size();
         if (owes(run) || files > 0 && files <= run.checks()) {

@@ -183,7 +183,7 @@ final class StoreMaintenance {
     long now = catalog.clock().now();
     var audit = new FileCountAudit(peers, repairs, tasks.clock());
     var stale = new ArrayList<String>();
-    for (RunEntry run : catalog.runs().readAll(names)) {
+    for (var scan = catalog.runs().scan(names); scan.next() instanceof RunEntry run; ) {
       if (!run.exists() || retention.expire(run, now, manifests::knowledgeOf)) {
         repairs.schedule(run.name(), Duration.ZERO);
         continue;

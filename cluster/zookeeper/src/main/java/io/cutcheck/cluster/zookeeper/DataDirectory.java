@@ -25,7 +25,6 @@ import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.txn.TxnDigest;
@@ -251,7 +250,7 @@ final class DataDirectory implements AutoCloseable {
     return log;
   }
 
-  ZKDatabase database() {
+  BoundedDatabase database() {
     return database;
   }
 
