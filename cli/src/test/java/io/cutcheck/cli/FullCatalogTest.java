@@ -1,7 +1,5 @@
 package io.cutcheck.cli;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cli.Api.Answer;
@@ -11,6 +9,7 @@ import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,9 +45,12 @@ class FullCatalogTest {
         assertThat(stored).as("uploads without a refusal").isLessThan(40 * TAGS_A_RUN);
       }
       var asked = new AtomicInteger();
-      Eventually.holds("a refused suite", () -> isFull(api.put("/v1/suites/more" + asked.incrementAndGet(), SUITE)));
       Eventually.holds(
-          "the verdict", () -> api.persist(kept + "/checks/s0?wait=30").text().contains("\"held\""));
+          "a refused suite",
+          () -> isFull(api.put("/v1/suites/more" + asked.incrementAndGet(), SUITE)));
+      Eventually.holds(
+          "the verdict",
+          () -> api.persist(kept + "/checks/s0?wait=30").text().contains("\"held\""));
       assertThat(api.persist("/v1/runs?details=true&limit=5").status()).isEqualTo(200);
 
       assertThat(api.persist("DELETE", "/v1/batches/b", NOTHING).status()).isEqualTo(200);

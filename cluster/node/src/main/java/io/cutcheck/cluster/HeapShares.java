@@ -15,7 +15,9 @@ record HeapShares(long heap, long forChecks) {
     return Math.clamp(rest - forChecks, rest / 2, rest / 4 * 3);
   }
 
-  /** Checks make way for a catalog of more than an eighth of the heap, so that an eighth is free. */
+  /**
+   * Checks make way for a catalog of more than an eighth of the heap, so that an eighth is free.
+   */
   long forChecksBeside(long catalog) {
     long beside = Math.max(heap / 8, heap / 8 * 7 - forChecks);
     return Math.clamp(forChecks + beside - catalog, forChecks / 4, forChecks);

@@ -1,16 +1,14 @@
 package io.cutcheck.cluster;
 
-import io.cutcheck.cluster.coordination.CatalogGauge;
-
-import io.cutcheck.cluster.catalog.Fullness;
-
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Fullness;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.coordination.CatalogGauge;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.http.ArrivalClock;
 import io.cutcheck.cluster.http.BatchRoutes;

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.catalog;
 
-import java.util.stream.Stream;
-
 import io.cutcheck.cluster.catalog.MarkTable.Mark;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
@@ -9,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Commits a transaction for a client's call, but only if no call that it could undo has left its

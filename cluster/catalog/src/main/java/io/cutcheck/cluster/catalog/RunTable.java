@@ -1,15 +1,13 @@
 package io.cutcheck.cluster.catalog;
 
-import java.util.Collections;
-
-import java.util.Iterator;
-
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,7 +24,8 @@ public final class RunTable {
    * How many records to hold at once. With all its tags one takes about 400 KB while it is read, so
    * these take at most a sixteenth of the heap.
    */
-  public static final int READS_AT_ONCE = Math.clamp(Runtime.getRuntime().maxMemory() / 16 / 400_000, 8, 200);
+  public static final int READS_AT_ONCE =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16 / 400_000, 8, 200);
 
   private static final int DELETES_AT_ONCE = 1000;
 

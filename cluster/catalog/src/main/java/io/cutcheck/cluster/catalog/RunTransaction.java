@@ -1,11 +1,10 @@
 package io.cutcheck.cluster.catalog;
 
-import java.util.Arrays;
-
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -29,7 +29,12 @@ public record SharedRecords(
     SortedMap<String, StoredIssue> issues,
     SortedMap<String, String> started) {
   /** Where they are in the catalog. */
-  public static final List<String> PATHS = List.of(CatalogPaths.SUITES, CatalogPaths.rejected("*"), CatalogPaths.BINDINGS, CatalogPaths.ISSUES);
+  public static final List<String> PATHS =
+      List.of(
+          CatalogPaths.SUITES,
+          CatalogPaths.rejected("*"),
+          CatalogPaths.BINDINGS,
+          CatalogPaths.ISSUES);
 
   public SharedRecords {
     bindings = bindings == null ? new TreeMap<>() : bindings;

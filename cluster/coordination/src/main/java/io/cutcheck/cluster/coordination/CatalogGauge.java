@@ -1,8 +1,7 @@
 package io.cutcheck.cluster.coordination;
 
-import io.cutcheck.cluster.catalog.SharedRecords;
-
 import io.cutcheck.cluster.catalog.Fullness;
+import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Vitals;
 import java.time.Duration;
 import java.util.HashSet;
@@ -21,7 +20,9 @@ public final class CatalogGauge implements AutoCloseable {
   /** What is written meanwhile comes on top. */
   private static final Duration POLL = Duration.ofMillis(50);
 
-  /** A node holds so many more of the shared records while it renews its copy, or makes a backup. */
+  /**
+   * A node holds so many more of the shared records while it renews its copy, or makes a backup.
+   */
   private static final int COPIES_OF_SHARED = 4;
 
   /** Measuring those walks them all, so it pauses for so many times as long, within a limit. */

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.RunTable;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -10,6 +8,7 @@ import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunAnnotations;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.RunTable;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
@@ -31,7 +30,8 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
   private static final int PAGE = 1000;
 
   /** In one listing. Sixteen are made at once, and each holds them about four times. */
-  private static final long MOST_TAG_BYTES = Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 256);
+  private static final long MOST_TAG_BYTES =
+      Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 256);
 
   public void addTo(Routes routes) {
     routes.listing("/v1/runs", this::list);
@@ -57,7 +57,9 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
         if (run.exists()) {
           tagBytes += run.record().annotations().tagBytes();
           if (tagBytes > MOST_TAG_BYTES && !details.isEmpty()) {
-            throw new HttpProblem(400, "these runs' tags are too long for one answer; set limit to " + details.size());
+            throw new HttpProblem(
+                400,
+                "these runs' tags are too long for one answer; set limit to " + details.size());
           }
           details.add(outline(run));
         }

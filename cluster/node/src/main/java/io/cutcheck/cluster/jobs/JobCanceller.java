@@ -1,12 +1,11 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.catalog.RunTable;
-
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunTable;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.catalog.RunTable;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.AdHocQuota;
@@ -12,6 +10,7 @@ import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.JobClaim;
 import io.cutcheck.cluster.catalog.JobOrigin;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunTable;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Sha256;
@@ -66,7 +65,8 @@ public final class JobSubmitter {
     this(catalog, new SuiteCache(catalog), owners, querySpaceBytes, clock);
   }
 
-  public JobSubmitter(Catalog catalog, SuiteCache suites, OwnerSelector owners, long querySpaceBytes, Clock clock) {
+  public JobSubmitter(
+      Catalog catalog, SuiteCache suites, OwnerSelector owners, long querySpaceBytes, Clock clock) {
     this.suites = suites;
     this.clock = clock;
     this.querySpaceBytes = querySpaceBytes;
@@ -143,7 +143,8 @@ public final class JobSubmitter {
   }
 
   /** Adds the check against a suite that the run does not have yet, with room for its verdicts. */
-  public RunTransaction addNew(RunTransaction change, CheckId id, JobClaim claim) throws Unavailable {
+  public RunTransaction addNew(RunTransaction change, CheckId id, JobClaim claim)
+      throws Unavailable {
     return change.add(id, CheckRecord.pending(null, claim), suites.bytesOfVerdicts(id.name()));
   }
 
@@ -156,9 +157,12 @@ public final class JobSubmitter {
       CheckId id,
       Optional<CheckEntry> check,
       String question,
-      JobClaim claim) throws Unavailable {
+      JobClaim claim)
+      throws Unavailable {
     if (check.isEmpty()) {
-      return id.isSuite() ? addNew(change, id, claim) : change.add(id, CheckRecord.pending(question, claim));
+      return id.isSuite()
+          ? addNew(change, id, claim)
+          : change.add(id, CheckRecord.pending(question, claim));
     }
     CheckRecord old = check.get().record();
     return change.update(

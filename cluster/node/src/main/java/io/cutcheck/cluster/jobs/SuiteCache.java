@@ -88,7 +88,9 @@ public final class SuiteCache {
     return check.isSuite() ? BYTES_A_WEIGHT * parsed(check.name()).orElseThrow().weight() : 0;
   }
 
-  /** The most that the verdicts of this suite add to a check's record: a letter, a place, a peak. */
+  /**
+   * The most that the verdicts of this suite add to a check's record: a letter, a place, a peak.
+   */
   int bytesOfVerdicts(String name) throws Unavailable {
     return suite(name).stream()
         .flatMap(suite -> suite.questions().stream())

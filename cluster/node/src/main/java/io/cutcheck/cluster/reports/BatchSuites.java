@@ -1,11 +1,10 @@
 package io.cutcheck.cluster.reports;
 
-import io.cutcheck.cluster.catalog.RunTable;
-
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckTiming;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunTable;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteVersion;
 import java.util.ArrayList;

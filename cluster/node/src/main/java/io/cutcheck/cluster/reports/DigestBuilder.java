@@ -142,7 +142,9 @@ public final class DigestBuilder {
       if (run.exists()) {
         tagBytes += run.record().annotations().tagBytes();
         if (tagBytes > MOST_TAG_BYTES) {
-          throw new Unavailable("the tags of this batch's runs are too long for this node's heap; ask a node with more");
+          throw new Unavailable(
+              "the tags of this batch's runs are too long for this node's heap; ask a node with"
+                  + " more");
         }
         List<String> tags =
             run.record().annotations().tags().entrySet().stream()

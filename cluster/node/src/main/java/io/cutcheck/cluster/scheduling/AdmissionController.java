@@ -112,7 +112,9 @@ final class AdmissionController {
       boolean isOverdue = overdue.get(permit.workClass) == permit;
       long besideLongWork = budget - memoryOf(p -> p.workClass == WorkClass.LONG);
       long wanted =
-          permit.memory == Permit.ALL_MEMORY ? Math.max(besideLongWork, 1) : Math.min(permit.memory, budget);
+          permit.memory == Permit.ALL_MEMORY
+              ? Math.max(besideLongWork, 1)
+              : Math.min(permit.memory, budget);
       Predicate<Permit> rivals;
       if (!hasPlaceInClass(permit, wanted, onlySpareWaits)) {
         if (permit.workClass == WorkClass.LONG) {

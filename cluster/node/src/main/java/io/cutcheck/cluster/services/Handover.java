@@ -37,7 +37,8 @@ public record Handover(NodeServices node, Clock clock) {
     node.uploads().forwarder().leave();
     node.executor().stopAll();
     for (long stoppedAt = clock.nanoTime();
-        (node.dispatcher().hasAnyUnderWay() || node.uploads().forwarder().open() > 0) && !clock.hasElapsed(TO_PUBLISH, stoppedAt); ) {
+        (node.dispatcher().hasAnyUnderWay() || node.uploads().forwarder().open() > 0)
+            && !clock.hasElapsed(TO_PUBLISH, stoppedAt); ) {
       clock.sleep(POLL);
     }
     if (inTouch) {
@@ -47,7 +48,8 @@ public record Handover(NodeServices node, Clock clock) {
   }
 
   private boolean hasWorkToFinish(long start) {
-    return node.uploads().hasOwnUploads() || node.dispatcher().isAtFirstCheck()
+    return node.uploads().hasOwnUploads()
+        || node.dispatcher().isAtFirstCheck()
         || node.uploads().hasOpenUploads() && !clock.hasElapsed(FOR_PEERS, start);
   }
 

@@ -82,7 +82,8 @@ class FullnessTest {
     RunEntry run = catalog.runs().read("run");
     var tagged = run.record().with(RunAnnotations.NONE.withTags(Map.of("a", "b")));
     assertThatThrownBy(
-            () -> catalog.marks().guarded(arrive(), intent, catalog.change(run).put(tagged)::commit))
+            () ->
+                catalog.marks().guarded(arrive(), intent, catalog.change(run).put(tagged)::commit))
         .hasMessageContaining("heap of n7");
   }
 
@@ -120,7 +121,8 @@ class FullnessTest {
     keeper.catchUp();
     Znodes znodes = keeper.znodes();
     znodes.commit(
-        List.of(znodes.create(CatalogPaths.FULL, null), znodes.create(level.notice("n7", 1), null)));
+        List.of(
+            znodes.create(CatalogPaths.FULL, null), znodes.create(level.notice("n7", 1), null)));
   }
 
   private void announce(CallIntent intent) throws Unavailable {

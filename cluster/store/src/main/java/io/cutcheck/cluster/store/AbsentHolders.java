@@ -1,10 +1,9 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.catalog.RunTable;
-
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunTable;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;

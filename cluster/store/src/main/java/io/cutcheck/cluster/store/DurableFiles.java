@@ -1,13 +1,10 @@
 package io.cutcheck.cluster.store;
 
-import java.nio.channels.SeekableByteChannel;
-
-import java.io.OutputStream;
-
 import io.cutcheck.cluster.catalog.SharedRecords;
-
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;

@@ -1,29 +1,20 @@
 package io.cutcheck.cluster.store;
 
-import java.util.HexFormat;
-
-import java.security.MessageDigest;
-
-import java.security.DigestOutputStream;
-
-import java.nio.channels.SeekableByteChannel;
-
-import java.nio.channels.Channels;
-
-import java.nio.ByteBuffer;
-
-import java.io.OutputStream;
-
-import java.io.InputStream;
-
-import com.fasterxml.jackson.core.JsonGenerator;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Optional;
 
 /** Writes a record as one line, {@code SHA256 JSON}, so that damage is noticed when it is read. */
@@ -62,7 +53,8 @@ public final class RecordCodec {
       digest.update(piece, 0, in.readNBytes(piece, 0, (int) Math.min(left, PIECE_BYTES)));
     }
     return file.size() > JSON_AT && head.startsWith(HexFormat.of().formatHex(digest.digest()))
-        ? Optional.of(CatalogJson.MAPPER.readValue(Channels.newInputStream(file.position(JSON_AT)), type))
+        ? Optional.of(
+            CatalogJson.MAPPER.readValue(Channels.newInputStream(file.position(JSON_AT)), type))
         : Optional.empty();
   }
 

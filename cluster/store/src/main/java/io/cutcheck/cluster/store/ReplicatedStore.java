@@ -1,11 +1,10 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.catalog.RunTable;
-
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.RunTable;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
@@ -183,7 +182,10 @@ public final class ReplicatedStore implements RunStore {
       return;
     }
     var owed = new ArrayList<String>();
-    for (var some : catalog.runs().names().stream().gather(Gatherers.windowFixed(RunTable.READS_AT_ONCE)).toList()) {
+    for (var some :
+        catalog.runs().names().stream()
+            .gather(Gatherers.windowFixed(RunTable.READS_AT_ONCE))
+            .toList()) {
       for (RunEntry run : catalog.runs().readAll(some)) {
         int files = disk.files(run.name()).size();
         if (owes(run) || files > 0 && files <= run.checks()) {

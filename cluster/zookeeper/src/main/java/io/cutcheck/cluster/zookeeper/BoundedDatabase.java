@@ -1,12 +1,10 @@
 package io.cutcheck.cluster.zookeeper;
 
-import org.apache.zookeeper.server.DataNode;
-
-import java.util.List;
-
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.locks.Lock;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.zookeeper;
 
-
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;

@@ -89,7 +89,8 @@ final class BucketSweeper {
 
   private void visit(Map<String, List<RunObject>> runs, Findings found) throws IOException {
     long now = catalog.clock().now();
-    for (var scan = catalog.runs().scan(List.copyOf(runs.keySet())); scan.next() instanceof RunEntry run; ) {
+    for (var scan = catalog.runs().scan(List.copyOf(runs.keySet()));
+        scan.next() instanceof RunEntry run; ) {
       try {
         List<RunObject> objects = runs.get(run.name());
         boolean due = run.exists() && retention.isDue(run.record(), now);
