@@ -11,11 +11,13 @@ import attacks
 import ceph
 import checker
 import clients
+import cluster_statements  # noqa: F401 (it adds its trials to those of statements)
 import corpus
 import decks
 import expiry
 import figures
 import lab
+import large_runs
 import protocol
 import races
 import recipes
@@ -157,8 +159,13 @@ def recover(options):
     return recipes.run(options)
 
 
+def large(options):
+    """Sends full-size runs through nodes that have the documented heap, while those fail. Needs root."""
+    return large_runs.run(options)
+
+
 def alone(options):
-    """Tries the promises that need no fault, with the command line and single nodes."""
+    """Tries the promises that need no test hosts, with the command line and nodes on this machine."""
     return statements.run(options)
 
 
@@ -193,6 +200,9 @@ OPTIONS = {
     "--server": dict(type=lambda urls: urls.split(","), required=True, metavar="URL,URL"),
     "--credentials": dict(type=Path, help="a folder with ca.pem and write.token"),
     "--port": dict(type=int, default=7600, help="the first of the local cluster's ports"),
+    "--also": dict(type=lambda name: Path(name).resolve(), nargs="+", default=[], metavar="RUN", help="folders of .jsonl.zst logs, with suite.toml and expected.json"),
+    "--older": dict(type=lambda name: Path(name).resolve(), nargs="+", default=[], metavar="LAUNCHER", help="of earlier versions, to compare with and upgrade from"),
+    "--trials": dict(nargs="+", choices=[trial.__name__ for _, trial in statements.TRIALS], metavar="TRIAL", help="only these"),
     "--seconds": dict(type=float, default=300),
 }
 
@@ -207,7 +217,8 @@ COMMANDS = {
     race: "--seed --only --skip --rounds --pace --patience --dir --cutcheck",
     recover: "--seed --recipes --pace --patience --dir --cutcheck",
     judge: "--dir",
-    alone: "--seed --port --cutcheck",
+    large: "--seed --also --patience --dir --cutcheck",
+    alone: "--seed --trials --older --port --cutcheck",
 }
 
 parser = argparse.ArgumentParser(prog="python3 audit", description=__doc__)
@@ -216,6 +227,6 @@ for command, names in COMMANDS.items():
     subparser = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
     subparser.set_defaults(command=command)
     for name in names.split():
-        subparser.add_argument(name, **OPTIONS[name], **({"required": command not in (run, race, recover)} if name == "--dir" else {}))
+        subparser.add_argument(name, **OPTIONS[name], **({"required": command not in (run, race, recover, large)} if name == "--dir" else {}))
 chosen = parser.parse_args()
 sys.exit(0 if chosen.command(chosen) else 1)

@@ -112,7 +112,7 @@ class Samples:
 
     def tar(self, sample, way, note):
         """The same logs, packed in one of two ways. The note is no log, and makes the bytes known again."""
-        return _member(("", "run/")[way] + "note.txt", note.encode()) + self._packed[sample, way]
+        return member(("", "run/")[way] + "note.txt", note.encode()) + self._packed[sample, way]
 
     def check_locally(self):
         """Fills in the reports of `cutcheck check`, and returns all that the judge needs."""
@@ -133,7 +133,7 @@ class Samples:
             self.facts[name]["reports"][key] = without_stats(json.loads(line))
 
 
-def _member(name, content):
+def member(name, content):
     header = tarfile.TarInfo(name)
     header.size = len(content)
     return header.tobuf(tarfile.GNU_FORMAT) + content + bytes(-len(content) % 512)
@@ -142,5 +142,5 @@ def _member(name, content):
 def pack(files, way):
     out = io.BytesIO()
     for name, content in sorted(files.items(), reverse=bool(way)):
-        out.write(_member(f"run/{name}.gz", gzip.compress(content, mtime=0)) if way else _member(name, content))
+        out.write(member(f"run/{name}.gz", gzip.compress(content, mtime=0)) if way else member(name, content))
     return out.getvalue() + bytes(1024)

@@ -1,4 +1,4 @@
-"""Tries promises of PROMISE-LIST.md that need no fault, on one machine. A trial yields what it tried, whether that was kept, and what it saw."""
+"""Tries promises of PROMISE-LIST.md that need no test hosts, on one machine. A trial yields what it tried, whether that was kept, and what it saw."""
 import contextlib
 import gzip
 import io
@@ -7,6 +7,7 @@ import json
 import os
 import random
 import re
+import signal
 import socket
 import ssl
 import subprocess
@@ -14,6 +15,7 @@ import sys
 import tarfile
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from api import Transport
@@ -30,8 +32,8 @@ def tries(*promises):
 class Bench:
     """A scratch folder, and the program."""
 
-    def __init__(self, cutcheck, folder, seed, port):
-        self.cutcheck, self.folder, self.rng, self.port = cutcheck, folder, random.Random(seed), port
+    def __init__(self, cutcheck, older, folder, seed, port):
+        self.cutcheck, self.older, self.folder, self.rng, self.port = cutcheck, older, folder, random.Random(seed), port
         self._numbers = itertools.count()
 
     def path(self, ending=""):
@@ -52,9 +54,9 @@ class Bench:
     def sealed(self, **logs):
         return self.run({name: [*lines, {"end": sum("init" not in line for line in lines)}] for name, lines in logs.items()})
 
-    def call(self, *arguments, java="-Xmx1g"):
+    def call(self, *arguments, java="-Xmx1g", launcher=None):
         environment = {**os.environ, "CUTCHECK_JAVA_OPTS": java}
-        return subprocess.run([self.cutcheck, *map(str, arguments)], capture_output=True, text=True, env=environment, timeout=600)
+        return subprocess.run([launcher or self.cutcheck, *map(str, arguments)], capture_output=True, text=True, env=environment, timeout=600)
 
     def check(self, runs, suite, *options, **how):
         """The exit code, and the report of each run."""
@@ -72,14 +74,14 @@ class Bench:
         environment = {**os.environ, "CUTCHECK_JAVA_OPTS": "-Xmx512m " + java, "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "a", "AWS_REGION": "a"}
         with open(log := self.path(".log"), "w") as out, subprocess.Popen([self.cutcheck, *command, *options], env=environment, stdout=out, stderr=out) as process:
             try:
-                if not _soon(lambda: process.poll() is not None or transport.send(url, "GET", "/readyz")[0] == 200, 120) or process.poll() is not None:
+                if not soon(lambda: process.poll() is not None or transport.send(url, "GET", "/readyz")[0] == 200, 120) or process.poll() is not None:
                     raise RuntimeError("the node did not start: " + log.read_text()[-1000:])
                 yield url
             finally:
                 process.kill()
 
 
-def _soon(holds, seconds):
+def soon(holds, seconds):
     deadline = time.monotonic() + seconds
     while not (held := holds()) and time.monotonic() < deadline:
         time.sleep(0.1)
@@ -94,7 +96,7 @@ def _codes(report):
     return [problem["code"] for problem in report.get("rejected", ())]
 
 
-def _tar(files, form=tarfile.GNU_FORMAT):
+def tar_of(files, form=tarfile.GNU_FORMAT):
     with tarfile.open(fileobj=(out := io.BytesIO()), mode="w", format=form) as archive:
         for name, content in files.items():
             (header := tarfile.TarInfo(name)).size = len(content)
@@ -147,7 +149,7 @@ def legal_logs(bench):
     runs = [bench.run({"a.jsonl": a, **way}) for way in ways]
     for form, top in itertools.product([tarfile.USTAR_FORMAT, tarfile.GNU_FORMAT, tarfile.PAX_FORMAT], ["", "./", "t" * 120 + "/"]):
         runs.append(bench.path(".tar"))
-        runs[-1].write_bytes(_tar({top + "b.jsonl": b, top + "a.jsonl": a}, form))
+        runs[-1].write_bytes(tar_of({top + "b.jsonl": b, top + "a.jsonl": a}, form))
     for run, report in zip(runs, bench.check(runs, "[q]\nquery = 'possibly sum(p.x for p in procs) == 3'\n")[1]):
         yield f"{run.name} is accepted", [it.get("witness", {}).get("cut") for it in report.get("verdicts", ())] == [{"a": 1, "b": 2}], report
 
@@ -290,6 +292,62 @@ def budgets(bench):
             yield f"{verdict['name']} is true, or asks for more than {budget}", verdict["status"] == truth[verdict["name"]] or undecided, verdict
 
 
+@tries(37)
+def tipping_events(bench):
+    """Blank lines keep an event's number from giving away its line."""
+    conditions = {f'sum(p.x for p in procs) >= {n}': lambda xs, credits, n=n: sum(xs) >= n for n in (9, 14, 20, 26)}
+    conditions |= {f'sum(p.x for p in procs) == {n}': lambda xs, credits, n=n: sum(xs) == n for n in (7, 17)}
+    conditions |= {"sum(m.credits for m in inflight) > 5": lambda xs, credits: credits > 5,
+                   "count(p.x >= 4 for p in procs) >= 3": lambda xs, credits: sum(x >= 4 for x in xs) >= 3,
+                   'proc("c0").x * proc("c1").x % 7 == 3': lambda xs, credits: xs[0] * xs[1] % 7 == 3,
+                   'proc("c2").x > proc("c3").x + 2 and sum(m.credits for m in inflight) == 0': lambda xs, credits: xs[2] > xs[3] + 2 and not credits}
+    samples = [{name: events for name, events in make_events(bench.rng, k).items() if name in CORE} for k in range(40)]
+    files = [{name: [{"init": {"x": 0}}, *(line for event in events for line in [""] * bench.rng.randrange(3) + [event]), {"end": len(events)}]
+              for name, events in logs.items()} for logs in samples]
+    suite = "".join(f"[q{n}]\nquery = 'possibly {text}'\n" for n, text in enumerate(conditions))
+    for logs, lines, report in zip(samples, files, bench.check([bench.run(it) for it in files], suite)[1]):
+        for holds, verdict in zip(conditions.values(), report["verdicts"], strict=True):
+            if verdict["status"] != "held":
+                continue
+            cut, reason = {name: verdict["witness"]["cut"].get(name, 0) for name in CORE}, verdict["reason"]
+            before = {name: state for name in CORE if cut[name] and (state := state_at(logs, {**cut, name: cut[name] - 1}.values()))}
+            yield "the witness is minimal", holds(*state_at(logs, cut.values())) and not any(holds(*state) for state in before.values()), verdict
+            culprit = reason["culprit"]
+            told = f"It becomes true at {culprit['file']}:{culprit['line']}," in reason["sentences"][0]
+            yield "it becomes true at a last event", told and culprit["process"] in before and culprit["event"] == cut[culprit["process"]], verdict
+            for place in [culprit, *reason.get("values", ()), *reason.get("messages", ()), *reason.get("lead_up", ())]:
+                name, event = place["process"], place["event"]
+                line = lines[name][max(place["line"], 1) - 1]  # The state before any event has line 0.
+                right = place["file"] == name + ".jsonl" and (line is logs[name][event - 1] if event else "init" in line)
+                yield "a place is its event's line", right and ("variable" not in place or str(line.get("set", line.get("init"))["x"]) == place["value"]), place
+
+
+@tries(39)
+def building(bench):
+    """In a copy of the sources. The edit keeps the file's size and time."""
+    subprocess.run(["git", "clone", "--quiet", bench.cutcheck.parent, clone := bench.path()], check=True)
+
+    def several(count):
+        with ThreadPoolExecutor(count) as pool:
+            return list(pool.map(lambda _: bench.call("load-test", "--help", launcher=clone / "cutcheck"), range(count)))
+
+    old, new = "Load a cluster with a night", "Fill a cluster with a night"
+    saw = several(4)
+    yield "several may start at once", all(done.returncode == 0 and old in done.stdout for done in saw), [it.stderr for it in saw]
+    [source] = [path for path in clone.glob("cli/src/main/**/*.java") if old in path.read_text()]
+    facts = source.stat()
+    source.write_text(source.read_text().replace(old, new))
+    os.utime(source, ns=(facts.st_atime_ns, facts.st_mtime_ns))
+    with subprocess.Popen([clone / "cutcheck", "--version"], stderr=subprocess.PIPE, start_new_session=True) as doomed:
+        doomed.stderr.readline()
+        time.sleep(bench.rng.uniform(1, 8))
+        os.killpg(doomed.pid, signal.SIGKILL)
+    saw = several(2)
+    yield "a stale build is made anew, also after a killed one", all(new in done.stdout for done in saw), [it.stderr for it in saw]
+    source.write_text("no Java")
+    yield "sources that don't build run no older build", (saw := several(1)[0]).returncode == 4 and not saw.stdout, saw
+
+
 @tries(45)
 def imports(bench):
     log = 'a {"a":1}\nsends\nb {"b":1}\nidles\nb {"a":1,"b":2}\nreceives\n'
@@ -336,7 +394,7 @@ def a_node_without_tokens(bench):
         yield "the page may fetch nothing from elsewhere, and take no text for markup", closed and "require-trusted-types-for 'script'" in policy, policy
         for _ in range(1000):
             idle.enter_context(socket.create_connection(("127.0.0.1", bench.port)))
-        saw = plain.send(url, "PUT", "/v1/runs/among-idle", _tar({"a.jsonl": b"{}\n"}))
+        saw = plain.send(url, "PUT", "/v1/runs/among-idle", tar_of({"a.jsonl": b"{}\n"}))
         yield "an upload needs no temporary folder, and gets past idle connections", saw[0] == 201, saw[::2]
 
 
@@ -373,7 +431,7 @@ def company_certificates(bench):
             issue("other", host)
             yield f"{host} does not", not is_let_in("other"), ""
         (folder / "node.pem").write_text(renewed := issue("second", "node-2.example.com"))
-        yield "a renewed certificate is shown", _soon(lambda: shown() in renewed, 10), ""
+        yield "a renewed certificate is shown", soon(lambda: shown() in renewed, 10), ""
         for wrong in renewed[:500], (folder / "first.crt").read_text() + (folder / "second.key").read_text():
             (folder / "node.pem").write_text(wrong)
             time.sleep(2)
@@ -383,12 +441,13 @@ def company_certificates(bench):
 def run(options):
     kept, broken = set(), set()
     with tempfile.TemporaryDirectory(prefix="statements-") as folder:
-        bench = Bench(options.cutcheck, Path(folder), options.seed, options.port)
+        bench = Bench(options.cutcheck, options.older, Path(folder), options.seed, options.port)
         for promises, trial in TRIALS:
-            results = list(trial(bench))
+            if options.trials and trial.__name__ not in options.trials or not (results := list(trial(bench))):
+                continue
             failures = [(what, saw) for what, holds, saw in results if not holds]
             print(f"{'BROKEN' if failures else 'kept':8}{trial.__name__}: {len(failures)} of {len(results)}", flush=True)
-            for what, saw in failures:
+            for what, saw in failures[:20]:
                 print(f"           {what}\n             {str(saw)[:500]}")
             (broken if failures else kept).update(promises)
     for word, these in ("kept", kept - broken), ("broken, or tried with one that is", broken):
