@@ -218,6 +218,47 @@ class LateCallsTest {
     assertThat(upload.make().path("report").asText()).endsWith("bound@v2");
   }
 
+  @Test
+  void aLateRefusalDoesNotFailABatchThatWasMendedSince() throws Exception {
+    var broken = new Call("PUT", at("mended") + "?batch=mended", new byte[] {1});
+    Call noSuite = upload("mended", "batch=mended&suite=no+such");
+    String sent = sentNow();
+    for (Call call : List.of(broken, noSuite)) {
+      assertThat(statusOf(call)).isIn(400, 422);
+    }
+    stored("mended", "batch=mended");
+
+    for (Call late : List.of(broken, noSuite)) {
+      deliver(late, sent);
+      assertThat(get("/v1/batches/mended").make().path("rejected")).isEmpty();
+    }
+    assertThat(statusOf(noSuite)).isEqualTo(400);
+    assertThat(get("/v1/batches/mended").make().path("rejected")).hasSize(1);
+  }
+
+  @Test
+  void aLateUploadMendsNoLaterRefusal() throws Exception {
+    Call upload = upload("unmended", "batch=unmended");
+    String sent = sentNow();
+    upload.make();
+    assertThat(statusOf(upload("unmended", "batch=unmended&suite=none"))).isEqualTo(404);
+
+    deliver(upload, sent);
+    assertThat(get("/v1/batches/unmended").make().path("rejected")).hasSize(1);
+    upload.make();
+    assertThat(get("/v1/batches/unmended").make().path("rejected")).isEmpty();
+  }
+
+  private static int statusOf(Call call) {
+    return cluster.api(0).persist(call.method(), call.path(), call.body()).status();
+  }
+
+  private static void deliver(Call late, String sent) throws Exception {
+    try (Socket socket = begin(0, late, sent, true)) {
+      socket.getInputStream().readAllBytes();
+    }
+  }
+
   private static void playAll(String prefix, Delay delay) throws Exception {
     var cases = new ArrayList<>(runs(prefix));
     cases.addAll(checks(prefix));

@@ -308,7 +308,26 @@ public final class BatchTable {
     return versions;
   }
 
-  /** The same for the warnings of a run that it no longer has, which are not those of the next. */
+  /**
+   * Those of them that the batch had when the call arrived: it is not meant to mend the others.
+   *
+   * @throws Unavailable if the call may have waited, and one of them came in that time
+   */
+  public Map<String, Integer> rejectedBefore(
+      CallArrival call, String batch, Map<String, Integer> versions) throws Unavailable {
+    var earlier = new TreeMap<String, Integer>();
+    for (Znode found : rejections(batch, List.copyOf(versions.keySet()))) {
+      String name = found.as(Rejected.class).run();
+      if (found.changed() <= call.earliest()) {
+        earlier.put(name, versions.get(name));
+      } else if (found.changed() <= call.latest()) {
+        throw CallGuard.overtaken("rejected " + name);
+      }
+    }
+    return earlier;
+  }
+
+  /** The same as {@link #rejectionVersions} for the warnings of a run that it no longer has, which are not those of the next. */
   public Map<String, Integer> versionOfOldWarnings(String batch, String run) throws Unavailable {
     Znode found = znodes.read(CatalogPaths.rejected(batch) + "/" + run).orElse(null);
     return found == null || found.as(Rejected.class).warnings().isEmpty() || has(batch, run)

@@ -134,7 +134,7 @@ record CallGuard(Znodes znodes, CallArrival arrival, CallIntent intent) {
     return conditions.stream().map(op -> op.type() + op.path() + " " + op.version()).toList();
   }
 
-  private static Unavailable overtaken(String by) {
+  static Unavailable overtaken(String by) {
     return MarkTable.tooLate(
         "this call could undo one that came while it was under way (%s); repeat it if you still mean it"
             .formatted(by));

@@ -49,6 +49,15 @@ public record CallIntent(
         MeantFor.ANY_RUN);
   }
 
+  /**
+   * Telling the batch of a refused upload, which a later upload of that name may have mended.
+   *
+   * @param mayBeLate false for a plain upload whose client still waits. That has at most lost a race for the name, and gets its answer at once
+   */
+  public static CallIntent refusal(String run, String batch, boolean mayBeLate) {
+    return mayBeLate ? upload(run, batch).replacingTag(run) : upload(run, batch);
+  }
+
   /** What an upload first writes about its batch. */
   public static CallIntent bind(String run, String batch) {
     return new CallIntent(List.of(mark(STORED, BATCH, batch)), marks(DELETED, run, batch));

@@ -26,7 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class ArrivalClock implements AutoCloseable {
   static final Duration TICK = Duration.ofMillis(50);
 
-  private static final String SENT_AT = "Cutcheck-Sent-At";
+  static final String SENT_AT = "Cutcheck-Sent-At";
 
   /** A longer time between two ticks is a pause. */
   private static final Duration PAUSE = Duration.ofMillis(250);

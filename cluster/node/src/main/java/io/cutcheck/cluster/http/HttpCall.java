@@ -226,6 +226,12 @@ public final class HttpCall implements PeerEndpoint.Request {
     return arrival;
   }
 
+  /** Whether it says when it was sent, or else may have waited for this node. */
+  boolean mayBeLate() {
+    return requestHeader(ArrivalClock.SENT_AT).isPresent()
+        || arrival.earliest() < arrival.latest();
+  }
+
   /**
    * Does a writing call's work, unless the call is late. Every writing route must write through
    * this, or through {@link #store}. The work sees all that older calls will ever do against it.

@@ -117,7 +117,7 @@ public final class UploadRoutes {
       receipt =
           call.store(
               CallIntent.upload(run, batch),
-              () -> router.accept(upload, received, call::clientHasGone));
+              () -> router.accept(upload, received, call::clientHasGone, call.mayBeLate()));
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw rejectedUnread(call, run, batch, tooLarge(mostTarBytes + 1));
@@ -203,7 +203,7 @@ public final class UploadRoutes {
       throws IOException {
     if (batch != null) {
       call.store(
-          CallIntent.upload(run, batch),
+          CallIntent.refusal(run, batch, call.mayBeLate()),
           () -> {
             router.recordRejection(run, batch, receipt);
             return null;

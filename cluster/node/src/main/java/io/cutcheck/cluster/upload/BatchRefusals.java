@@ -3,6 +3,7 @@ package io.cutcheck.cluster.upload;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
@@ -31,7 +32,15 @@ record BatchRefusals(Catalog catalog) {
     add(batch, catalog.batches().has(batch, run) ? sentAgain(run) : run, first);
   }
 
-  void nameTaken(String run, String batch, ReceivedUpload received) throws IOException {
+  void refused(String run, String batch, UploadReceipt receipt, ReceivedUpload received) throws IOException {
+    if (receipt.kind() == UploadReceipt.Kind.CONFLICT) {
+      nameTaken(run, batch, received);
+    } else {
+      rejected(run, batch, receipt);
+    }
+  }
+
+  private void nameTaken(String run, String batch, ReceivedUpload received) throws IOException {
     String message =
         "the name %s has other logs; upload this same tar under another name, or delete the batch";
     ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "name_taken");
@@ -53,7 +62,7 @@ record BatchRefusals(Catalog catalog) {
   }
 
   /** The refusals that this upload mends if it is stored, each with its version. */
-  Map<String, Integer> mendedBy(String run, String batch, ReceivedUpload received)
+  Map<String, Integer> mendedBy(String run, String batch, ReceivedUpload received, CallArrival arrival)
       throws IOException {
     var mended = new HashMap<String, Integer>();
     if (catalog.batches().hasRejections(batch)) {
@@ -66,7 +75,7 @@ record BatchRefusals(Catalog catalog) {
         }
       }
     }
-    return mended;
+    return catalog.batches().rejectedBefore(arrival, batch, mended);
   }
 
   /** As a first upload's do, its warnings stay though the logs come once more without them. */

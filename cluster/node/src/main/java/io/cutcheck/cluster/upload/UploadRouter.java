@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.CallArrival;
+import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -89,14 +91,19 @@ public final class UploadRouter {
     return open.get() > forwarder.open();
   }
 
-  /** Takes an upload from a client. */
+  /**
+   * Takes an upload from a client.
+   *
+   * @param mayBeLate as for {@link CallIntent#refusal}, unless the client has gone
+   */
   public UploadReceipt accept(
-      UploadRequest upload, ReceivedUpload received, BooleanSupplier clientHasGone)
+      UploadRequest upload, ReceivedUpload received, BooleanSupplier clientHasGone, boolean mayBeLate)
       throws IOException, InterruptedException {
     CrashPoint.UPLOAD_RECEIVED.reach();
     String batch = upload.batch();
+    CallArrival arrival = upload.arrival().orElse(null);
     Map<String, Integer> mended =
-        batch == null ? Map.of() : refusals.mendedBy(upload.run(), batch, received);
+        batch == null ? Map.of() : refusals.mendedBy(upload.run(), batch, received, arrival);
     UploadReceipt receipt;
     open.incrementAndGet();
     try {
@@ -109,8 +116,13 @@ public final class UploadRouter {
     LOG.info("upload of {}, {} bytes: {}", upload.run(), received.bytes(), outcome);
     if (batch != null) {
       switch (receipt.kind()) {
-        case REJECTED -> refusals.rejected(upload.run(), batch, receipt);
-        case CONFLICT -> refusals.nameTaken(upload.run(), batch, received);
+        case REJECTED, CONFLICT -> {
+        var intent = CallIntent.refusal(upload.run(), batch, mayBeLate || clientHasGone.getAsBoolean());
+        catalog.marks().guarded(arrival, intent, () -> {
+          refusals.refused(upload.run(), batch, receipt, received);
+          return null;
+        });
+        }
         case CREATED, SAME -> refusals.accepted(upload.run(), batch, receipt, mended);
       }
     }

@@ -125,7 +125,8 @@ final class SimulatedWorker {
           .accept(
               new UploadRequest(run, suite, null, Map.of(), nonce, found, null),
               received,
-              clientHasGone);
+              clientHasGone,
+ false);
     }
   }
 
