@@ -327,7 +327,10 @@ public final class BatchTable {
     return earlier;
   }
 
-  /** The same as {@link #rejectionVersions} for the warnings of a run that it no longer has, which are not those of the next. */
+  /**
+   * The same as {@link #rejectionVersions} for the warnings of a run that it no longer has, which
+   * are not those of the next.
+   */
   public Map<String, Integer> versionOfOldWarnings(String batch, String run) throws Unavailable {
     Znode found = znodes.read(CatalogPaths.rejected(batch) + "/" + run).orElse(null);
     return found == null || found.as(Rejected.class).warnings().isEmpty() || has(batch, run)

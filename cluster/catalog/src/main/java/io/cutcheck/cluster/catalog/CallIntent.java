@@ -52,7 +52,8 @@ public record CallIntent(
   /**
    * Telling the batch of a refused upload, which a later upload of that name may have mended.
    *
-   * @param mayBeLate false for a plain upload whose client still waits. That has at most lost a race for the name, and gets its answer at once
+   * @param mayBeLate false for a plain upload whose client still waits. That has at most lost a
+   *     race for the name, and gets its answer at once
    */
   public static CallIntent refusal(String run, String batch, boolean mayBeLate) {
     return mayBeLate ? upload(run, batch).replacingTag(run) : upload(run, batch);

@@ -228,8 +228,7 @@ public final class HttpCall implements PeerEndpoint.Request {
 
   /** Whether it says when it was sent, or else may have waited for this node. */
   boolean mayBeLate() {
-    return requestHeader(ArrivalClock.SENT_AT).isPresent()
-        || arrival.earliest() < arrival.latest();
+    return requestHeader(ArrivalClock.SENT_AT).isPresent() || arrival.earliest() < arrival.latest();
   }
 
   /**

@@ -32,7 +32,8 @@ record BatchRefusals(Catalog catalog) {
     add(batch, catalog.batches().has(batch, run) ? sentAgain(run) : run, first);
   }
 
-  void refused(String run, String batch, UploadReceipt receipt, ReceivedUpload received) throws IOException {
+  void refused(String run, String batch, UploadReceipt receipt, ReceivedUpload received)
+      throws IOException {
     if (receipt.kind() == UploadReceipt.Kind.CONFLICT) {
       nameTaken(run, batch, received);
     } else {
@@ -62,8 +63,8 @@ record BatchRefusals(Catalog catalog) {
   }
 
   /** The refusals that this upload mends if it is stored, each with its version. */
-  Map<String, Integer> mendedBy(String run, String batch, ReceivedUpload received, CallArrival arrival)
-      throws IOException {
+  Map<String, Integer> mendedBy(
+      String run, String batch, ReceivedUpload received, CallArrival arrival) throws IOException {
     var mended = new HashMap<String, Integer>();
     if (catalog.batches().hasRejections(batch)) {
       List<String> names = List.of(sentAgain(run), otherLogs(received));

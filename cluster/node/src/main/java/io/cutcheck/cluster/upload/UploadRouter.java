@@ -97,7 +97,10 @@ public final class UploadRouter {
    * @param mayBeLate as for {@link CallIntent#refusal}, unless the client has gone
    */
   public UploadReceipt accept(
-      UploadRequest upload, ReceivedUpload received, BooleanSupplier clientHasGone, boolean mayBeLate)
+      UploadRequest upload,
+      ReceivedUpload received,
+      BooleanSupplier clientHasGone,
+      boolean mayBeLate)
       throws IOException, InterruptedException {
     CrashPoint.UPLOAD_RECEIVED.reach();
     String batch = upload.batch();
@@ -117,11 +120,17 @@ public final class UploadRouter {
     if (batch != null) {
       switch (receipt.kind()) {
         case REJECTED, CONFLICT -> {
-        var intent = CallIntent.refusal(upload.run(), batch, mayBeLate || clientHasGone.getAsBoolean());
-        catalog.marks().guarded(arrival, intent, () -> {
-          refusals.refused(upload.run(), batch, receipt, received);
-          return null;
-        });
+          var intent =
+              CallIntent.refusal(upload.run(), batch, mayBeLate || clientHasGone.getAsBoolean());
+          catalog
+              .marks()
+              .guarded(
+                  arrival,
+                  intent,
+                  () -> {
+                    refusals.refused(upload.run(), batch, receipt, received);
+                    return null;
+                  });
         }
         case CREATED, SAME -> refusals.accepted(upload.run(), batch, receipt, mended);
       }

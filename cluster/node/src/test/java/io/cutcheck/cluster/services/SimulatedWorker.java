@@ -126,7 +126,7 @@ final class SimulatedWorker {
               new UploadRequest(run, suite, null, Map.of(), nonce, found, null),
               received,
               clientHasGone,
- false);
+              false);
     }
   }
 
