@@ -83,6 +83,31 @@ class IssueTrackerTest {
   }
 
   @Test
+  void aRareVariantJoinsTheIssueThatExplainsItBeforeOneThatHadItsQuestion() {
+    night(VOTES, new Failing("two_leaders", "after a pause", 20, 25, 3));
+    night(VOTES, new Failing("two_leaders", "elected", 0, 1, 1));
+    assertThat(issues())
+        .extracting(issue -> issue.state() + " " + questions(issue))
+        .containsExactly("ongoing vote_once two_leaders", "gone two_leaders");
+  }
+
+  @Test
+  void butNotOneThatOnlySharesAProcessWithIt() {
+    Failing everywhere = new Failing("vote_once", "second vote", 0, 30, 1);
+    night(everywhere, MONEY);
+    night(everywhere);
+    Subjects same = failure(everywhere).subjects();
+    var books =
+        new Failure(
+            new Fingerprint("books", "lost"),
+            new Subjects(same.processes(), BitSet.valueOf(new long[] {8}), same.sorts()));
+    nights.getLast().add("one more", List.of(failure(everywhere), books));
+    assertThat(issues())
+        .extracting(IssueTrackerTest::questions)
+        .containsExactlyInAnyOrder("books books", "vote_once");
+  }
+
+  @Test
   void oneRunIsEnoughForAQuestionThatHasNothingToDoWithAKnownFailure() {
     night(VOTES);
     night(VOTES, new Failing("books", "duplicate", 0, 1, 3));
