@@ -44,7 +44,7 @@ A second review found four more ways to pass, and mended them:
   (`BatchGateTest.aBatchHearsOfLogsThatCouldNotEvenBePacked`).
 - Nor did the batch hear of logs that a node may not fetch from a bucket, or does not find there (`BatchGateTest.andOfLogsThatCouldNotBeFetched`).
 - Ten mended rejections kept the next from being copied before its answer (`SharedRecordsAfterLossTest.soDoARejectionAndWarningsThatFollowManyMendedOnes`). From its eleventh entry on, each rejection now lists the batch; that was not timed.
-- By reading, a rejection after 25,000 others was dropped, though those could all be mended. It now leaves `further+uploads`, which nothing mends (`BatchTableTest`).
+- By reading, a rejection after 25,000 others was dropped, though those could all be mended. It now leaves `further+uploads`, which nothing mends (`BatchTableTest`, which fails if that rejection is dropped again).
 
 A third found two more, whose tests failed first:
 

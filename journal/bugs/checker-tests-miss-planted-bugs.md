@@ -20,3 +20,10 @@ That claim is kept. A new campaign, `scripts/plant-checker-bugs 133000`, ran aft
 ## Cost
 
 None.
+
+## Review
+
+`verify` has changed again since that campaign. Its first stage was repeated on seed 353000 for `witness` alone (`-Dclasses`), with 89,627 claims: of 325 planted bugs none escaped. The other packages were not tried on a new seed.
+
+28 of those places were reached by no claim. Eight serve only the reasons of a verdict. Fifteen read the hints, which no claim has, but `CutEvaluatorTest` gives wrong ones at random: it failed for both of two bugs that were planted by hand in
+`MemberSelector.selects`. One more, a key that is sought in a list of integers, could confirm a false `held`. `key-in-a-list.txt` now catches that, and was seen to. The last four change a constant, or an index, and were not tried.

@@ -26,3 +26,4 @@ Nodes that are down were tried in simulation, and were released: [absent-nodes-r
 
 The first reproduction can't set its case up any more: it waits for a 404 for a lost run, which was [a wrong answer](restored-catalog-passes-without-its-runs.md) and is now 503.
 `scripts/test-drain-after-restore` is the same script, but that line also takes a 503 that names the rebuild. A second reviewer has read the line and found it as strict.
+A third has compared the two scripts and their libraries, which differ otherwise only in their range of ports, and has run it at 54240ace: it exits with 1 there, for a lost run.

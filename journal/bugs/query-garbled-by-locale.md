@@ -28,3 +28,5 @@ One more small process at each start. Arguments and paths in Latin-1 are refused
 
 A query and a path with `ü` gave `held` under seven more settings: missing Turkish, Latin-1 and partial locales, `LC_CTYPE=UTF-8`, POSIX, a false
 `LOCPATH`, and Java's own properties for encoding and language. An argument in Latin-1 was refused.
+
+With the launcher going by the locale's name again, `scripts/test-launcher` failed at "and if the locale in LANG is not installed".

@@ -18,7 +18,7 @@ On disks a majority of the replicas must answer, as far as they are members. In 
 ## Test
 
 `RecoveryTest.deletionsQueriesAndTagsThatARestoreHasLostAreMadeAgain` on a real node; `CallsAfterLossTest.theStoreTellsOfThePinOrTheBatchThatWouldKeepARestoredRun`
-and `oneSilentReplicaHoldsUpNoBatchsDeletionButTwoDo`.
+and `oneSilentReplicaHoldsUpNoBatchsDeletionButTwoDo`. The first was seen to fail when the store's answer is ignored, and when the rebuild replays no notes.
 
 ## Cost
 

@@ -18,7 +18,8 @@ Before it serves, a node also puts back the suites' versions and the rejections 
 
 ## Test
 
-`MissingRunsTest`, and `RecoveryTest.runsThatARestoredCatalogLacksAreSetAsideAndThenAdopted`.
+`MissingRunsTest`, and `RecoveryTest.runsThatARestoredCatalogLacksAreSetAsideAndThenAdopted`. That case and `aRestoredCatalogGivesNoVerdictOfReplacedLogsOrOfAnEditedSuite`
+were seen to fail without `MissingRuns.requireCurrent`, and the second also when no suite is put back.
 
 ## Cost
 

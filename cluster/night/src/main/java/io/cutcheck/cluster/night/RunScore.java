@@ -13,7 +13,7 @@ import java.util.Map;
  * @param dueAt when its upload was meant to begin, so a client that falls behind hides no wait
  * @param fresh false if the cluster had the run already, from an earlier night or a lost reply
  * @param wrong each verdict that differs from the planted truth, in words
- * @param incomplete the queries that ran out of budget, or on which the tool failed
+ * @param incomplete the queries that ran out of budget
  * @param failure why there is no final report, or null
  */
 public record RunScore(
@@ -42,18 +42,22 @@ public record RunScore(
                 statuses.put(verdict.path("name").asText(), verdict.path("status").asText()));
     List<String> wrong = new ArrayList<>();
     List<String> incomplete = new ArrayList<>();
+    List<String> failed = new ArrayList<>();
     truth.forEachEntry(
         (query, planted) -> {
           String status =
               statuses.getOrDefault(query, report.has("rejected") ? "rejected" : "no verdict");
-          if (status.equals("incomplete") || status.equals("failed")) {
+          if (status.equals("failed")) {
+            failed.add(query);
+          } else if (status.equals("incomplete")) {
             incomplete.add(query);
           } else if (!status.equals(planted.asText())) {
             wrong.add(query + ": " + status + ", but it is " + planted.asText());
           }
         });
+    String failure = failed.isEmpty() ? null : "the tool failed on " + String.join(", ", failed);
     return new RunScore(
-        run, events, dueAt, storedAt, System.currentTimeMillis(), fresh, wrong, incomplete, null);
+        run, events, dueAt, storedAt, System.currentTimeMillis(), fresh, wrong, incomplete, failure);
   }
 
   static RunScore failed(String run, int events, long dueAt, String failure) {

@@ -25,6 +25,14 @@ class NightScoreTest {
   }
 
   @Test
+  void aQuestionOnWhichTheToolFailedLeavesItsRunWithoutAFinalReport() throws Exception {
+    RunScore run = score("never_held", "failed");
+    assertThat(run.failure()).isEqualTo("the tool failed on b");
+    assertThat(run.incomplete()).isEmpty();
+    assertThat(run.wrong()).hasSize(1);
+  }
+
+  @Test
   void mergedSharesGiveTheNightsFigures() throws Exception {
     NightRecord night =
         NightRecord.merge(List.of(NightRecord.parse(share(0).toJson()), share(100)));

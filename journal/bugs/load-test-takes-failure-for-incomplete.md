@@ -1,0 +1,21 @@
+# `load-test` took a failure of the tool for an incomplete verdict
+
+## How it showed
+
+With a question whose status was `failed`, it printed "incomplete" and exited with 3. Every other command exits with 4 then.
+
+## Cause
+
+`RunScore` counted the two together.
+
+## Fix
+
+Such a run has no final report. Its wrong verdicts are still named.
+
+## Test
+
+`NightScoreTest.aQuestionOnWhichTheToolFailedLeavesItsRunWithoutAFinalReport`, which failed first, and `python3 audit alone --trials load_test_exits`.
+
+## Cost
+
+None.
