@@ -57,7 +57,15 @@ public record RunScore(
         });
     String failure = failed.isEmpty() ? null : "the tool failed on " + String.join(", ", failed);
     return new RunScore(
-        run, events, dueAt, storedAt, System.currentTimeMillis(), fresh, wrong, incomplete, failure);
+        run,
+        events,
+        dueAt,
+        storedAt,
+        System.currentTimeMillis(),
+        fresh,
+        wrong,
+        incomplete,
+        failure);
   }
 
   static RunScore failed(String run, int events, long dueAt, String failure) {
