@@ -1,6 +1,6 @@
 # A deleted run returns from a disk that was away for longer than the retention time
 
-Status: open. WRONG. Nothing is lost.
+WRONG. Nothing is lost.
 
 ## How it showed
 
@@ -12,13 +12,14 @@ Tombstones and [notes](rebuild-forgets-acknowledged-calls.md) go some time after
 
 ## Fix
 
-None has been tried. Left to try: keep a deletion's note while a node that had the run is absent and not released.
+While any node of the roster is away, released or not, the notes of deletions stay (`AbsentDisks`): all that were made until twice `--retention` after it left, by when each of its runs has gone unless it was pinned or renewed,
+and the latest 10,000 of the others. When it is back, they become tombstones again, so that it drops its copies, and go an hour later.
 
 ## Test
 
-`OpenDeletionBugsTest.aDeletedRunStaysAwayThoughADiskReturnsAfterTheRetentionTime` is expected to fail.
-With the disk back within the retention time, it passes.
+`DeletionLimitsTest.aDeletedRunStaysAwayThoughADiskReturnsAfterTheRetentionTime`, also with a node that repair has replaced, and with a lost catalog.
 
 ## Cost
 
-None yet.
+For a node that never returns, those notes stay for good, at one small file each on three disks, and each rebuild reads them. A new znode, `/absences`. Not measured.
+An expiry has no note, so a rebuild gives a run that has expired meanwhile another retention time.

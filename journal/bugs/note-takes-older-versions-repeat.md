@@ -1,6 +1,6 @@
 # A deletion's note destroys a run that an older version has acknowledged again
 
-Status: open. LOST DATA.
+LOST DATA.
 
 ## How it showed
 
@@ -13,13 +13,16 @@ An older version adds no token, so [a note goes by the record's clock, pin, tags
 
 ## Fix
 
-None has been tried for this case. Left to try: a note spares every record without tokens, so that a deleted run may return instead.
+54240ace writes nothing at all for such a repeat, so no record can tell. The catalog now has a random mark (`OlderVersions`) that changes whenever a node sees a member of an older version,
+or opens a catalog that only those have had. A deletion's note has the mark of its time. If the catalog's is the same, or it has none, the deletion stands as before.
+Otherwise the run stays, under a new nonce and token, as long as its logs are stored: a repeat would have stored them again. Such a note also spares the copies that an older version has written.
 
 ## Test
 
-`OpenDeletionBugsTest.aDeletionSparesARunThatAnOlderVersionHasAcknowledgedInTheSameTick` is expected to fail.
-It writes the record as the older version does, and runs no such node. With the repeat a tick later, it passes.
+`DeletionLimitsTest.aDeletionSparesARunThatAnOlderVersionHasAcknowledgedInTheSameTick` and `butNotIfItsLogsAreGoneOrNoOlderVersionHasBeenAboutSince`.
+They make the catalog calls of an older node, and of the node that sees it.
 
 ## Cost
 
-None yet.
+After a restore or a loss in a cluster of mixed versions, or a restore from before the upgrade, a deleted run returns if its logs were not cleaned up yet. A new znode, `/older-versions`,
+which each node writes every 15 s during an upgrade, and one more read for each deletion (not measured).

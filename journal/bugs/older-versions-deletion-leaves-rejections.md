@@ -1,6 +1,6 @@
 # The rejections of a batch that an older version has deleted reappear in the next of its name
 
-Status: open. WRONG: a sound batch does not pass. Nothing is lost.
+WRONG: a sound batch does not pass. Nothing is lost.
 
 ## How it showed
 
@@ -12,13 +12,13 @@ An older version records nothing of what it has cleared. So `StoredNotes.restore
 
 ## Fix
 
-None has been tried. Left to try: hold the batch's start, which the note has, against that of the present batch, if the note is from a time of mixed versions.
+Once a rejection is in the catalog, its id is recorded beside the tombstones, where no older version removes it. A restore loses both or only the record. So a rejection that is recorded and gone
+was removed, and no note or copy brings it back. That also covers one that an older version has mended, or deleted from a batch that a pinned run keeps in being.
 
 ## Test
 
-`OpenDeletionBugsTest.theRejectionsOfABatchThatAnOlderVersionHasDeletedStayOutOfTheNext` is expected to fail.
-It makes the catalog call that 54240ace makes, and runs no such node. With this version's deletion, it passes.
+`DeletionLimitsTest.theRejectionsOfABatchThatAnOlderVersionHasDeletedStayOutOfTheNext`. It makes the catalog call that 54240ace makes, and runs no such node.
 
 ## Cost
 
-None yet.
+One more write for each rejection, and up to eight znodes for a batch that has any, for `--retention`. Not measured. If the catalog is lost, the older version's deletion is lost with it.

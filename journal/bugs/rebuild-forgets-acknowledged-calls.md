@@ -50,7 +50,7 @@ A batch's check or cancellation writes a manifest for each unfinished run before
 and get 503 without. A deletion takes one more transaction, and a batch's takes all that for each run. A record grows by 20 bytes for each token, up to 64.
 
 Older nodes store no notes, and drop `turns`, `acks` and `ids`; such copies are not ordered, and what is in doubt stays. So does a run that returns from a disk
-which was away for longer than `--retention`, or for more than 64 repeated uploads and pins. No time was measured.
+which was away for more than 64 repeated uploads and pins. No time was measured.
 
 Fixed since: [rebuild-cancels-check-asked-again](rebuild-cancels-check-asked-again.md).
 
@@ -61,13 +61,13 @@ The third and the last were shown only in simulation.
 
 - [A batch's deletion after a restore destroyed a pinned run](restored-batch-takes-pinned-run.md).
 - A note destroyed a run that an older version had pinned or acknowledged again after a restore, since its record has no token. Such a record is now hit only if the deletion has seen
-  its clock, pin, tags and batches, or a later run has had its name. A repeat that changes none of those, within one tick of the clock, leaves no trace in an older version ([open](note-takes-older-versions-repeat.md)).
+  its clock, pin, tags and batches, or a later run has had its name. A repeat that changes none of those, within one tick of the clock, leaves no trace in an older version ([fixed since](note-takes-older-versions-repeat.md)).
 - A run that was deleted after a restore came back with the next loss, if the first had lost an acknowledgement. A deletion now asks the store for those, as a pin does, so a silent replica can cost it 2 s.
 - An upload that was rejected more than 32 times came back after any restart, in the next batch of that name. A cleared rejection's note now clears those that it names.
 - A reader got a new note for an unfinished query with each tick of the clock, and each stayed for `--retention`. The sweep, every ten minutes, now keeps only the last.
 
-Two ways back for a deleted run stay, and neither loses data or changes a verdict. One is [a rebuild from a disk](long-absent-disk-returns-deleted-run.md) that was away for longer than `--retention`: by then that disk
-can't be told from the only one that has the run. The other is [a bucket's catalog](latest-catalog-returns-deleted-run.md) that was restored, deleted the run, and gave way to the latest state again before any rebuild: that is just what a copy beside its owner looks like, so such a catalog now refuses deletions.
+Two ways back for a deleted run were left, and have been closed since. One is [a rebuild from a disk](long-absent-disk-returns-deleted-run.md) that was away for longer than `--retention`, which then
+could not be told from the only one that has the run. The other is [a bucket's catalog](latest-catalog-returns-deleted-run.md) that was restored, deleted the run, and gave way to the latest state again before any rebuild: that is just what a copy beside its owner looks like, so such a catalog now refuses deletions.
 
 `StoreSimulationTest.aMisleadingBucketCostsOnlyTimeEvenInARebuild` failed in two of about 750 histories. In the one that was traced, a verdict's commit had failed after taking effect, so no manifest followed before the restore.
 That is [fixed](lost-reply-keeps-verdict-from-manifest.md). The test lets a verdict be computed again, as documented, only if its node was killed.

@@ -11,11 +11,13 @@ While no disk could read a run's logs, in use or set aside, a rebuild reported n
 ## Fix
 
 That is now a failure, also for files without a manifest, so the cluster stays closed.
+A run whose logs are damaged or gone everywhere is listed among the rejections of its batches, with the code `lost`, and the rebuild that does so names it and exits with 4.
+So those batches do not pass until it is uploaded again. A manifest is enough for that, and for a batch that exists a backup is too.
 
 ## Test
 
-`IncompleteRebuildTest.logsThatNoDiskCanReadJustNowDoNotPassForDeletedOnes`.
+`IncompleteRebuildTest.logsThatNoDiskCanReadJustNowDoNotPassForDeletedOnes` and `aBatchDoesNotPassWithoutARunWhoseLogsAreLostEverywhere`.
 
 ## Cost
 
-If no other copy is left, such a file needs `--force` for its first hour. A run whose logs are damaged or gone everywhere is still left out like a deleted one.
+If no other copy is left, such a file needs `--force` for its first hour. A rebuild reads each manifest on disks once more (not measured).

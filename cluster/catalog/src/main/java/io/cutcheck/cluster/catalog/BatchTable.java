@@ -186,8 +186,28 @@ public final class BatchTable {
   /** The same, and waits for a copy outside the catalog, so that a rebuilt batch does not pass. */
   public void rejectAndCopy(String batch, Rejected rejected) throws Unavailable {
     Rejected stored = reject(batch, rejected);
+    tombstones.addRejection(batch, stored.ids());
     var copy = SharedRecords.ofRejection(batch, stored, starts(List.of(batch)));
-    store(new Note(Note.Kind.REJECTION, batch, stored.ids(), null, null, copy, null));
+    store(new Note(Note.Kind.REJECTION, batch, stored.ids(), null, null, copy, null, null));
+  }
+
+  /**
+   * Lists a run whose logs are lost among the rejections, so that the batch does not pass until it
+   * comes again. Returns whether that is new.
+   */
+  boolean listAsLost(String batch, RunManifest run, long clock) throws Unavailable {
+    long id = SharedRecords.idOf("lost", Long.toString(run.record().nonce()));
+    boolean isKnown =
+        tombstones.clearedOf(batch).contains(id)
+            || rejections(batch, List.of(run.run())).stream()
+                .anyMatch(found -> found.as(Rejected.class).ids().contains(id));
+    if (!isKnown) {
+      ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "lost");
+      problem.put("message", "it was stored, but a rebuild found no sound logs; upload them again");
+      createIfAbsent(batch, run.batchStarts().get(batch));
+      put(batch, new Rejected(run.run(), problem, clock, List.of(id)), true);
+    }
+    return !isKnown;
   }
 
   private static Rejected further(long clock) {

@@ -68,6 +68,9 @@ public final class Catalog {
       operations.add(znodes.create(CatalogPaths.ID, id.toString()));
       znodes.commit(operations);
     }
+    if (znodes.read(CatalogPaths.DELETING).isEmpty() && runs.count() > 0) {
+      new OlderVersions(znodes).see(random.nextLong());
+    }
     // These came later, so a catalog may have all the rest without them.
     layOut(CatalogPaths.FILED, CatalogPaths.filedShards());
     layOut(CatalogPaths.ASKED, CatalogPaths.askedClasses());
@@ -284,6 +287,10 @@ public final class Catalog {
 
   public MissingRuns missing() {
     return new MissingRuns(this);
+  }
+
+  public AbsenceTable absences() {
+    return new AbsenceTable(this);
   }
 
   public RosterTable roster() {

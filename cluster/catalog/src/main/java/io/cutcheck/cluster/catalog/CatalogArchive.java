@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.ArrayList;
 
 /** Copies records out of the catalog, and back into one that lacks them. It overwrites nothing. */
 public final class CatalogArchive {
@@ -116,7 +117,7 @@ public final class CatalogArchive {
 
     catalog.issues().restore(shared.issues());
     for (String batch : shared.rejected().keySet()) {
-      catalog.batches().restore(batch, shared, catalog.tombstones().clearedOf(batch));
+      catalog.batches().restore(batch, shared, catalog.tombstones().rejectionsOf(batch));
     }
     catalog.bindings().restore(shared.bindings());
     for (var batch : shared.started().entrySet()) {
@@ -143,6 +144,30 @@ public final class CatalogArchive {
         catalog.bindings().replaceCleared(batch.getKey(), manifest.suites().keySet(), cleared);
       }
     }
+  }
+
+  /**
+   * For a manifest that a rebuild could not bring back, keeps the run's batches from passing without
+   * it. Returns those in which that is new.
+   */
+  public List<String> listAsLost(RunManifest manifest) throws Unavailable {
+    catalog.catchUp();
+    RunEntry run = catalog.runs().read(manifest.run());
+    if (catalog.tombstones().contains(manifest)
+        || catalog.tombstones().mayContain(manifest)
+        || run.exists() && !run.record().trace().equals(manifest.record().trace())) {
+      return List.of();
+    }
+    var listed = new ArrayList<String>();
+    for (String batch : manifest.record().batches()) {
+      // A backup, or what an older version has left behind, may be of a batch that is long gone.
+      if (!(run.exists() && run.record().hasJoined(batch))
+          && (manifest.catalog() != null || catalog.batches().read(batch).isPresent())
+          && catalog.batches().listAsLost(batch, manifest, catalog.clock().now())) {
+        listed.add(batch);
+      }
+    }
+    return listed;
   }
 
   /** Returns the names under which the catalog has another text. */

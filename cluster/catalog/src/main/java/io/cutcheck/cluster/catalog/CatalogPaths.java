@@ -28,6 +28,8 @@ final class CatalogPaths {
   static final String FULL = "/full";
   static final String ROSTER = "/roster";
   static final String MISSING = "/missing";
+  static final String OLDER_VERSIONS = "/older-versions";
+  static final String ABSENCES = "/absences";
   static final String STORE = "/store";
   static final String BUCKET_MARK = "/bucket-mark";
   static final String BUCKET_COUNT = "/bucket-count";

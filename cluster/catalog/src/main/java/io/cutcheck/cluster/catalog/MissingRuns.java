@@ -219,6 +219,7 @@ public final class MissingRuns {
 
   /** Says that a node of an older version is about. Version 1.0 deletes without a tombstone. */
   public void noteOlderVersion() throws Unavailable {
+    new OlderVersions(znodes).see(catalog.random().nextLong());
     long now = catalog.clock().now();
     update(
         known ->

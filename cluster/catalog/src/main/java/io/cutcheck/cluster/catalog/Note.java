@@ -15,6 +15,7 @@ import java.util.Objects;
  * @param question its text
  * @param rejection an upload that a batch has refused
  * @param withBatch null unless a run went with its batch
+ * @param olderVersions the {@link OlderVersions} mark at a run's deletion, or null
  */
 public record Note(
     Kind kind,
@@ -23,7 +24,7 @@ public record Note(
     String check,
     String question,
     SharedRecords rejection,
-    IndirectDeletion withBatch) {
+    IndirectDeletion withBatch, Long olderVersions) {
   /** Which call it was. */
   public enum Kind {
     /** Its ids are the run's {@linkplain RunRecord#calls calls}. */
@@ -43,6 +44,6 @@ public record Note(
   }
 
   static Note of(Kind kind, String name, List<Long> ids) {
-    return new Note(kind, name, ids, null, null, null, null);
+    return new Note(kind, name, ids, null, null, null, null, null);
   }
 }

@@ -20,6 +20,11 @@ public final class NoteArchive {
    */
   record Owed(Note note, List<String> near) {}
 
+  /** A store, as far as it can say whether it still has a run's logs. */
+  public interface Logs {
+    boolean areStored(RunEntry run) throws IOException;
+  }
+
   private final Catalog catalog;
   private final Znodes znodes;
 
@@ -35,7 +40,8 @@ public final class NoteArchive {
     String path = CatalogPaths.deleting(run.name() + "," + record.identity());
     List<Long> seen =
         Stream.concat(record.calls().stream(), lostCalls.stream()).distinct().toList();
-    var note = new Note(Note.Kind.RUN_DELETED, run.name(), seen, null, null, null, withBatch);
+    Long mark = new OlderVersions(znodes).mark();
+    var note = new Note(Note.Kind.RUN_DELETED, run.name(), seen, null, null, null, withBatch, mark);
     var owed = new Owed(note, record.replicas());
     return znodes.read(path).isEmpty() ? znodes.create(path, owed) : znodes.set(path, owed, -1);
   }
@@ -69,7 +75,7 @@ public final class NoteArchive {
   public void awaitQuery(RunEntry run, CheckId id, String question) throws Unavailable {
     List<Long> nonce = List.of(run.record().nonce());
     store(
-        new Note(Note.Kind.QUERY, run.name(), nonce, id.key(), question, null, null),
+        new Note(Note.Kind.QUERY, run.name(), nonce, id.key(), question, null, null, null),
         run.record().replicas());
   }
 
@@ -89,7 +95,7 @@ public final class NoteArchive {
       throws IOException {
     List<Long> ids = notes.stream().flatMap(note -> note.ids().stream()).toList();
     switch (kind) {
-      case RUN_DELETED -> deleteRun(name, notes);
+      case RUN_DELETED -> deleteRun(name, notes, _ -> true);
       case BATCH_CLEARED -> clearBatch(name, ids);
       case QUERY -> {
         for (Note note : notes) {
@@ -100,11 +106,11 @@ public final class NoteArchive {
     }
   }
 
-  /** The ids of the rejections that the batch has, or has cleared. */
+  /** The ids of the rejections that the batch has, or has had. */
   public Set<Long> knownRejections(String batch) throws Unavailable {
     var ids = new HashSet<Long>();
     catalog.batches().entries(batch).forEach(entry -> ids.addAll(entry.ids()));
-    ids.addAll(catalog.tombstones().clearedOf(batch));
+    ids.addAll(catalog.tombstones().rejectionsOf(batch));
     return ids;
   }
 
@@ -118,6 +124,7 @@ public final class NoteArchive {
       catalog.tombstones().clearOf(batch, gone);
     }
     var skipped = new HashSet<>(gone);
+    skipped.addAll(catalog.tombstones().rejectionsOf(batch));
     for (Note note : notes) {
       catalog.batches().restore(batch, note.rejection(), skipped);
     }
@@ -153,11 +160,30 @@ public final class NoteArchive {
         .anyMatch(note -> note.withBatch() == null || !note.withBatch().spares(record));
   }
 
-  private void deleteRun(String name, List<Note> notes) throws Unavailable {
-    catalog.tombstones().recall(name, notes);
+  /**
+   * Makes these deletions again. If an older version may have acknowledged the run since, it stays,
+   * unless its logs are gone: that version would have stored them again.
+   */
+  public void deleteRun(String name, List<Note> notes, Logs logs) throws IOException {
+    var sure = new ArrayList<Note>();
+    for (Note note : notes) {
+      if (!new OlderVersions(znodes).mayFollow(note)) {
+        sure.add(note);
+      }
+    }
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
-      if (!run.exists() || !hits(notes, run.record()) || catalog.runs().deleteAgain(run)) {
+      boolean isHit = run.exists() && hits(notes, run.record());
+      boolean isInDoubt = isHit && !hits(sure, run.record());
+      if (isInDoubt && logs.areStored(run)) {
+        RunRecord kept = run.record().reborn(catalog.random());
+        catalog.change(run).put(kept).commit();
+        continue;
+      }
+      catalog
+          .tombstones()
+          .recall(name, notes, sure.size() < notes.size(), isInDoubt ? run.record() : null);
+      if (!isHit || catalog.runs().deleteAgain(run)) {
         return;
       }
     }

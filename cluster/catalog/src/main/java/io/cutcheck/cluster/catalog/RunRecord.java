@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import java.util.random.RandomGenerator;
 
 /**
  * An acknowledged run.
@@ -176,6 +177,13 @@ public record RunRecord(
     }
     var tokens = Stream.concat(Stream.of(token), acks.tokens().stream()).toList();
     return with(new Acknowledgements(origin(), tokens, acks.tags(), acks.batches()));
+  }
+
+  /** With a nonce and a token that no deletion names. */
+  RunRecord reborn(RandomGenerator random) {
+    // A record without tokens would forget its old nonce, which the other copies have.
+    RunRecord known = acks == null ? acknowledged(nonce) : this;
+    return known.acknowledged(random.nextLong()).withNonce(random.nextLong());
   }
 
   /** {@link #renewed}, and with these tags too, by the call that was last {@link #acknowledged}. */

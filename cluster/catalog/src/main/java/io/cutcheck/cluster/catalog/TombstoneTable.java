@@ -12,6 +12,8 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.stream.IntStream;
 
 /**
  * Remembers which runs were deleted or have expired. That the catalog does not know a run is no
@@ -24,6 +26,12 @@ public final class TombstoneTable {
 
   /** What {@link Note}s name lies under keys of its own, which older nodes don't read. */
   private static final String SEEN = "seen,";
+
+  private static final String REJECTED = "rejected,";
+  private static final int REJECTED_SHARDS = 8;
+
+  /** Stands for all copies without tokens. */
+  private static final long DOUBTED = SharedRecords.idOf("doubted", "");
 
   private static final int MOST_SEEN_OF_A_RUN = 1000;
   private static final int MOST_SEEN_OF_A_BATCH = 30_000;
@@ -72,6 +80,9 @@ public final class TombstoneTable {
       return true;
     }
     List<Long> seen = nonces(SEEN + run);
+    if (isInDoubt(seen, record)) {
+      return false;
+    }
     return seen.contains(record.lastCall())
         || !isSpared
             && (seen.contains(withBatch(record.lastCall()))
@@ -79,21 +90,36 @@ public final class TombstoneTable {
   }
 
   /**
-   * The record under which a copy comes back. If an indirect deletion has spared it, it gets a
-   * nonce and a token that no deletion names, so that it stays when its pin is taken off.
+   * The record under which a copy comes back. One that a deletion has spared is born anew, so that
+   * it stays when the reason for that has gone.
    */
   RunRecord revived(String run, RunRecord copy, RandomGenerator random) throws Unavailable {
     Tombstone made = read(run);
     if (!made.spares(copy)) {
-      return copy;
+      return isInDoubt(nonces(SEEN + run), copy) ? copy.reborn(random) : copy;
     }
     RunRecord rest = copy;
     for (IndirectDeletion deletion : made.indirect()) {
       rest = deletion.isOf(copy) ? deletion.remainsOf(rest) : rest;
     }
-    // A record without tokens would forget its old nonce, which the other copies have.
-    rest = rest.acks() == null ? rest.acknowledged(copy.nonce()) : rest;
-    return rest.acknowledged(random.nextLong()).withNonce(random.nextLong());
+    return rest.reborn(random);
+  }
+
+  /** Whether a recalled deletion has seen this copy, though it spares it. */
+  boolean mayContain(RunManifest manifest) throws Unavailable {
+    List<Long> seen = nonces(SEEN + manifest.run());
+    long call = manifest.record().lastCall();
+    return isInDoubt(seen, manifest.record())
+        && (seen.contains(call) || seen.contains(withBatch(call)));
+  }
+
+  /** Whether an {@linkplain OlderVersions older version} may have acknowledged it since. */
+  private static boolean isInDoubt(List<Long> seen, RunRecord copy) {
+    return copy.acks() == null && seen.contains(DOUBTED) || seen.contains(doubted(copy));
+  }
+
+  private static long doubted(RunRecord copy) {
+    return SharedRecords.idOf("doubted", Long.toString(copy.lastCall()));
   }
 
   /** Stands for a call that the deletion of a batch had seen. */
@@ -134,14 +160,25 @@ public final class TombstoneTable {
         || nonces(SEEN + deletion.name()).containsAll(callsOf(deletion));
   }
 
-  /** Puts back the deletions of which these notes tell. What they spare comes first. */
-  void recall(String run, List<Note> deletions) throws Unavailable {
+  /**
+   * Puts back the deletions of which these notes tell. What they spare comes first.
+   *
+   * @param inDoubt whether they are to spare the copies that an older version has written
+   * @param spared a record whose copies they are to spare besides, or null
+   */
+  void recall(String run, List<Note> deletions, boolean inDoubt, RunRecord spared)
+      throws Unavailable {
     addIndirect(
         run, deletions.reversed().stream().map(Note::withBatch).filter(Objects::nonNull).toList());
-    addAll(
-        SEEN + run,
-        deletions.stream().flatMap(note -> callsOf(note).stream()).toList(),
-        MOST_SEEN_OF_A_RUN);
+    var ids = new ArrayList<Long>();
+    deletions.forEach(note -> ids.addAll(callsOf(note)));
+    if (inDoubt) {
+      ids.add(DOUBTED);
+    }
+    if (spared != null) {
+      ids.add(doubted(spared));
+    }
+    addAll(SEEN + run, ids, MOST_SEEN_OF_A_RUN);
   }
 
   private static List<Long> callsOf(Note deletion) {
@@ -184,6 +221,38 @@ public final class TombstoneTable {
 
   public Set<Long> clearedOf(String batch) throws Unavailable {
     return Set.copyOf(nonces(SEEN + BATCH + batch));
+  }
+
+  /**
+   * Records that this catalog has had the rejection with these ids. If that is gone, no restore has
+   * lost it then: an older version has removed it, and leaves no other sign of that.
+   */
+  void addRejection(String batch, List<Long> ids) throws Unavailable {
+    if (!ids.isEmpty()) {
+      String key = rejectedKey(batch, Math.floorMod(ids.getFirst(), REJECTED_SHARDS));
+      int most = MOST_SEEN_OF_A_BATCH / REJECTED_SHARDS;
+      // Without the record it may come back, which is no reason to fail the call.
+      for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+        if (znodes.commit(add(key, ids, most, known -> known))) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** The ids that no copy need bring back: those of its own rejections, and all that are cleared. */
+  Set<Long> rejectionsOf(String batch) throws Unavailable {
+    var ids = new HashSet<>(clearedOf(batch));
+    List<String> paths =
+        IntStream.range(0, REJECTED_SHARDS)
+            .mapToObj(shard -> CatalogPaths.tombstone(rejectedKey(batch, shard)))
+            .toList();
+    znodes.readAll(paths).forEach(found -> ids.addAll(parse(found).nonces()));
+    return ids;
+  }
+
+  private static String rejectedKey(String batch, int shard) {
+    return REJECTED + shard + "," + batch;
   }
 
   private void addAll(String key, List<Long> ids, int most) throws Unavailable {

@@ -130,7 +130,7 @@ public final class CatalogRebuilder {
                       saved.run(),
                       () ->
                           filter.believed(saved).orElse(null) instanceof RunManifest manifest
-                              ? importer.fromManifest(manifest)
+                              ? importer.fromManifest(manifest).plus(importer.listIfLost(manifest))
                               : RebuildReport.NOTHING));
     }
     catalog.archive().restore(filter.believed(backup.sharedRecords()));
@@ -181,7 +181,11 @@ public final class CatalogRebuilder {
             attempt(
                 name,
                 () -> {
-                  catalog.notes().restore(kind, name, notes.of(kind, name), peers.self().id());
+                  if (kind == Note.Kind.RUN_DELETED) {
+                    catalog.notes().deleteRun(name, notes.of(kind, name), importer::hasLogs);
+                  } else {
+                    catalog.notes().restore(kind, name, notes.of(kind, name), peers.self().id());
+                  }
                   return RebuildReport.NOTHING;
                 }));
   }
@@ -223,7 +227,7 @@ public final class CatalogRebuilder {
     }
     if (step == Step.RENEW_MANIFESTS) {
       source.renewManifest(run);
-      return RebuildReport.NOTHING;
+      return importer.listIfLost(run);
     }
     RebuildReport report = RebuildReport.NOTHING;
     for (RunManifest manifest : source.manifests(run, step == Step.MANIFESTS_SET_ASIDE)) {

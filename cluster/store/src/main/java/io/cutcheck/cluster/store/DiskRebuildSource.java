@@ -59,7 +59,8 @@ record DiskRebuildSource(
 
   @Override
   public List<String> runs() throws IOException {
-    return Stream.concat(disk.replicas().runs().stream(), disk.setAside().runs().stream())
+    return Stream.of(disk.replicas().runs(), disk.setAside().runs(), disk.manifests().runs())
+        .flatMap(List::stream)
         .distinct()
         .toList();
   }
@@ -149,5 +150,6 @@ record DiskRebuildSource(
     disk.replicas().bindTo(catalog);
     roster.finishRebuild();
     collector.sweepSetAside(retention);
+    collector.sweepNotes(retention, peers);
   }
 }

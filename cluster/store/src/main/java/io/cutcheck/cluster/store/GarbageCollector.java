@@ -19,6 +19,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.cutcheck.cluster.peer.Peers;
 
 /**
  * Removes this node's files that no record needs: of deleted runs, of runs that have moved to other
@@ -210,8 +211,11 @@ final class GarbageCollector {
       }
     }
     disk.sweepUnacknowledged();
+  }
+
+  void sweepNotes(RetentionPolicy retention, Peers peers) throws IOException {
     if (replicas.belongsTo(catalog)) {
-      disk.notes().sweep(catalog, retention);
+      disk.notes().sweep(catalog, retention, AbsentDisks.review(catalog, peers, retention));
     }
   }
 

@@ -109,6 +109,11 @@ public final class RetentionPolicy {
     return deleted;
   }
 
+  /** By when the runs of that time have expired, unless they were pinned or renewed. */
+  long allGoneBy(long clock) {
+    return clock - cutoff(0, 2);
+  }
+
   /** A record's clock may have been a tick behind when it was written. */
   private long cutoff(long now, int periods) {
     Duration keep = terms.retention();

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.ArrayList;
+import io.cutcheck.cluster.common.Unavailable;
 
 /**
  * Adds one stored run to the catalog. Repeating that, or doing it on several nodes, is harmless.
@@ -71,8 +73,7 @@ public final class RunImporter {
       }
       Optional<List<String>> replicas = source.secure(manifest);
       if (replicas.isEmpty()) {
-        return done; // Another node may have the trace. If none has, the run was deleted or is
-        // lost.
+        return done; // Another node may have the trace. If none has, it is listed as lost.
       }
       catalog.archive().restoreStarts(manifest);
       RunManifest placed = manifest.withReplicas(replicas.get());
@@ -84,6 +85,41 @@ public final class RunImporter {
       }
     }
     throw Catalog.contended(name);
+  }
+
+  boolean hasLogs(RunEntry run) throws IOException {
+    try {
+      return source.secure(RunManifest.of(run.name(), run.record())).isPresent();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("it was interrupted", e);
+    }
+  }
+
+  /** Once all nodes have given back what they could. */
+  RebuildReport listIfLost(String run) throws IOException {
+    var stored = new ArrayList<>(source.manifests(run, true));
+    if (!source.isShared() || !catalog.runs().read(run).exists()) {
+      stored.addAll(source.manifests(run, false));
+    }
+    RebuildReport report = RebuildReport.NOTHING;
+    for (RunManifest manifest : stored) {
+      report = report.plus(listIfLost(manifest));
+    }
+    return report;
+  }
+
+  RebuildReport listIfLost(RunManifest manifest) throws IOException {
+    RunEntry run = catalog.runs().read(manifest.run());
+    if (run.exists() && run.record().batches().containsAll(manifest.record().batches())) {
+      return RebuildReport.NOTHING;
+    }
+    List<String> batches = catalog.archive().listAsLost(manifest);
+    return batches.isEmpty()
+        ? RebuildReport.NOTHING
+        : RebuildReport.problem(
+            "%s: no sound copy of its logs was found, so it is listed as rejected in %s. Upload it again"
+                .formatted(manifest.run(), String.join(", ", batches)));
   }
 
   /**

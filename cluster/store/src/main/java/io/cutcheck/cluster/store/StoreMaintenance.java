@@ -99,7 +99,13 @@ final class StoreMaintenance {
     }
     tasks.repeat("anti-entropy scan", Duration.ofSeconds(1), this::scan);
     Duration sweepEvery = Collections.min(List.of(SWEEP_EVERY, settings.retention().dividedBy(4)));
-    tasks.repeat("set-aside sweep", sweepEvery, () -> collector.sweepSetAside(retention));
+    tasks.repeat(
+        "set-aside sweep",
+        sweepEvery,
+        () -> {
+          collector.sweepSetAside(retention);
+          collector.sweepNotes(retention, peers);
+        });
     tasks.repeat("copies of notes", NOTES_EVERY, manifests::repairNotes);
     tasks.repeat("scrub", Duration.ZERO, new Scrubber(disk, tasks)::scrubForAWhile);
     tasks.repeat("sample", Duration.ofSeconds(5), this::sample);

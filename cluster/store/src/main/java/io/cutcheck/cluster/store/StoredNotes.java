@@ -23,10 +23,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.slf4j.LoggerFactory;
+import io.cutcheck.cluster.catalog.NoteArchive;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 
 /**
  * The {@link Note}s on one disk or in the bucket, under the keys {@code
- * KIND/NAME/CATALOG.CLOCK.HASH}. Each stays for the retention time, as a tombstone does. The key
+ * KIND/NAME/CATALOG.CLOCK.HASH}. Each stays for the retention time, as a tombstone does, and that of a deletion for {@link AbsentDisks} too. The key
  * says since when, and its hash begins with the note's first id, so that few have to be read.
  */
 public record StoredNotes(Shelf shelf) {
@@ -124,11 +127,56 @@ public record StoredNotes(Shelf shelf) {
    * Removes those whose time is up, the queries of deleted runs, and all but the last of equals.
    */
   public void sweep(Catalog catalog, RetentionPolicy retention) throws IOException {
+    sweep(catalog, retention, AbsentDisks.NONE);
+  }
+
+  void sweep(Catalog catalog, RetentionPolicy retention, AbsentDisks absent) throws IOException {
     for (Note.Kind kind : Note.Kind.values()) {
       List<Listed> listed = list(prefix(kind));
       if (!listed.isEmpty()) {
         catalog.catchUp();
-        sweep(listed, kind, catalog, retention);
+        List<Listed> owed = owedTo(absent, listed, kind, catalog, retention);
+        var rest = new ArrayList<>(listed);
+        rest.removeAll(new HashSet<>(owed));
+        sweep(rest, kind, catalog, retention);
+        if (absent.anyIsBack() && kind == Note.Kind.RUN_DELETED) {
+          renewTombstones(owed, catalog);
+        }
+      }
+    }
+  }
+
+  /** The deletions whose time is up, and which stay for those disks. */
+  private static List<Listed> owedTo(
+      AbsentDisks absent,
+      List<Listed> listed,
+      Note.Kind kind,
+      Catalog catalog,
+      RetentionPolicy retention)
+      throws Unavailable {
+    if (!absent.any() || kind != Note.Kind.RUN_DELETED && kind != Note.Kind.BATCH_CLEARED) {
+      return List.of();
+    }
+    String id = catalog.id();
+    long now = catalog.clock().now();
+    List<Listed> over =
+        listed.stream()
+            .filter(entry -> entry.catalog().equals(id) && retention.isOver(entry.clock(), now))
+            .sorted(Comparator.comparingLong(Listed::clock).reversed())
+            .toList();
+    return IntStream.range(0, over.size())
+        .filter(at -> at < AbsentDisks.MOST_LATER || over.get(at).clock() <= absent.allUntil())
+        .mapToObj(over::get)
+        .toList();
+  }
+
+  /** A record that a note would hit is of a restored catalog, and a matter for its rebuild. */
+  private void renewTombstones(List<Listed> deletions, Catalog catalog) throws IOException {
+    for (String name : deletions.stream().map(Listed::name).distinct().toList()) {
+      List<Note> notes = of(Note.Kind.RUN_DELETED, name);
+      RunEntry run = catalog.runs().read(name);
+      if (!run.exists() || !NoteArchive.hits(notes, run.record())) {
+        catalog.notes().restore(Note.Kind.RUN_DELETED, name, notes, null);
       }
     }
   }

@@ -18,6 +18,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 
 /** What a deletion hits and what it spares, if nodes were away or are of an older version. */
 @Isolated
@@ -174,6 +177,122 @@ class DeletionLimitsTest {
         });
   }
 
+  /** Version 2.0 writes nothing at all then, and version 1.0 the record without its tokens. */
+  @ParameterizedTest
+  @CsvSource({"DISKS,true", "DISKS,false", "BUCKET,true", "BUCKET,false"})
+  void aDeletionSparesARunThatAnOlderVersionHasAcknowledgedInTheSameTick(
+      Medium medium, boolean writes) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          history.catalog().deleteRun("run");
+          history.catalog().notes().awaitDeletions();
+          history.restore(before);
+          history.stores().awaitReady();
+          history.catalog().missing().noteOlderVersion();
+          if (writes) {
+            uploadAgainAsOlderVersion(history);
+          }
+          history.rebuild();
+
+          run.assertReadable();
+          assertItStaysUntilItIsDeleted(history, run);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DISKS,true", "DISKS,false", "BUCKET,true", "BUCKET,false"})
+  void butNotIfItsLogsAreGoneOrNoOlderVersionHasBeenAboutSince(Medium medium, boolean logsAreGone) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          history.catalog().missing().noteOlderVersion();
+          uploadAgainAsOlderVersion(history);
+          long before = history.backUp();
+          if (logsAreGone) {
+            run.delete();
+            history.sleep(700);
+          } else {
+            history.catalog().deleteRun("run");
+            history.catalog().notes().awaitDeletions();
+          }
+          history.restore(before);
+          history.stores().awaitReady();
+          if (logsAreGone) {
+            history.catalog().missing().noteOlderVersion();
+          }
+          history.rebuild();
+
+          assertThat(run.entry().exists()).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"at once", "later", "lost", "replaced"})
+  void aDeletedRunStaysAwayThoughADiskReturnsAfterTheRetentionTime(String how) {
+    Histories.play(
+        Medium.DISKS,
+        Duration.ofSeconds(20),
+        history -> {
+          RunClient run = history.upload("run");
+          run.pin("later".equals(how) || "replaced".equals(how));
+          history.sleep(1);
+          history.cluster().node("n2").kill();
+          if ("replaced".equals(how)) {
+            start(history, "n3");
+            history.sleep(100);
+            assertThat(run.entry().record().replicas()).doesNotContain("n2");
+          }
+          run.delete();
+          history.sleep(700); // Until the sweeps have met its tombstone and its notes.
+          assertThat(history.catalog().tombstones().containsName("run")).isFalse();
+          start(history, "n2");
+          if ("later".equals(how)) {
+            history.sleep(200);
+            for (SimulatedNode node : history.cluster().nodes()) {
+              assertThat(history.stores().diskOf(node).notes().keysByName()).isEmpty();
+            }
+          } else if ("lost".equals(how)) {
+            history.loseCatalog();
+          }
+          history.rebuild();
+
+          assertThat(run.entry().exists()).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theRejectionsOfABatchThatAnOlderVersionHasDeletedStayOutOfTheNext(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          Catalog catalog = history.catalog();
+          var rejected = new Rejected("broken", TextNode.valueOf("why"), catalog.clock().now());
+          catalog.batches().rejectAndCopy("night", rejected);
+          history.sleep(70);
+          catalog.missing().noteOlderVersion();
+          catalog.batches().expire("night", Long.MAX_VALUE); // So an older version deletes it.
+          history.upload("run");
+          start(history, "n0");
+          assertThat(history.catalog().batches().rejected("night", List.of())).isEmpty();
+          history.rebuild();
+          assertThat(history.catalog().batches().rejected("night", List.of())).isEmpty();
+
+          long before = history.backUp();
+          history.catalog().batches().rejectAndCopy("night", rejected);
+          history.restore(before);
+          history.stores().awaitReady();
+          assertThat(history.catalog().batches().rejected("night", List.of())).hasSize(1);
+        });
+  }
+
   private static void assertItStaysUntilItIsDeleted(Histories history, RunClient run)
       throws Exception {
     for (boolean deleted : List.of(false, true)) {
@@ -218,5 +337,31 @@ class DeletionLimitsTest {
       catalog.notes().awaitDeletionsOf("run");
       store.collectGarbage(run);
     }
+  }
+
+  /** It renews the record, and keeps no tokens. */
+  private static void uploadAgainAsOlderVersion(Histories history) throws IOException {
+    Catalog catalog;
+    RunEntry run;
+    RunRecord older;
+    do {
+      catalog = history.catalog();
+      run = catalog.runs().read("run");
+      RunRecord record = run.record().renewed(catalog.clock().now(), "night");
+      older =
+          new RunRecord(
+              record.trace(),
+              record.replicas(),
+              record.batches(),
+              record.processes(),
+              record.events(),
+              record.memoryBytes(),
+              record.sealed(),
+              record.uploaded(),
+              record.clock(),
+              record.nonce(),
+              record.annotations(),
+              null);
+    } while (!catalog.change(run).put(older).commit());
   }
 }

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import io.cutcheck.cluster.catalog.BatchTable;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rebuild opens the cluster only with all that was acknowledged. */
 @Isolated
@@ -87,6 +89,62 @@ class IncompleteRebuildTest {
           history.rebuild();
           run.assertReadable();
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"damaged,true", "damaged,false", "gone,true", "bucket,true", "bucket,false"})
+  void aBatchDoesNotPassWithoutARunWhoseLogsAreLostEverywhere(String how, boolean lost) {
+    Histories.play(
+        "bucket".equals(how) ? Medium.BUCKET : Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("sound");
+          long before = lost ? 0 : history.backUp();
+          RunClient run = history.upload("run");
+          history.upload("deleted").delete();
+          history.sleep(5);
+          destroyLogs(history, run, how);
+          history.restore(before);
+          history.sleep(30);
+
+          RebuildReport report = history.stores().rebuild();
+          history.stores().awaitReady();
+
+          assertThat(report.failures()).isZero();
+          assertThat(report.problems()).singleElement().asString().contains("run: no sound copy");
+          assertThat(notPassing(history)).containsExactly("run");
+          history.rebuild();
+          assertThat(notPassing(history)).containsExactly("run");
+          run.upload();
+          assertThat(notPassing(history)).isEmpty();
+        });
+  }
+
+  private static void destroyLogs(Histories history, RunClient run, String how) throws Exception {
+    String hash = run.entry().record().trace().hash();
+    if ("bucket".equals(how)) {
+      history.bucket().lose("runs/run/" + hash);
+      return;
+    }
+    for (SimulatedNode node : history.cluster().nodes()) {
+      if ("damaged".equals(how)) {
+        history.stores().damage(node, "run");
+      } else {
+        node.kill();
+        Files.delete(history.stores().folderOf(node, "run").resolve(hash));
+        Files.delete(history.stores().folderOf(node, "run"));
+      }
+    }
+    for (String node : "gone".equals(how) ? List.of("n0", "n1", "n2") : List.<String>of()) {
+      history.stores().start(node);
+    }
+  }
+
+  private static List<String> notPassing(Histories history) throws IOException {
+    BatchTable batches = history.catalog().batches();
+    return batches.rejected("night", batches.runs("night")).stream()
+        .map(BatchTable.Rejected::run)
+        .toList();
   }
 
   @Test

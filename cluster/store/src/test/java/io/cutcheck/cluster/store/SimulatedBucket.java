@@ -71,6 +71,10 @@ final class SimulatedBucket {
     this.listedInstead = listedInstead;
   }
 
+  void lose(String prefix) {
+    objects.keySet().removeIf(key -> key.startsWith(prefix));
+  }
+
   /** What the keys of the run's objects begin with: a hash, or "manifest". */
   List<String> contentsOf(String run) {
     String folder = "runs/" + run + "/";

@@ -1,0 +1,33 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.Optional;
+
+/**
+ * A random mark that changes whenever an older version is seen to have had the catalog. Such a node
+ * can acknowledge a run again and leave no trace in its record. A deletion's note has the mark, so
+ * a catalog with another one may have done that after a restore.
+ */
+record OlderVersions(Znodes znodes) {
+  /** Null if none was ever seen. */
+  Long mark() throws Unavailable {
+    return parse(znodes.read(CatalogPaths.OLDER_VERSIONS));
+  }
+
+  /** Whether one may have had this catalog without the deletion knowing of that. */
+  boolean mayFollow(Note deletion) throws Unavailable {
+    return mark() instanceof Long mark && !mark.equals(deletion.olderVersions());
+  }
+
+  void see(long random) throws Unavailable {
+    // If that fails, another node has just changed it.
+    znodes.commit(
+        mark() == null
+            ? znodes.create(CatalogPaths.OLDER_VERSIONS, random)
+            : znodes.set(CatalogPaths.OLDER_VERSIONS, random, -1));
+  }
+
+  private static Long parse(Optional<Znode> found) {
+    return found.map(znode -> znode.as(Long.class)).orElse(null);
+  }
+}
