@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +11,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.ArrayList;
 
 /** Copies records out of the catalog, and back into one that lacks them. It overwrites nothing. */
 public final class CatalogArchive {
@@ -147,8 +147,8 @@ public final class CatalogArchive {
   }
 
   /**
-   * For a manifest that a rebuild could not bring back, keeps the run's batches from passing without
-   * it. Returns those in which that is new.
+   * For a manifest that a rebuild could not bring back, keeps the run's batches from passing
+   * without it. Returns those in which that is new.
    */
   public List<String> listAsLost(RunManifest manifest) throws Unavailable {
     catalog.catchUp();

@@ -24,7 +24,8 @@ public record Note(
     String check,
     String question,
     SharedRecords rejection,
-    IndirectDeletion withBatch, Long olderVersions) {
+    IndirectDeletion withBatch,
+    Long olderVersions) {
   /** Which call it was. */
   public enum Kind {
     /** Its ids are the run's {@linkplain RunRecord#calls calls}. */

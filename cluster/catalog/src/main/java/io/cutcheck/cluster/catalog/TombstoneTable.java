@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,9 +12,8 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
-import java.util.HashSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Remembers which runs were deleted or have expired. That the catalog does not know a run is no
@@ -240,7 +240,9 @@ public final class TombstoneTable {
     }
   }
 
-  /** The ids that no copy need bring back: those of its own rejections, and all that are cleared. */
+  /**
+   * The ids that no copy need bring back: those of its own rejections, and all that are cleared.
+   */
   Set<Long> rejectionsOf(String batch) throws Unavailable {
     var ids = new HashSet<>(clearedOf(batch));
     List<String> paths =

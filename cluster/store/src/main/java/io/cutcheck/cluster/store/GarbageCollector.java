@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunTable;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,7 +20,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.cutcheck.cluster.peer.Peers;
 
 /**
  * Removes this node's files that no record needs: of deleted runs, of runs that have moved to other

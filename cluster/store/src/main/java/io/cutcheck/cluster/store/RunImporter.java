@@ -6,13 +6,13 @@ import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.ArrayList;
-import io.cutcheck.cluster.common.Unavailable;
 
 /**
  * Adds one stored run to the catalog. Repeating that, or doing it on several nodes, is harmless.

@@ -3,12 +3,14 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.catalog.Note;
+import io.cutcheck.cluster.catalog.NoteArchive;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -22,15 +24,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import org.slf4j.LoggerFactory;
-import io.cutcheck.cluster.catalog.NoteArchive;
-import java.util.Comparator;
 import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Note}s on one disk or in the bucket, under the keys {@code
- * KIND/NAME/CATALOG.CLOCK.HASH}. Each stays for the retention time, as a tombstone does, and that of a deletion for {@link AbsentDisks} too. The key
- * says since when, and its hash begins with the note's first id, so that few have to be read.
+ * KIND/NAME/CATALOG.CLOCK.HASH}. Each stays for the retention time, as a tombstone does, and that
+ * of a deletion for {@link AbsentDisks} too. The key says since when, and its hash begins with the
+ * note's first id, so that few have to be read.
  */
 public record StoredNotes(Shelf shelf) {
   private static final int LISTINGS = 4;

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.MarkTable;
 import io.cutcheck.cluster.common.Unavailable;
@@ -20,10 +21,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.cutcheck.cluster.catalog.BatchTable;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rebuild opens the cluster only with all that was acknowledged. */
 @Isolated
