@@ -23,3 +23,8 @@ come to about 32 MiB. An ad-hoc `definitely` with a raised budget reserves 96 Mi
 
 A search whose two levels have more than about 100,000 chunks of wide cuts, or 500,000 of narrow ones, is `incomplete` where a large heap might have decided it.
 Fewer large units are in flight at once, so such a search may use fewer nodes. Neither was timed.
+
+## Review
+
+Searches on 24, 128 and 512 processes, with a budget of 100 billion and one thread, ended as `incomplete` in a heap of 200 MB, after 13 to 138 s, and suggested no budget. Nothing broke.
+The relative, the units in flight on a cluster, was only read: they are bounded by bytes, and the index is counted in the units' order, whoever runs them.

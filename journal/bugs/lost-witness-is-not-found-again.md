@@ -13,12 +13,14 @@ The catalog has only the status, and `held` is never shown without a confirmed w
 
 ## Fix
 
-In part. Such a question is asked with 64 times its budget, or the default (`RecordedVerdicts.toAsk`), which pays for a peak's climb, a search or a confirmation.
-No budget raises the fixed limits, as on a frontier or on one question's planning. Beyond those the witness would have to be made up, so it stays `failed`.
+In part. Such a question is asked with 64 times its budget, or the default (`AmpleBudget`), which pays for a peak's climb, a search or a confirmation.
+No budget raises the fixed limits, as on a frontier or on one question's planning. Beyond those, or if this engine calls the query invalid, the witness would have to be made up, so it stays `failed`.
+For the same reason a stored verdict of that kind has `no_proof`.
 
 ## Test
 
 `LostWitnessTest.itIsLookedForWithALargerBudget`, and `oneThatNoBudgetFindsComesBackToo`, which is expected to fail.
+On real nodes, a peak that 54240ace measured with a budget of 0, and that this engine leaves `incomplete` at the default, came back as `measured`.
 
 ## Cost
 

@@ -18,4 +18,10 @@ See [upgrade-same-engine-name](upgrade-same-engine-name.md).
 
 ## Cost
 
-None.
+A proof that the verdict's own budget no longer pays for takes a second check, with 64 times as much.
+
+## Review
+
+Three nodes of 1.0, and of 54240ace, decided two or three suites and three ad-hoc queries. Proofs were asked of a new node after one upgrade, after all, and after the reports had been lost, and the suites' were given to `verify`.
+The statuses stayed and there was no alarm. One verdict got no proof: a peak that 54240ace measured with a budget of 0, which [this engine can't](peak-multiplies-free-steps.md).
+Now such a question is asked again with an `AmpleBudget` (`ProofServiceTest.anEarlierEnginesVerdictGetsTheStepsThatItsProofTakesNow`).

@@ -28,3 +28,9 @@ A report that two engines worked on names both, as in `1.0+2.1`. A peak that com
 
 15 bytes in a check's record, and the key `restored`. An earlier engine's witness is replaced by this one's. Until the last node is upgraded,
 an old one that gets such a job still raises the alarm.
+
+## Review
+
+Three nodes of 1.0, and of 54240ace, decided suites with every final status, and three ad-hoc queries. After the upgrade every copy of every report was removed, those of 1.0 twice.
+All came back with their statuses and peaks, the batch's summary was the same, and there was no alarm. A peak needed [a larger budget](lost-witness-is-not-found-again.md) for that.
+One `held` of 1.0 came back with a true warning that 1.0 does not give, so `--strict` can fail where it passed. A bucket and a half-finished report were not tried.

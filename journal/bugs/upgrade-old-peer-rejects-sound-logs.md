@@ -21,3 +21,8 @@ What a 1.0 node itself answers [remains](old-node-cannot-read-newer-forms.md).
 ## Cost
 
 A bad upload that was passed on is validated twice.
+
+## Review
+
+With one of three 1.0 nodes upgraded, two bursts of 40 runs with maps, plain and compressed, went to that node. All got 201, a repeat got 200, and the batch had no rejection.
+A check of a suite with parameters stayed `running`, and the 1.0 nodes answered 500 for it, until they were upgraded. Then it was decided. 1.0 refuses `skew` and `owner`, so it decides nothing without them. A draining node was not tried.

@@ -20,3 +20,8 @@ counts.
 ## Cost
 
 Refusing a forged proof may take a second attempt, of up to 3 billion steps more.
+
+## Review
+
+Thirteen reports on 9 to 16 processes were made with budgets from 300 million to 100 billion, and verified with the default: other sizes and sums, two and three alternatives, a peak, and `definitely`.
+Eleven had a refutation by search, and six of those no gap. `verify` exited 0 on all, and confirmed in full each that had no gap. Nothing broke.

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.check.Certification;
-import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Outcome;
@@ -24,9 +23,6 @@ import java.util.TreeMap;
 record RecordedVerdicts(CheckRecord record) {
   private static final String LOST = "the report of an earlier engine was lost";
 
-  /** A peak's climb, of which 2.0 counted little, asks about so many questions. */
-  private static final int BUDGETS_FOR_A_LOST_WITNESS = 64;
-
   /** Whether this engine gave all of them, so that it must give the very same again. */
   boolean areOwn() {
     return Report.ENGINE.equals(record.engine()) || !StatusLetters.anyFinal(record.statuses());
@@ -36,17 +32,10 @@ record RecordedVerdicts(CheckRecord record) {
     return StatusLetters.status(record.statuses(), at);
   }
 
-  /**
-   * The question as it is to be asked. Only a new witness can bring another engine's back, and this
-   * one may count more steps for finding it.
-   */
+  /** The question as it is to be asked. Only a new witness can bring another engine's back. */
   Question toAsk(int at, Question question) {
-    if (areOwn() || status(at) != Status.HELD && status(at) != Status.MEASURED) {
-      return question;
-    }
-    long budget = Math.max(CheckOptions.DEFAULT_BUDGET, question.budget().orElse(0));
-    return question.withBudget(
-        BUDGETS_FOR_A_LOST_WITNESS * Math.min(budget, Long.MAX_VALUE / BUDGETS_FOR_A_LOST_WITNESS));
+    boolean hadWitness = status(at) == Status.HELD || status(at) == Status.MEASURED;
+    return hadWitness && !areOwn() ? AmpleBudget.appliedTo(question) : question;
   }
 
   /** Whether the verdict is final, and shows a bug or bad hardware. */

@@ -1,9 +1,11 @@
 package io.cutcheck.cluster.reports;
 
+import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.jobs.AmpleBudget;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
 import io.cutcheck.query.Json;
@@ -49,14 +51,24 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
           var checker = new Checker(trace);
           for (; !unproved.isEmpty(); unproved.remove()) {
             int at = unproved.element();
-            Verdict proved = checker.check(asked.get(at), work.options().withProofs(true));
-            verdicts.set(
-                at, withEvidence(check.id(), check.record().engine(), verdicts.get(at), proved));
+            String engine = check.record().engine();
+            Verdict proved = prove(checker, asked.get(at), engine, work.options());
+            verdicts.set(at, withEvidence(check.id(), engine, verdicts.get(at), proved));
           }
           return report
               .withVerdicts(verdicts)
               .withProofs(verdicts.stream().noneMatch(it -> it.details().containsKey(NO_PROOF)));
         });
+  }
+
+  /** Asks again what that engine has decided. */
+  static Verdict prove(Checker checker, Question question, String engine, CheckOptions options) {
+    Verdict proved = checker.check(question, options.withProofs(true));
+    return !Report.ENGINE.equals(engine)
+            && proved.outcome() instanceof Outcome.Incomplete open
+            && open.suggestedBudget() > 0
+        ? checker.check(AmpleBudget.appliedTo(question), options.withProofs(true))
+        : proved;
   }
 
   /**

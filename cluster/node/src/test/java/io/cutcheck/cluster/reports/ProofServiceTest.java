@@ -2,18 +2,25 @@ package io.cutcheck.cluster.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.proof.Proof;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +49,20 @@ class ProofServiceTest {
           .isEqualTo(stored.outcome());
       assertThat(node.catalog().checks().alarms()).hasSize(1);
     }
+  }
+
+  @Test
+  void anEarlierEnginesVerdictGetsTheStepsThatItsProofTakesNow() throws Exception {
+    Map<String, String> logs = new HashMap<>();
+    for (int process = 0; process < 9; process++) {
+      logs.put("n" + process + ".jsonl", "{\"set\":{\"x\":%d}}\n".repeat(4).formatted(2, 4, 6, 8));
+    }
+    var checker = new Checker(Traces.read(RunSource.ofLogs("run", logs)));
+    Question peak = Question.adHoc("highest sum(p.x for p in procs) % 2").withBudget(0);
+    assertThat(ProofService.prove(checker, peak, null, CheckOptions.DEFAULT).details())
+        .containsKey("proof");
+    assertThat(ProofService.prove(checker, peak, Report.ENGINE, CheckOptions.DEFAULT).status())
+        .isEqualTo(Status.INCOMPLETE);
   }
 
   private static Verdict held(int state) {
