@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,6 +169,17 @@ public final class CatalogArchive {
       }
     }
     return listed;
+  }
+
+  /** Once all runs are back: no batch keeps the bindings of a deleted one of its name. */
+  public void removeClearedBindings() throws IOException {
+    catalog.catchUp();
+    for (String batch : catalog.batches().names()) {
+      Set<Long> cleared = catalog.tombstones().clearedOf(batch);
+      if (!cleared.isEmpty()) {
+        catalog.bindings().removeCleared(batch, cleared, catalog);
+      }
+    }
   }
 
   /** Returns the names under which the catalog has another text. */

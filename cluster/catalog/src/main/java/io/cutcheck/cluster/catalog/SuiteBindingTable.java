@@ -163,6 +163,35 @@ public final class SuiteBindingTable {
     }
   }
 
+  /**
+   * Frees the names that a deleted batch had bound, and that a restore or a stale copy has given to
+   * a later one. That one may have bound the same version, which its runs show.
+   */
+  void removeCleared(String batch, Set<Long> cleared, Catalog catalog) throws IOException {
+    for (var binding : of(batch).entrySet()) {
+      String key = binding.getKey();
+      if (cleared.contains(SharedRecords.idOf(key, binding.getValue()))) {
+        // As a deletion of the batch, so that an upload which has read the binding yields to it.
+        catalog.catchUp();
+        CallArrival arrival = catalog.marks().arrival(0);
+        if (read(batch, key.substring(batch.length() + 1)).equals(Optional.of(binding.getValue()))
+            && !wasAskedOfAny(batch, binding.getValue(), catalog)
+            && catalog.marks().guarded(arrival, CallIntent.deleteBatch(batch), () -> znodes.commit(znodes.delete(path(key), -1)))) {
+          listeners.forEach(CatalogListener::suitesChanged);
+        }
+      }
+    }
+  }
+
+  private static boolean wasAskedOfAny(String batch, String stored, Catalog catalog) throws Unavailable {
+    for (String run : catalog.batches().runs(batch)) {
+      if (catalog.checks().read(new CheckId(run, stored)).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void create(String key, String stored) throws Unavailable {
     if (znodes.commit(znodes.create(path(key), new Binding(stored, clock.now())))) {
       listeners.forEach(CatalogListener::suitesChanged);

@@ -85,6 +85,10 @@ public record ResourceLookup(
 
   /** The version that {@link #suiteToCheck(String, String)} would give now. It writes nothing. */
   public SuiteVersion likelySuite(String name, String batch) throws Unavailable {
+    if (batch != null && versions.isAmbiguous(name)) {
+      // A restore may have lost the batch's binding, or brought back that of a deleted batch.
+      catalog.missing().requireWholeBatch(batch);
+    }
     Optional<SuiteVersion> bound =
         batch == null || SuiteVersion.parse(name).isPresent()
             ? Optional.empty()

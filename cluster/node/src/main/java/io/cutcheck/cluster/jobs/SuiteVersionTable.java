@@ -100,6 +100,11 @@ public final class SuiteVersionTable {
     return edits(version.suite()).size() > 1 ? version.exactName() : storedName;
   }
 
+  /** Whether it is a bare name that has had several meanings. */
+  public boolean isAmbiguous(String name) throws Unavailable {
+    return edits(name).size() > 1;
+  }
+
   /** Stores the text unless the name stands for another. Empty if it does. */
   public Optional<Stored> put(String name, String text) throws Unavailable {
     catalog.suites().recall();

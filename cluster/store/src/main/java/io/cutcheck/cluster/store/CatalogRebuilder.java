@@ -197,6 +197,7 @@ public final class CatalogRebuilder {
     }
     if (step == Step.FINISH) {
       RebuildReport report = restoreShared(); // Once more, for batches that have appeared since.
+      catalog.archive().removeClearedBindings();
       source.finishRebuild();
       catalog.missing().giveUp();
       return report;

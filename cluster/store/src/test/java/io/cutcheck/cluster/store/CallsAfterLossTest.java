@@ -554,6 +554,33 @@ class CallsAfterLossTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void norIfTheLaterBatchHasNotBoundTheNameYet(Medium medium) {
+    for (boolean hasRun : List.of(false, true)) {
+      play(
+          medium,
+          history -> {
+            RunClient shared = history.upload("run");
+            history.catalog().bindings().bind("batch", "other", "other@v2");
+            shared.uploadAgainTo("batch");
+            long before = history.backUp();
+            shared.leave("batch");
+            history.catalog().deleteBatch("batch");
+            history.sleep(1);
+            reject(history, "broken");
+            if (hasRun) {
+              new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+            }
+            history.restore(before);
+            history.rebuild();
+
+            assertThat(rejected(history)).containsExactly("broken");
+            assertThat(history.catalog().bindings().read("batch", "other")).isEmpty();
+          });
+    }
+  }
+
   @Test
   void norTheStaleManifestOfARunThatHasLeftIt() {
     play(
