@@ -176,14 +176,20 @@ public final class SuiteBindingTable {
         CallArrival arrival = catalog.marks().arrival(0);
         if (read(batch, key.substring(batch.length() + 1)).equals(Optional.of(binding.getValue()))
             && !wasAskedOfAny(batch, binding.getValue(), catalog)
-            && catalog.marks().guarded(arrival, CallIntent.deleteBatch(batch), () -> znodes.commit(znodes.delete(path(key), -1)))) {
+            && catalog
+                .marks()
+                .guarded(
+                    arrival,
+                    CallIntent.deleteBatch(batch),
+                    () -> znodes.commit(znodes.delete(path(key), -1)))) {
           listeners.forEach(CatalogListener::suitesChanged);
         }
       }
     }
   }
 
-  private static boolean wasAskedOfAny(String batch, String stored, Catalog catalog) throws Unavailable {
+  private static boolean wasAskedOfAny(String batch, String stored, Catalog catalog)
+      throws Unavailable {
     for (String run : catalog.batches().runs(batch)) {
       if (catalog.checks().read(new CheckId(run, stored)).isPresent()) {
         return true;

@@ -28,11 +28,23 @@ class LostBindingTest {
           Catalog catalog = cluster.start("a", "").catalog();
           catalog.open();
           var versions = new SuiteVersionTable(catalog, Long.MAX_VALUE);
-          var lookup = new ResourceLookup(catalog, new SuiteCache(catalog), versions, Long.MAX_VALUE);
+          var lookup =
+              new ResourceLookup(catalog, new SuiteCache(catalog), versions, Long.MAX_VALUE);
           versions.add("plain", SUITE);
           versions.add("edited", SUITE);
           versions.add("edited", SUITE + "# again");
-          var lost = new RunRecord(Sha256.of(new byte[1]), List.of("a"), List.of("night"), 1, 1, 1, true, "2027-01-04T00:00:00Z", 0, 1);
+          var lost =
+              new RunRecord(
+                  Sha256.of(new byte[1]),
+                  List.of("a"),
+                  List.of("night"),
+                  1,
+                  1,
+                  1,
+                  true,
+                  "2027-01-04T00:00:00Z",
+                  0,
+                  1);
           catalog.missing().note(List.of(RunManifest.of("lost", lost)), Duration.ofDays(1));
 
           assertThatExceptionOfType(Unavailable.class)
