@@ -137,6 +137,6 @@ public final class CheckTable {
   }
 
   private static CheckEntry entry(CheckId id, Znode znode) {
-    return new CheckEntry(id, znode.as(CheckRecord.class), znode.version());
+    return new CheckEntry(id, znode.as(CheckRecord.class), znode.version(), znode.data().length);
   }
 }

@@ -76,9 +76,7 @@ public final class RunTransaction {
    */
   public RunTransaction add(CheckId id, CheckRecord record, int reserved) {
     changesChecks |= id.isSuite() || id.isAdHoc();
-    byte[] json = CatalogJson.toBytes(record);
-    byte[] data = Arrays.copyOf(json, json.length + reserved);
-    Arrays.fill(data, json.length, data.length, (byte) ' ');
+    byte[] data = withBlanks(record, reserved, 0);
     operations.add(new ZnodeOp(ZnodeOp.Type.CREATE, CatalogPaths.check(id), data, -1));
     if (record.question() != null) {
       CatalogPaths.asked(id, record.question())
@@ -89,13 +87,27 @@ public final class RunTransaction {
     return this;
   }
 
+  private static byte[] withBlanks(CheckRecord record, int blanks, int leastBytes) {
+    byte[] json = CatalogJson.toBytes(record);
+    byte[] data = Arrays.copyOf(json, Math.max(json.length + blanks, leastBytes));
+    Arrays.fill(data, json.length, data.length, (byte) ' ');
+    return data;
+  }
+
+  /** An open check keeps the room that it has. */
   public RunTransaction update(CheckEntry check, CheckRecord record) {
+    return update(check, record, 0);
+  }
+
+  /** The same for one that is resumed, and so needs room for its verdicts again. */
+  public RunTransaction update(CheckEntry check, CheckRecord record, int reserved) {
     CheckId id = check.id();
     CheckRecord old = check.record();
     if (old.isFinal() && (id.isSuite() || id.isAdHoc())) {
       throw new IllegalStateException("the verdicts of " + id + " are final");
     }
-    operations.add(znodes.set(CatalogPaths.check(id), record.following(old), check.version()));
+    byte[] data = withBlanks(record.following(old), reserved, record.finished() ? 0 : check.bytes());
+    operations.add(new ZnodeOp(ZnodeOp.Type.SET, CatalogPaths.check(id), data, check.version()));
     file(old.file(), record.file());
     changesChecks |=
         !record.statuses().equals(old.statuses()) || record.finished() != old.finished();

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.common.Vitals;
+
 import io.cutcheck.cluster.peer.Member;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,8 +92,8 @@ public final class MemberList {
   private void changed() {
     sorted = null;
     if (!announcementDue) {
-      announcementDue = true;
       announcer.schedule(this::announce, BURST.toMillis(), TimeUnit.MILLISECONDS);
+      announcementDue = true; // Only now, or one failure to schedule would end them for good.
     }
   }
 
@@ -114,6 +116,8 @@ public final class MemberList {
       listener.run();
     } catch (RuntimeException e) {
       LOG.error("a listener failed on a change of members", e);
+    } catch (Error e) {
+      Vitals.lost(Thread.currentThread(), e); // The executor would swallow it, and the news.
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.coordination;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.testkit.Eventually;
 import java.net.URI;
@@ -21,6 +23,20 @@ class MemberListTest {
       members.replace(List.of());
     }
     Eventually.holds("both departures", () -> departed.equals(List.of(noticed, missed)));
+    members.close();
+  }
+
+  @Test
+  void aListenerThatEndsInAnErrorKeepsTheNewsFromNoOther() {
+    MemberList members = new MemberList();
+    var heard = new AtomicBoolean();
+    members.onChange(
+        () -> {
+          throw new StackOverflowError();
+        });
+    members.onChange(() -> heard.set(true));
+    members.add(MemberNames.encode(new Member("a", 1, URI.create("http://127.0.0.1:1"), "", false)));
+    Eventually.holds("the second listener", heard::get);
     members.close();
   }
 }

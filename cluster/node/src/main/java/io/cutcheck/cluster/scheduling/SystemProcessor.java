@@ -19,6 +19,8 @@ final class SystemProcessor implements Processor {
   private static final MethodHandle SETPRIORITY =
       function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
+  private final HeapBrake brake = new HeapBrake();
+
   @Override
   public Thread start(Runnable work, int niceness) {
     return Thread.ofPlatform()
@@ -34,7 +36,13 @@ final class SystemProcessor implements Processor {
 
   @Override
   public SafePoint safePoint(Permit permit) {
-    return permit;
+    // An upload's reader has a reserve of its own, and knows what to make of its loss.
+    return permit.acknowledges
+        ? permit
+        : () -> {
+          permit.reach();
+          brake.requireRoom();
+        };
   }
 
   /** Its MiB. */

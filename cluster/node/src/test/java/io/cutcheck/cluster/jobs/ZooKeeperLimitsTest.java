@@ -144,9 +144,18 @@ class ZooKeeperLimitsTest {
     long before = node.coordination().catalogBytes();
     submitter().check(List.of("run"), "peaks");
     long asked = node.coordination().catalogBytes();
-    assertThat(asked).isGreaterThan(before);
+    assertThat(asked).isGreaterThan(before + 30_000);
 
-    CheckEntry job = catalog.checks().read(new CheckId("run", "peaks")).orElseThrow();
+    var id = new CheckId("run", "peaks");
+    CheckEntry job = catalog.checks().read(id).orElseThrow();
+    var moved = job.record().with(job.record().claim().movedTo("heir"));
+    assertThat(catalog.change(catalog.runs().read("run")).update(job, moved).commit()).isTrue();
+    assertThat(node.coordination().catalogBytes()).as("moved").isGreaterThan(before + 30_000);
+
+    new JobCanceller(catalog, LoneStore.peers(node.coordination()), new SuiteCache(catalog)).cancel(List.of(id));
+    submitter().check(List.of("run"), "peaks");
+    asked = node.coordination().catalogBytes();
+    job = catalog.checks().read(id).orElseThrow();
     List<Integer> places = IntStream.range(0, 1000).boxed().toList();
     var peaks = places.stream().collect(Collectors.toMap(place -> place, _ -> Long.MIN_VALUE));
     var done = new CheckRecord(null, null, null, "m".repeat(1000), false, places, peaks);
