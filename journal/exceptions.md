@@ -54,6 +54,14 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | a witness is not always minimal | still so; the witness is true | P37 and [reasons.md](../docs/reasons.md) state the limit. The changelog did not, and was mended |
 | idle connections can hold up an election | still so; costs only time | Tried: a stranger kept up to 600 open on both followers' election ports, which closed them as fast as they came. After the leader's death an upload was acknowledged in 1.2 s. The documented thousand was not reached, and a flood of handshakes not tried |
 
+## Limits that the fixes have added
+
+| the limit | is | why |
+| --- | --- | --- |
+| a larger budget, or a search after a crash, goes on only if its checkpoint has had room (P69) | costs only time, and follows from any bound | Each of a run's 10,000 queries may leave 32 MiB, and may be asked again, so [keeping all fills the disks](bugs/checkpoints-fill-disks.md). The verdict is that of a fresh search, an open job's checkpoint is never dropped, and `--query-space` buys more room |
+| an acknowledgement may wait for protected work (P72) | costs only time | Where an upload and a check don't both fit, one must wait, and if that is always the check it [never ends](bugs/long-job-restarts-for-ever.md). The upload is passed on first, and gets 503 after 90 s |
+| a full catalog takes no more runs | costs availability | [The other way is to lose its servers](bugs/runs-and-tags-fill-the-catalog.md) |
+
 ## A second reading of the tests that were replaced
 
 `SchedulerTest.everyClassGetsItsShare…` and `RunClient.assertReadable` keep every assertion; the first now plays 20 seeds. Both are as strict.

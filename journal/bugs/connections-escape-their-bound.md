@@ -26,4 +26,7 @@ Beyond 256 clients on a node with 1 GiB and TLS, or 2,048 without, each call tak
 
 ## Review
 
-2,000 honest keep-alive clients made two calls each on a real node without TLS. All were answered, 800 kept their connections, and an upload went through meanwhile. `ManyConnectionsTest` passed six times on a loaded machine. TLS was not attacked again.
+2,000 honest keep-alive clients made two calls each on a real node without TLS. All were answered, 800 kept their connections, and an upload went through meanwhile. `ManyConnectionsTest` passed six times on a loaded machine.
+
+With TLS and 256 MB, 3,400 connections were opened in each of six ways: silent; with half a hello of 32 KB; with endless headers; with those after a call of the read token; and, with that token, stopping within a body or within its trailers.
+No heap ran out, and every upload meanwhile was acknowledged. Behind the first two kinds an upload took 8 s, since a stranger keeps its place for a second.

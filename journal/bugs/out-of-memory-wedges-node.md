@@ -35,3 +35,4 @@ Such an upload can still strike another thread, and so end a node with a small h
 That is [upload-ends-node-with-full-heap](upload-ends-node-with-full-heap.md).
 
 Once its reproduction could not set up: a node refused a connection while the thirty queries were still being sent. Its log was not kept. In three more runs, made to see why, 3 of 12 nodes exited as they are meant to, only later, and none was wedged.
+That has a cause: [query-ends-node-with-full-heap](query-ends-node-with-full-heap.md).

@@ -14,7 +14,7 @@ Scans read all their records at once. A node held about seven more copies of all
 - Each ZooKeeper server's node measures its own tree every 50 ms (`CatalogGauge`), against a share of its own heap (`HeapShares`). If it is short of room it says so in an ephemeral znode under `/full`.
 - `CallGuard`, which every transaction of a client's call passes, reads that with the call's marks. `Fullness` has three levels: ad-hoc queries stop first, then all that adds, and at last all but the deletion of what exists.
   Jobs, repair, expiry and rebuilds pass no guard, and go on.
-- A check's record grows with its verdicts, which must not be refused. So it is made with that many blanks after it.
+- A check's record grows with its verdicts, which must not be refused. So it has that many blanks after it while it is open.
 - Checks get less memory as the catalog grows beyond an eighth of the heap, which the operator had to see to.
 - Records are read in parts that fit a sixteenth of the heap if each has all its tags. The shared records are streamed to and from their file, and count five times.
 
@@ -25,5 +25,10 @@ Scans read all their records at once. A node held about seven more copies of all
 ## Cost
 
 The smallest server that is up decides for all. A deleted run leaves about 1 KB until its retention is over, so deleting tiny runs frees little at once. An upload makes one more read, and a scan one round trip for each 200 records; neither is measured.
-Older nodes neither say nor heed any of it. The heap of an external ensemble can't be seen, and is its operator's to watch.
-A job that moves to another node loses its blanks, so only the room above the bound is there for its verdicts.
+Older nodes neither say nor heed any of it. An external ensemble, and a server that is down, are [not guarded](unseen-heap-is-not-guarded.md).
+
+## Review
+
+Only by its author. Three real nodes had 300, 300 and 88 MB. Through the larger two, 24 clients sent rejected uploads, tagged runs and checks of 300 peaks, each in a new batch, and then deleted unknown runs and batches.
+Each kind got 503 in its turn, and no heap ran out. Reads, a backup and a batch's deletion went on, and the small node restarted and refused again.
+By reading, a check lost its blanks when it was moved, or cancelled and asked again. That is mended. A catalog of the documented size was not built; `HeapSharesTest` only does the sum.

@@ -1,5 +1,11 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.cluster.coordination.CoordinationFlags;
+
+import io.cutcheck.cluster.coordination.Coordination;
+
+import static org.junit.jupiter.api.Assumptions.abort;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -161,6 +167,18 @@ class ZooKeeperLimitsTest {
     var done = new CheckRecord(null, null, null, "m".repeat(1000), false, places, peaks);
     assertThat(catalog.change(catalog.runs().read("run")).update(job, done).commit()).isTrue();
     assertThat(node.coordination().catalogBytes()).isLessThanOrEqualTo(asked);
+  }
+
+  /** Expected to fail. */
+  @Test
+  void aNodeKnowsWhatAnExternalEnsembleHolds(@TempDir Path folder) throws IOException {
+    String server = "127.0.0.1:" + node.coordination().serverAddress().orElseThrow().port();
+    var options = CoordinationFlags.parse("--zookeeper", server).resolve(folder, 1);
+    try (Coordination other = Coordination.connect(options)) {
+      if (other.catalogBytes() == 0) {
+        abort("an open bug: journal/bugs/unseen-heap-is-not-guarded.md");
+      }
+    }
   }
 
   private static Comparator<CheckEntry> byName() {

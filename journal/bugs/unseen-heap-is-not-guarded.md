@@ -1,0 +1,23 @@
+# The write token can fill the heap of a ZooKeeper server that no node measures
+
+Status: open
+
+## How it showed
+
+By reading. With `--zookeeper`, nothing ever refuses a run for the catalog's size. And while an embedded server is down, the others go by their own heaps, so the catalog can outgrow it if it is much smaller than they are.
+
+## Cause
+
+[The bound](runs-and-tags-fill-the-catalog.md) rests on each server's own node, which knows its tree and its heap. ZooKeeper tells a client neither.
+
+## Fix
+
+None was tried. An external ensemble's room would have to be given by its operator, in a new option. Until then, [size and watch it](../../docs/operations.md#size), and give embedded servers equal heaps.
+
+## Test
+
+`ZooKeeperLimitsTest.aNodeKnowsWhatAnExternalEnsembleHolds`, which is expected to fail. It shows the cause, and fills no heap.
+
+## Cost
+
+None.
