@@ -106,7 +106,8 @@ public final class RunTransaction {
     if (old.isFinal() && (id.isSuite() || id.isAdHoc())) {
       throw new IllegalStateException("the verdicts of " + id + " are final");
     }
-    byte[] data = withBlanks(record.following(old), reserved, record.finished() ? 0 : check.bytes());
+    byte[] data =
+        withBlanks(record.following(old), reserved, record.finished() ? 0 : check.bytes());
     operations.add(new ZnodeOp(ZnodeOp.Type.SET, CatalogPaths.check(id), data, check.version()));
     file(old.file(), record.file());
     changesChecks |=

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
 import io.cutcheck.cluster.common.Vitals;
-
 import io.cutcheck.cluster.peer.Member;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,12 +1,11 @@
 package io.cutcheck.cluster.coordination;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.testkit.Eventually;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class MemberListTest {
@@ -35,7 +34,8 @@ class MemberListTest {
           throw new StackOverflowError();
         });
     members.onChange(() -> heard.set(true));
-    members.add(MemberNames.encode(new Member("a", 1, URI.create("http://127.0.0.1:1"), "", false)));
+    members.add(
+        MemberNames.encode(new Member("a", 1, URI.create("http://127.0.0.1:1"), "", false)));
     Eventually.holds("the second listener", heard::get);
     members.close();
   }

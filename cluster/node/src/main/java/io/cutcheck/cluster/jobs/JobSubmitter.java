@@ -166,7 +166,9 @@ public final class JobSubmitter {
     }
     CheckRecord old = check.get().record();
     return change.update(
-        check.get(), old.withStatuses(StatusLetters.reopened(old.statuses())).with(claim), id.isSuite() ? suites.bytesOfVerdicts(id.name()) : 0);
+        check.get(),
+        old.withStatuses(StatusLetters.reopened(old.statuses())).with(claim),
+        id.isSuite() ? suites.bytesOfVerdicts(id.name()) : 0);
   }
 
   /**

@@ -1,13 +1,8 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.coordination.CoordinationFlags;
-
-import io.cutcheck.cluster.coordination.Coordination;
-
-import static org.junit.jupiter.api.Assumptions.abort;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -24,6 +19,8 @@ import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.catalog.ZnodeTree;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.coordination.CoordinationFlags;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -158,7 +155,8 @@ class ZooKeeperLimitsTest {
     assertThat(catalog.change(catalog.runs().read("run")).update(job, moved).commit()).isTrue();
     assertThat(node.coordination().catalogBytes()).as("moved").isGreaterThan(before + 30_000);
 
-    new JobCanceller(catalog, LoneStore.peers(node.coordination()), new SuiteCache(catalog)).cancel(List.of(id));
+    new JobCanceller(catalog, LoneStore.peers(node.coordination()), new SuiteCache(catalog))
+        .cancel(List.of(id));
     submitter().check(List.of("run"), "peaks");
     asked = node.coordination().catalogBytes();
     job = catalog.checks().read(id).orElseThrow();
