@@ -24,13 +24,17 @@ One design, for this bug and its three relatives.
 - Disks with no marks: one that is ahead of a working quorum is foreign, and so is one whose ensemble can't be this one. Any other gets a whole snapshot.
 - A disk gets a new id whenever it starts without its restart marker, so that a marker can't vouch for another branch's disk.
 
-What is left:
+- A foreign server that was cut off takes up to a second to stop, and its votes carry its list of servers. An election takes such a list over only if a disk of the cluster's history has it (`ForeignVoteTest`).
+  That costs a survey, of up to 3 s if a server is frozen, when a server has missed a change of the list.
+
+What is left, and why it loses nothing:
 
 - A server of an earlier version checks nothing, and can't be checked while it runs. A cluster that an earlier version had already split is [found by its digests](split-catalog-outlives-upgrade.md).
 - Writes that were given up *within* the epoch that was restored look like an uncommitted tail. The leader's snapshot replaces them, and they are not set aside.
+  None of them mixes into the catalog (`ForeignDiskTest.aDiskThatWentFurtherInTheEpochThatWasRestoredKeepsNoneOfIt`). Each call among them that was acknowledged is in the store too, so it is [missed](restored-catalog-is-read-until-rebuilt.md) and rebuilt like any that the restore has lost.
 - If most disks are foreign, of one history, and the other server has lost its restart marker too, only the time of day tells that from one old disk beside two sound ones.
   So a mark has its leader's time, and the majority waits for the operator if another history was elected later (`SurveyTest`). With clocks that were set back they still win, and the other disk is kept.
-- A foreign server that was cut off and still runs takes up to a second to stop. In an election during that second, ZooKeeper could take over its list of servers.
+  To the nodes that is a restore, or the return of a former catalog: they refuse what it lacks, and a rebuild gives it back (`LostCallsTest`, `RetentionAfterLossTest.aRunOfAYoungerCatalogGetsItsWholeRetentionWhenAnOlderOneReturns`).
 
 ## Test
 

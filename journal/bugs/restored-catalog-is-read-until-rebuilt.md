@@ -18,6 +18,8 @@ The nodes [refused only what concerned a run or a check that the catalog lacked]
   These are not put back at once, so that no start of a node deletes or unpins anything on one disk's word.
 - The same logs, uploaded anew, no longer pass for the run that was lost. An upload under a name whose deletion was lost makes that deletion first, and gets 201.
 - Once one disk has shown a loss, all reads and uploads get 503 until so many disks have been compared that no other can know more (`CatalogComparison`).
+- The first node to be ready may be the one whose disk knows nothing, as after it was cut off. So in a new session a node also waits until enough others have compared, or one says that it has waited:
+  up to 30 s for nodes that are at it, and 2 s for those that are absent.
 - Pins, tags, uploads and deletions of the other runs go on, since those [order themselves after what was lost](rebuild-undoes-pin-and-renewal.md).
 
 What no node can know is [still open](loss-is-unknown-until-a-disk-shows-it.md).
@@ -29,4 +31,5 @@ What no node can know is [still open](loss-is-unknown-until-a-disk-shows-it.md).
 ## Cost
 
 More gets 503 between a restore and its rebuild, and with more than about a thousand lost calls everything does. One or two more reads of `/missing` for most calls.
-In each new session a node reads its notes and its runs' checks. None of that is measured. `/missing` has the new keys `calls` and `unheard`, and there is the call `/peer/compare`.
+In each new session a node reads its notes and its runs' checks. None of that is measured. `/missing` has the new keys `calls` and `unheard`, and there are the calls `/peer/compare` and `/peer/compared`.
+A node that starts while two others are down, and none is ready, is ready 2 s later.

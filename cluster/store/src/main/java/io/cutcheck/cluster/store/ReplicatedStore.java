@@ -87,7 +87,7 @@ public final class ReplicatedStore implements RunStore {
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     retention = new RetentionPolicy(catalog, terms);
     manifests = new ManifestReplicator(catalog, peers, folders, collector, retention, tasks);
-    comparison = new CatalogComparison(catalog, peers, terms, this::findLosses);
+    comparison = new CatalogComparison(catalog, peers, terms, this::findLosses, tasks);
     updater = ManifestUpdater.listening(catalog, manifests, tasks);
     copies = new ReplicaFetcher(folders, scratch, peers, throttle, clock);
     replicator =
@@ -124,7 +124,7 @@ public final class ReplicatedStore implements RunStore {
     disk.bindTo(catalog);
     roster.requireNoLoss();
     terms.promise();
-    comparison.compare();
+    comparison.compareBeforeServing();
   }
 
   /** Puts back what can only keep a batch from passing, and notes the rest for a rebuild. */
@@ -155,7 +155,7 @@ public final class ReplicatedStore implements RunStore {
   @Override
   public void start() {
     updater.start();
-    comparison.start(tasks);
+    comparison.start();
     new StoreMaintenance(
             catalog, peers, folders, manifests, repairs, repair, collector, retention, settings,
             terms, tasks)
@@ -450,7 +450,7 @@ public final class ReplicatedStore implements RunStore {
             throttle,
             terms,
             () -> vacant);
-    return Stream.concat(replicas.all().stream(), Stream.of(comparison.endpoint())).toList();
+    return Stream.concat(replicas.all().stream(), comparison.endpoints().stream()).toList();
   }
 
   @Override

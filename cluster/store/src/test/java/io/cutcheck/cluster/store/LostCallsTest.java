@@ -209,6 +209,23 @@ class LostCallsTest {
         });
   }
 
+  @Test
+  void aNodeThatKnowsNothingWaitsForThoseThatAreStartingToo() {
+    play(
+        Medium.DISKS,
+        history -> {
+          loseWhatOnlyAbsentNodesKnow(history);
+          history.cluster().clock().sleep(Duration.ofMillis(500));
+          assertThat(history.stores().isReady(history.cluster().node("n0"))).isFalse();
+          history.stores().start("n1");
+          history.stores().start("n2");
+          while (!history.stores().isReady(history.cluster().node("n0"))) {
+            history.cluster().clock().sleep(Duration.ofMillis(1));
+          }
+          assertRefused(() -> history.catalog().missing().requireWholeRun("run"));
+        });
+  }
+
   /** Expected to fail: journal/bugs/loss-is-unknown-until-a-disk-shows-it.md. */
   @Test
   void aCallIsMissedThoughAllThatKnowOfItAreDown() {

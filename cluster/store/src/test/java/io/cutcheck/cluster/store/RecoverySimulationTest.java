@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.Replays;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -63,6 +64,67 @@ class RecoverySimulationTest {
             run.assertReadable();
           }
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void untilThenEachRunIsRefusedOrAsItWasAcknowledged(Medium medium) {
+    SimulatedCluster.playMany(
+        8,
+        cluster -> {
+          int nodes = cluster.random().nextInt(3, 6);
+          try (var stores = new SimulatedStores(cluster, medium, nodes, Histories.FORTNIGHT)) {
+            var history = new Histories(cluster, stores);
+            List<RunClient> runs =
+                IntStream.range(0, 4)
+                    .mapToObj(i -> new RunClient(cluster, stores, "run" + i))
+                    .toList();
+            var backups = new ArrayList<Long>();
+            for (int round = 0; round < ROUNDS; round++) {
+              SimulatedNode absent = stores.anyNode();
+              for (int call = 0; call < 24; call++) {
+                backups.add(history.backUp());
+                anyCall(cluster, runs.get(cluster.random().nextInt(runs.size())));
+                if (call == 12) {
+                  absent.kill();
+                }
+              }
+              stores.start(absent.id());
+              stores.awaitReady();
+              assertThat(refused(history, runs)).as("in a sound cluster").isEmpty();
+              history.restore(
+                  backups.get(backups.size() - 1 - cluster.random().nextInt(30) % backups.size()));
+              stores.awaitReady();
+              pause(cluster, cluster.random().nextBoolean() ? 1 : 90_000);
+              List<RunClient> refused = refused(history, runs);
+              for (RunClient run : runs) {
+                if (!refused.contains(run)) {
+                  run.computeAgainIfLost();
+                  run.assertAsAcknowledged();
+                }
+              }
+              history.rebuild();
+              for (RunClient run : runs) {
+                run.computeAgainIfLost();
+              }
+              assertThat(refused(history, runs)).as("after the rebuild").isEmpty();
+            }
+          }
+        });
+  }
+
+  private static List<RunClient> refused(Histories history, List<RunClient> runs)
+      throws IOException {
+    var refused = new ArrayList<RunClient>();
+    for (RunClient run : runs) {
+      try {
+        history.catalog().missing().requireWholeRun(run.name());
+      } catch (Unavailable e) {
+        assertThat(e).hasMessageContaining("cluster rebuild");
+        refused.add(run);
+      }
+    }
+    return refused;
   }
 
   @Test

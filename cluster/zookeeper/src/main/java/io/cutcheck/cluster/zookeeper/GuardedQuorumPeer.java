@@ -107,6 +107,25 @@ final class GuardedQuorumPeer extends QuorumPeer {
   }
 
   /**
+   * In an election ZooKeeper takes over any later list of servers that a vote carries, and the
+   * voter may be of another history. Only such a list comes with no restart of the election.
+   */
+  @Override
+  public boolean processReconfig(QuorumVerifier next, Long leaderId, Long zxid, boolean restart) {
+    return (restart || isOfThisHistory(Ensemble.of(next)))
+        && super.processReconfig(next, leaderId, zxid, restart);
+  }
+
+  private boolean isOfThisHistory(Ensemble next) {
+    ServerStatus own = status();
+    // The founders' list gets its first version from the first leader.
+    boolean founding = own.committed().equals(new Ensemble(0, next.servers()));
+    return founding
+        || next.equals(own.proposed())
+        || statuses.survey(check.self(), own, founders, next.addresses()).knowsOf(next);
+  }
+
+  /**
    * A disk from before the first mark can't show whose it is, and a leader would add its writes to
    * any tree with a zxid that it knows. A follower that claims to have nothing gets the whole tree.
    */

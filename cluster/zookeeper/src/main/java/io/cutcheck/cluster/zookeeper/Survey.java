@@ -105,6 +105,13 @@ final class Survey {
             .isPresent();
   }
 
+  /** Whether a disk of the cluster's history has this list of servers. */
+  boolean knowsOf(Ensemble ensemble) {
+    ServerStatus standard = winner.map(side -> side.furthest).orElse(own);
+    return !where(disk -> !disk.contradicts(standard) && disk.committed().equals(ensemble))
+        .isEmpty();
+  }
+
   /** The furthest position of all that have answered, if their leader is among them. */
   OptionalLong furthestWithLeader() {
     return where(disk -> disk.phase() == ServerStatus.Phase.LEADING).isEmpty()
