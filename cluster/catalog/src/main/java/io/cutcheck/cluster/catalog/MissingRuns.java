@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -49,6 +50,7 @@ public final class MissingRuns {
   record NotedCall(LostCall call, long noted, boolean givenUp) {}
 
   /**
+   * @param runs under {@code NAME,NONCE}, since several lost runs may have had one name
    * @param overflowed the clock when there was no room for an entry, or null
    * @param surveyed the bucket's count as of which it was read through; negative while it is read
    * @param mixedUntil the clock when a node of an older version was last seen, or null
@@ -84,6 +86,13 @@ public final class MissingRuns {
 
     Known withUnheard(List<String> nodes) {
       return new Known(runs, overflowed, surveyed, mixedUntil, calls, nodes);
+    }
+
+    List<Entry> entriesOf(String run) {
+      return runs.entrySet().stream()
+          .filter(entry -> nameIn(entry.getKey()).equals(run))
+          .map(Map.Entry::getValue)
+          .toList();
     }
 
     boolean awaitsNodes() {
@@ -127,7 +136,7 @@ public final class MissingRuns {
       if ((lacking || !lost.isEmpty()) && !catalog.tombstones().contains(manifest)) {
         calls.addAll(lost);
         if (lacking && !mayHaveBeenDeleted(manifest, rememberedSince)) {
-          found.merge(manifest.run(), entry, MissingRuns::joined);
+          found.merge(manifest.run() + "," + entry.nonce(), entry, MissingRuns::joined);
         }
       }
     }
@@ -178,7 +187,7 @@ public final class MissingRuns {
 
   private boolean lacksAnything(Known known) throws Unavailable {
     for (var run : known.runs().entrySet()) {
-      if (!run.getValue().givenUp() && lacks(run.getKey(), run.getValue(), _ -> true)) {
+      if (!run.getValue().givenUp() && lacks(nameIn(run.getKey()), run.getValue(), _ -> true)) {
         return true;
       }
     }
@@ -188,6 +197,10 @@ public final class MissingRuns {
       }
     }
     return false;
+  }
+
+  private static String nameIn(String key) {
+    return key.split(",")[0];
   }
 
   private static CheckId queryOf(Note note) {
@@ -268,7 +281,7 @@ public final class MissingRuns {
   public void requireAllRuns() throws Unavailable {
     Known known = complete();
     for (var run : known.runs().entrySet()) {
-      require(run.getKey(), run.getValue(), _ -> true);
+      require(nameIn(run.getKey()), run.getValue(), _ -> true);
     }
     requireCalls(known, call -> call.check() == null && !call.clearsBatch());
   }
@@ -276,7 +289,7 @@ public final class MissingRuns {
   /** Fails if the catalog lacks anything at all of this run. */
   public void requireWholeRun(String run) throws Unavailable {
     Known known = complete();
-    if (known.runs().get(run) instanceof Entry entry) {
+    for (Entry entry : known.entriesOf(run)) {
       require(run, entry, _ -> true);
     }
     requireCalls(known, call -> call.concernsRun(run));
@@ -316,9 +329,10 @@ public final class MissingRuns {
    * rebuild would give to the new run's check.
    */
   public void requireNoOtherLogs(String run, String logs) throws Unavailable {
-    if (complete().runs().get(run) instanceof Entry entry
-        && (!entry.logs().equals(logs) || entry.cancelled() != null)) {
-      require(run, entry, _ -> false);
+    for (Entry entry : complete().entriesOf(run)) {
+      if (!entry.logs().equals(logs) || entry.cancelled() != null) {
+        require(run, entry, _ -> false);
+      }
     }
   }
 
@@ -335,8 +349,10 @@ public final class MissingRuns {
   }
 
   private void requireCurrent(Known known, RunEntry run) throws Unavailable {
-    if (known.runs().get(run.name()) instanceof Entry entry && !isOf(entry, run)) {
-      require(run.name(), entry, _ -> false);
+    for (Entry entry : known.entriesOf(run.name())) {
+      if (!isOf(entry, run)) {
+        require(run.name(), entry, _ -> false);
+      }
     }
   }
 
@@ -414,7 +430,8 @@ public final class MissingRuns {
   private Set<String> mended(long notedBefore) throws Unavailable {
     var names = new HashSet<String>();
     for (var run : read().runs().entrySet()) {
-      if (run.getValue().noted() < notedBefore || !lacks(run.getKey(), run.getValue(), _ -> true)) {
+      if (run.getValue().noted() < notedBefore
+          || !lacks(nameIn(run.getKey()), run.getValue(), _ -> true)) {
         names.add(run.getKey());
       }
     }
@@ -437,10 +454,10 @@ public final class MissingRuns {
       if (!entry.givenUp()
           && entry.batches().stream().filter(batches).findFirst().orElse(null)
               instanceof String batch
-          && lacks(run.getKey(), entry, batches)) {
+          && lacks(nameIn(run.getKey()), entry, batches)) {
         throw new Unavailable(
             "the catalog lacks records of the run "
-                + run.getKey()
+                + nameIn(run.getKey())
                 + " of the batch "
                 + batch
                 + CURE);
@@ -535,7 +552,7 @@ public final class MissingRuns {
     return known.withCalls(all);
   }
 
-  /** Of two runs of one name, the one that was noted first stands for both. */
+  /** What two copies of one run know. */
   private static Entry joined(Entry old, Entry next) {
     if (old.batches().containsAll(next.batches())
         && old.suites().containsAll(next.suites())

@@ -12,6 +12,7 @@ import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
@@ -140,6 +141,23 @@ class LostCallsTest {
           history.catalog().issues().change("suite", "issue.mute", TextNode.valueOf("muted"), 1);
           restore(history, before);
           assertThat(history.catalog().issues().of("suite")).containsKey("issue.mute");
+        });
+  }
+
+  @Test
+  void anEarlierRunOfItsNameThatWasOnceMissedHidesNoLostRun() {
+    play(
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          RunManifest first = history.catalog().archive().manifest("run").orElseThrow();
+          RunManifest missed = RunManifest.of("run", first.record().renewed(0, "lost"));
+          history.catalog().missing().note(List.of(missed), Histories.FORTNIGHT);
+          run.delete();
+          long before = history.backUp();
+          run.upload();
+          restore(history, before);
+          assertRefused(() -> history.catalog().missing().requireWholeRun("run"));
         });
   }
 
