@@ -19,7 +19,7 @@ from api import Api, Transport
 from faults import stop_at_once
 from history import History
 from record import now
-from recovery_faults import RecoveryFaults
+from recovery_faults import COMPARED_REPORTS, RecoveryFaults
 
 # The first is how the cluster begins, so it can't come later.
 KINDS = """cluster_of_one_among_blank_ones cluster_of_one_among_others disk_may_be_old server_gone_for_good damaged_disk unreadable_disk
@@ -36,6 +36,7 @@ class RecipeLab(lab.Lab):
         words = super().command(machine)
         if machine in self.alone:
             del words[words.index("--keepers") : words.index("--keepers") + 2]
+            words += ["--copies", "1"]
         return words
 
 
@@ -72,14 +73,20 @@ class Recipes(RecoveryFaults):
     def _move_keeper_away(self, machine):
         shutil.move(machine.data / "keeper", tempfile.mkdtemp(dir=machine.disk))
 
+    def _back_up(self):
+        """Before a recipe that ends in a rebuild."""
+        server, self._backup = self.lab.machines[0], self.lab.folder / "catalog.backup"
+        self._await("run in a batch", server, lambda: any(upload["batch"] for upload in list(self.clients.acknowledged)))
+        self._command("backup", "--out", self._backup)
+        paths = [f"/v1/runs/{it['run']}/checks/{it['suite']}?wait=15" for it in list(self.clients.acknowledged) if it["batch"]]
+        self._old_reports = {path: self._get(path, server.url) for path in paths[:COMPARED_REPORTS]}
+
     def _run_rebuild(self):
-        start = now()
-        exits = [self._command("rebuild")]
-        self.lab.await_ready()
-        self._read_back_runs()
-        facts = dict(noticed=True, exits=exits, identical=0, compared=0, set_aside=self._set_aside())
-        self._await("end of set_aside", self.lab.machines[0], lambda: self._set_aside() == 0)
-        self.lab.record.write(op="catalog_loss", start=start, **{**facts, "set_aside": 0}, end=now())
+        self._rebuild(now(), False, self._backup, self._old_reports)
+
+    def _asks_for_rebuild(self):
+        """Here it is the log that asks, if anything does."""
+        return True
 
     @staticmethod
     def _newest_log(machine):
@@ -119,7 +126,8 @@ class Recipes(RecoveryFaults):
 
     def cluster_of_one_among_blank_ones(self, _):
         first = self.lab.machines[0]
-        self._wait()
+        self._wait(20, 25)
+        self._back_up()
         first.stop()
         self.lab.alone = ()
         for machine in self.lab.machines:
@@ -177,6 +185,7 @@ class Recipes(RecoveryFaults):
         self._reboot([machine], self._make_unreadable)
         self._says(machine, "it can't read its folder")
         self._keeps(machine, "keeper.unreadable", GIVEN_UP_SECONDS + lab.PATIENCE_SECONDS)
+        shutil.rmtree(machine.data / "keeper.unreadable")  # The census reads every file.
 
     def full_disk_of_one(self, machine):
         self._fill_and_restart([machine])
@@ -206,11 +215,13 @@ class Recipes(RecoveryFaults):
             self._damage_log(machine)
 
     def damaged_disks_moved_away(self, spared):
+        self._back_up()
         for machine in self._damage_two(spared):
             self._move_keeper_away(machine)
         self._run_rebuild()
 
     def no_sound_copy(self, machine):
+        self._back_up()
         self._reboot(self.lab.machines, self._damage_log)
         self._says(machine, "no ZooKeeper server has a sound copy of the catalog")
         self._reboot(self.lab.machines, self._move_keeper_away)
@@ -218,11 +229,13 @@ class Recipes(RecoveryFaults):
 
     def most_servers_gone(self, spared):
         """They keep their runs, since the loss of two machines' files at once is beyond any promise."""
+        self._back_up()
         self._reboot(self.lab.others(spared), self._move_keeper_away)
         self._run_rebuild()
 
     def _swap_history(self, machines):
         """These get back their folders from before a rebuild."""
+        self._back_up()
         for machine in machines:
             machine.copy_disk()
         self._reboot(self.lab.machines, self._move_keeper_away)

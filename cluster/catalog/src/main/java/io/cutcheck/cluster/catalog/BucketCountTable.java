@@ -14,18 +14,20 @@ public final class BucketCountTable {
   public record Count(long begun, long done, long needed) {}
 
   private final Znodes znodes;
+  private final String path;
 
-  BucketCountTable(Znodes znodes) {
+  BucketCountTable(Znodes znodes, String path) {
     this.znodes = znodes;
+    this.path = path;
   }
 
   public Count read() throws Unavailable {
-    return parse(znodes.read(CatalogPaths.BUCKET_COUNT));
+    return parse(znodes.read(path));
   }
 
   /** Writes nothing unless the change makes a difference. Returns the result. */
   public Count update(UnaryOperator<Count> change) throws Unavailable {
-    return znodes.update(CatalogPaths.BUCKET_COUNT, BucketCountTable::parse, change);
+    return znodes.update(path, BucketCountTable::parse, change);
   }
 
   private static Count parse(Optional<Znode> znode) {

@@ -282,7 +282,12 @@ public final class Catalog {
   }
 
   public BucketCountTable bucketCount() {
-    return new BucketCountTable(znodes);
+    return new BucketCountTable(znodes, CatalogPaths.BUCKET_COUNT);
+  }
+
+  /** Of what a catalog has acknowledged while it was behind its bucket. */
+  public BucketCountTable interimCount() {
+    return new BucketCountTable(znodes, CatalogPaths.INTERIM_COUNT);
   }
 
   public MissingRuns missing() {

@@ -33,6 +33,7 @@ final class CatalogPaths {
   static final String STORE = "/store";
   static final String BUCKET_MARK = "/bucket-mark";
   static final String BUCKET_COUNT = "/bucket-count";
+  static final String INTERIM_COUNT = "/bucket-interim-count";
   static final String TOMBSTONES = "/deleted";
   static final String ANNOTATIONS = "/annotations";
   static final String MARKS = "/marks";

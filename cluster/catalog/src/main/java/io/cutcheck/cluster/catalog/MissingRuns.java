@@ -249,6 +249,11 @@ public final class MissingRuns {
     update(known -> Math.abs(known.surveyed()) >= count ? known : known.withSurvey(-count));
   }
 
+  /** The same, for a loss that has left the bucket's count as it was. */
+  public void repeatSurvey() throws Unavailable {
+    update(known -> known.withSurvey(-Math.max(1, Math.abs(known.surveyed()))));
+  }
+
   public boolean awaitsSurvey() throws Unavailable {
     return read().surveyed() < 0;
   }

@@ -96,6 +96,41 @@ class AbsentNodesTest {
         });
   }
 
+  /**
+   * The nodes that are up have the same disks and the same catalog in both cases, so it takes the
+   * operator to say that the two that are down have nothing more.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoThatWereGoneAtARestartHoldUpOnlyARebuildSinceTheyMayHaveALostRun(boolean theyHave) {
+    play(
+        history -> {
+          RunClient earlier = history.upload("earlier");
+          history.sleep(5);
+          long before = history.backUp();
+          kill(history, List.of("n0"));
+          RunClient lost = theyHave ? history.upload("lost") : null;
+          kill(history, List.of("n1", "n2"));
+          history.restore(before);
+          start(history, List.of("n0"));
+          start(history, LATER);
+          history.sleep(600);
+
+          assertThat(earlier.entry().record().replicas()).doesNotContain("n1", "n2");
+          earlier.assertReadable();
+          history.upload("later").assertReadable();
+          assertThat(rebuild(history, false).problems().getLast()).contains("n1, n2", "down");
+          if (theyHave) {
+            start(history, List.of("n1"));
+            history.rebuild();
+            lost.assertReadable();
+          } else {
+            assertThat(rebuild(history, true).problems()).isEmpty();
+            assertThat(rebuild(history, false).problems()).isEmpty();
+          }
+        });
+  }
+
   @Test
   void aDrainDoesNotReleaseNodesThatAreDownWithRunsThatARestoreHasLost() {
     play(

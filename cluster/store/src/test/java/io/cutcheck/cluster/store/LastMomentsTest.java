@@ -8,6 +8,7 @@ import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,36 @@ class LastMomentsTest {
   }
 
   @Test
+  void aCopyThatLacksWhatARestoredCatalogHasAcknowledgedIsRefusedToo() {
+    play(
+        history -> {
+          fallBehind(history);
+          SimulatedBucket copy = history.bucket().copy();
+          history.upload("last");
+          stopAll(history);
+          history.stores().start("n0", copy, true);
+          history.sleep(60);
+          assertThat(history.stores().isReady(history.cluster().node("n0"))).isFalse();
+        });
+  }
+
+  @Test
+  void aRestoredCatalogThatGoesBackOnceMoreKnowsThatToo() {
+    play(
+        history -> {
+          fallBehind(history);
+          long before = history.backUp();
+          history.upload("last");
+          stopAll(history);
+          history.restore(before);
+          slowDownRuns(history);
+          history.stores().start("n0");
+          history.stores().awaitReady();
+          assertThat(history.catalog().missing().awaitsSurvey()).isTrue();
+        });
+  }
+
+  @Test
   void aWriterThatOutlivesARestoreDoesNotMakeUpForTheLostNumber() {
     play(
         history -> {
@@ -83,6 +114,31 @@ class LastMomentsTest {
           long done = history.catalog().bucketCount().read().done();
           history.sleep(10);
           assertThat(history.catalog().bucketCount().read().done()).isEqualTo(done);
+        });
+  }
+
+  @Test
+  void anUploadWhoseRecordIsLostWhileItsManifestIsOnItsWayIsNotAcknowledged() {
+    play(
+        history -> {
+          history.upload("earlier");
+          awaitNextCount(history);
+          long before = history.backUp();
+          var held = new AtomicBoolean();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if (verb.equals("PUT")
+                        && key.startsWith("runs/last/manifest")
+                        && !held.getAndSet(true)) {
+                      history.restore(before);
+                      history.sleep(10);
+                    }
+                  });
+          assertThat(new RunClient(history.cluster(), history.stores(), "last").tryUpload())
+              .isFalse();
+          assertThat(held).isTrue();
         });
   }
 
@@ -127,6 +183,15 @@ class LastMomentsTest {
 
   private static void play(Histories.Scenario scenario) {
     Histories.play(Medium.BUCKET, Histories.FORTNIGHT, scenario);
+  }
+
+  private static void fallBehind(Histories history) throws Exception {
+    history.upload("earlier");
+    long before = history.backUp();
+    history.sleep(10);
+    history.restore(before);
+    history.sleep(60);
+    assertThat(history.catalog().missing().awaitsSurvey()).isFalse();
   }
 
   /** So that neither a survey nor a sweep ends. */

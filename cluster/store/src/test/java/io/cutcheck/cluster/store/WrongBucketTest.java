@@ -103,6 +103,72 @@ class WrongBucketTest {
         });
   }
 
+  /** Half a retention time of them, again and again. */
+  @Test
+  void norDoTheyDeleteTheLogsOfARunThatARebuildHasMissed() {
+    Histories.play(
+        Medium.BUCKET,
+        Duration.ofMinutes(20),
+        history -> {
+          RunClient run = history.upload("run");
+          run.pin(true);
+          String logs = run.entry().record().trace().hash();
+          history.loseCatalog();
+          history.bucket().mixUpListings(withoutManifests(logs));
+          history.rebuild();
+          for (int i = 0; i < 3; i++) {
+            history.bucket().mixUpListings(withoutManifests(logs));
+            history.sleep(600);
+            history.bucket().mixUpListings(prefix -> prefix);
+            history.sleep(400);
+          }
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void anAbandonedUploadStillLeavesTheBucketOfARebuiltCatalog() {
+    Histories.play(
+        Medium.BUCKET,
+        Duration.ofMinutes(10),
+        history -> {
+          history.upload("run");
+          history.loseCatalog();
+          history.rebuild();
+          RunStore store = history.stores().of(history.cluster().node("n0"));
+          try (HashedFile tar = store.scratch().spool(new ByteArrayInputStream(new byte[9]), 9)) {
+            store.storeTrace("abandoned", tar, Optional.empty());
+          }
+          history.sleep(1500);
+          assertThat(history.bucket().contentsOf("abandoned")).isEmpty();
+        });
+  }
+
+  @Test
+  void twoListingsWithoutItsManifestsLeaveNoPinOutOfARebuild() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          String logs = run.entry().record().trace().hash();
+          long before = history.backUp();
+          run.uploadAgainTo("other");
+          run.pin(true);
+          history.restore(before);
+          history.sleep(60);
+          var wrong = new AtomicInteger(2);
+          history
+              .bucket()
+              .mixUpListings(
+                  prefix ->
+                      prefix.startsWith("runs/run/") && wrong.getAndDecrement() > 0
+                          ? withoutManifests(logs).apply(prefix)
+                          : prefix);
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
   @Test
   void aSweepWhoseReadOutlastsARebuildAndAPinDeletesNothing() {
     play(
@@ -457,6 +523,11 @@ class WrongBucketTest {
 
   private static void play(Histories.Scenario scenario) {
     Histories.play(Medium.BUCKET, Histories.FORTNIGHT, scenario);
+  }
+
+  private static UnaryOperator<String> withoutManifests(String logs) {
+    return prefix ->
+        prefix.replaceFirst("^runs/(run/)?$", "runs/run/" + logs).replace("manifest", "nothing");
   }
 
   private static UnaryOperator<String> once(String asked, String answered) {

@@ -34,7 +34,8 @@ record BucketCollector(
     BucketLayout layout,
     BucketOwnership ownership,
     RetentionPolicy retention,
-    DisposalRule rule) {
+    DisposalRule rule,
+    UnclaimedLogs unclaimed) {
   /** Returns whether it left files of an acknowledged run that the catalog lacks. */
   boolean collect(String name) throws IOException {
     return collect(name, true);
@@ -79,10 +80,12 @@ record BucketCollector(
       layout.putManifest(current.get());
     }
     Set<String> hashes = needed.stream().map(Blob::hash).collect(Collectors.toSet());
+    Set<String> spared = unclaimed.spared(name, unclaimedLogs(listed, hashes, stored.values()));
     List<String> files =
         listed.stream()
             .filter(object -> judged && !object.isManifest() && !hashes.contains(object.content()))
             .map(RunObject::key)
+            .filter(key -> !spared.contains(key))
             .toList();
     // A manifest that the new one covers is no loss, even if the catalog is behind.
     boolean harmless =
@@ -102,6 +105,20 @@ record BucketCollector(
       layout.bucket().delete(key);
     }
     return setAside;
+  }
+
+  /** Empty while the catalog's own silence shows that they were never acknowledged, or deleted. */
+  private List<String> unclaimedLogs(
+      List<RunObject> listed, Set<String> needed, Collection<RunManifest> stored)
+      throws IOException {
+    var claimed = new HashSet<>(needed);
+    stored.forEach(manifest -> manifest.files().forEach(file -> claimed.add(file.hash())));
+    List<String> keys =
+        listed.stream()
+            .filter(object -> object.mayBeLogs() && !claimed.contains(object.content()))
+            .map(RunObject::key)
+            .toList();
+    return keys.isEmpty() || ownership.mayHaveLostRuns() ? keys : List.of();
   }
 
   /**

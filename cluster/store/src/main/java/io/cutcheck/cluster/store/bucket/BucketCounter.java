@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store.bucket;
 
+import io.cutcheck.cluster.catalog.BucketCountTable;
 import io.cutcheck.cluster.catalog.BucketCountTable.Count;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Clock;
@@ -21,7 +22,7 @@ import java.util.regex.Pattern;
  * <em>behind</em>: it was restored, or it is a copy and another cluster has the original. It does
  * not count on, so it stays behind until it is told to {@link #catchUp}.
  *
- * <p>Each acknowledgement {@linkplain #awaitRaise waits for a number} that was begun after its
+ * <p>Each acknowledgement {@linkplain #raise waits for a number} that was begun after its
  * writes, so no copy of either that lacks them has that number. Each number has a key of its own,
  * so no late request can set the count back.
  */
@@ -35,7 +36,7 @@ final class BucketCounter {
   private static final int MOST_LATE = 3;
 
   /** Writers share a number, and the whole cluster begins at most one for them in this time. */
-  private static final Duration SHARED_FOR = Duration.ofMillis(50);
+  static final Duration SHARED_FOR = Duration.ofMillis(50);
 
   private static final int KEPT = 50;
   private static final int DELETED_AT_ONCE = 50;
@@ -63,23 +64,25 @@ final class BucketCounter {
   }
 
   private final Catalog catalog;
+  private final BucketCountTable table;
+  private final String root;
   private final BucketLayout layout;
   private final Clock clock;
   private final AtomicReference<Sighting> last = new AtomicReference<>();
-  private final SharedRounds raises;
 
   /** The session in which the catalog was found not to be behind, unless it has been since. */
   private volatile Long levelInSession;
 
-  BucketCounter(Catalog catalog, BucketLayout layout) {
+  BucketCounter(Catalog catalog, BucketCountTable table, BucketLayout layout, String root) {
     this.catalog = catalog;
+    this.table = table;
+    this.root = root;
     this.layout = layout;
     clock = layout.tasks().clock();
-    raises = new SharedRounds(layout.tasks(), SHARED_FOR, this::raise);
   }
 
   long done() throws Unavailable {
-    return catalog.bucketCount().read().done();
+    return table.read().done();
   }
 
   /** Whether the bucket has this number, or a later one. */
@@ -108,14 +111,9 @@ final class BucketCounter {
     }
   }
 
-  /** Call it before acknowledging what was put, so that no older copy passes for the bucket. */
-  void awaitRaise() throws IOException {
-    raises.await();
-  }
-
   /** For what nobody waits for. A copy from before the latest number does not pass. */
   void noteWrite() throws Unavailable {
-    catalog.bucketCount().update(count -> new Count(count.begun(), count.done(), count.done()));
+    table.update(count -> new Count(count.begun(), count.done(), count.done()));
   }
 
   /** Counts on, and returns null. If the catalog is behind, it watches instead. */
@@ -180,16 +178,18 @@ final class BucketCounter {
                 + " has the later state");
   }
 
-  /** It needs no listing while the catalog is level, since those can be slow. */
-  private void raise() throws IOException, InterruptedException {
+  /**
+   * Gives what was written before this call a number, unless the catalog is behind. While it is not,
+   * this needs no listing, since those can be slow.
+   */
+  boolean raise() throws IOException, InterruptedException {
     long session = catalog.session();
     if (!Objects.equals(levelInSession, session) && look() != null) {
-      noteWrite();
-      return;
+      return false;
     }
     String folder = folder();
     catalog.catchUp();
-    long begun = catalog.bucketCount().read().begun();
+    long begun = table.read().begun();
     long readAtNanos = clock.nanoTime();
     if (hasFallenBehind(folder, begun)) {
       levelInSession = null;
@@ -203,6 +203,7 @@ final class BucketCounter {
     if (number > KEPT) {
       deleteSoon(folder, number - KEPT);
     }
+    return true;
   }
 
   /** Or else its writers could take it past another cluster's count between two listings. */
@@ -211,7 +212,7 @@ final class BucketCounter {
       return false;
     }
     catalog.catchUp();
-    return catalog.bucketCount().read().begun() <= begun;
+    return table.read().begun() <= begun;
   }
 
   private Watch watch(long session, long count, long askedAtNanos) {
@@ -252,7 +253,7 @@ final class BucketCounter {
 
   private Count update(long session, UnaryOperator<Count> change) throws Unavailable {
     Count count =
-        catalog.bucketCount().update(c -> catalog.session() == session ? change.apply(c) : c);
+        table.update(c -> catalog.session() == session ? change.apply(c) : c);
     if (catalog.session() != session) {
       throw new Unavailable("this node has lost its ZooKeeper session");
     }
@@ -283,7 +284,7 @@ final class BucketCounter {
 
   private Reading read() throws IOException {
     String folder = folder();
-    Count before = catalog.bucketCount().read();
+    Count before = table.read();
     List<Long> numbers =
         layout.checkedList(folder).stream()
             .map(object -> object.key().substring(folder.length()))
@@ -294,11 +295,11 @@ final class BucketCounter {
     if (!numbers.isEmpty() && numbers.getLast() > before.begun()) {
       catalog.catchUp();
     }
-    return new Reading(folder, before, numbers, catalog.bucketCount().read());
+    return new Reading(folder, before, numbers, table.read());
   }
 
   private String folder() throws Unavailable {
-    return BucketLayout.COUNTS + catalog.id() + "/";
+    return root + catalog.id() + "/";
   }
 
   private static String key(String folder, long number) {

@@ -23,7 +23,8 @@ import java.util.regex.Pattern;
  * The keys of the store's objects, and reading them back.
  *
  * <pre>
- * runs/RUN/HASH-TIME-RANDOM       a trace, a report or a checkpoint
+ * runs/RUN/HASH-TIME-RANDOM       a trace, a report or a checkpoint. RANDOM begins with six zeros
+ *                                 only for the latter two, which can be computed again
  * runs/RUN/manifest-TIME-RANDOM   a copy of the run's records
  * shared-records                  suites and rejected uploads
  * issues/HASH                     one version of a suite, or one change to an issue
@@ -34,6 +35,7 @@ import java.util.regex.Pattern;
  * marks/RANDOM                    tells this bucket from one of its name at another service
  * proofs/NUMBER                   by which a new node shows that it reaches this very bucket
  * counts/CATALOG/NUMBER           how far that catalog has come
+ * interim-counts/CATALOG/NUMBER   the same, while it was behind that count
  * provisional/KIND/NAME/…         a deletion by a catalog that may be a copy
  * heartbeats/CATALOG              the latest sign of life from that catalog's cluster
  * </pre>
@@ -51,6 +53,7 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
   static final String MARKS = "marks/";
   static final String PROOFS = "proofs/";
   static final String COUNTS = "counts/";
+  static final String INTERIM_COUNTS = "interim-counts/";
   static final String HEARTBEATS = "heartbeats/";
   static final String RUNS = "runs/";
   private static final int LISTINGS = 4;
@@ -75,6 +78,11 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
       return content.equals(MANIFEST);
     }
 
+    /** Earlier versions gave all files such keys. */
+    boolean mayBeLogs() {
+      return !isManifest() && !key().startsWith("000000", key().lastIndexOf('-') + 1);
+    }
+
     /** By both clocks: the bucket's counts whole seconds, and the writer's may be wrong. */
     boolean isNewerThan(RunObject other) {
       return writtenMillis > other.writtenMillis
@@ -95,13 +103,17 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
     return HEARTBEATS + catalog;
   }
 
-  String newKey(String run, Blob file) {
-    return newKey(run, file.hash());
+  String newKeyOfLogs(String run, Blob file) {
+    return newKey(run, file.hash(), tasks.random().nextLong() | Long.MIN_VALUE);
+  }
+
+  String newKeyOfResult(String run, Blob file) {
+    return newKey(run, file.hash(), tasks.random().nextLong() >>> 24);
   }
 
   /** Returns its key. */
   String putManifest(RunManifest manifest) throws IOException {
-    String key = newKey(manifest.run(), MANIFEST);
+    String key = newKey(manifest.run(), MANIFEST, tasks.random().nextLong());
     bucket.put(key, RecordCodec.encode(manifest));
     return key;
   }
@@ -206,10 +218,10 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
                     key.group(1), key.group(2), HexFormat.fromHexDigitsToLong(key.group(3)), info));
   }
 
-  private String newKey(String run, String content) {
+  private String newKey(String run, String content, long random) {
     return "%s%s-%016x-%016x"
         .formatted(
-            folder(run), content, tasks.clock().now().toEpochMilli(), tasks.random().nextLong());
+            folder(run), content, tasks.clock().now().toEpochMilli(), random);
   }
 
   private static String folder(String run) {

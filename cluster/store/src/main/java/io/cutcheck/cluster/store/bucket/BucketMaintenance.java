@@ -94,7 +94,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     this.tasks = layout.tasks();
     retention = new RetentionPolicy(catalog, terms);
     collector =
-        new BucketCollector(catalog, layout, ownership, retention, new DisposalRule(catalog));
+        new BucketCollector(catalog, layout, ownership, retention, new DisposalRule(catalog), new UnclaimedLogs(catalog, retention));
     updater = ManifestUpdater.listening(catalog, this, tasks);
     merger = new SharedRecordsMerger(catalog, retention);
     sweeper = new BucketSweeper(collector);
@@ -195,9 +195,10 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
 
   @Override
   public void write(RunManifest manifest) throws IOException {
+    long session = catalog.session();
     ownership.requireLastKnown();
     layout.putManifest(manifest);
-    ownership.requireAfterWriting();
+    ownership.requireAfterWriting(session);
     pruneSoon(manifest);
   }
 
@@ -228,9 +229,10 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
 
   @Override
   public void write(StoredNotes.Dated note, List<String> near) throws IOException {
+    long session = catalog.session();
     ownership.requireLastKnown();
     notes.add(note);
-    ownership.requireAfterWriting(); // So a successor's rebuild finds it.
+    ownership.requireAfterWriting(session); // So a successor's rebuild finds it.
   }
 
   /** One wrong answer must not pass for its absence, and a damaged one must not stay for good. */
@@ -252,6 +254,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
    */
   @Override
   public void replicate(SharedRecords change) throws IOException {
+    long session = catalog.session();
     if (change.hasLastingRecords()) {
       byte[] bytes = RecordCodec.encode(change);
       ownership.require();
@@ -259,7 +262,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     } else {
       write(catalog.archive().sharedRecords());
     }
-    ownership.requireAfterWriting(); // So a successor's rebuild finds it.
+    ownership.requireAfterWriting(session); // So a successor's rebuild finds it.
   }
 
   @Override

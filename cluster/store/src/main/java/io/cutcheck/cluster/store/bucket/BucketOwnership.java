@@ -58,6 +58,11 @@ final class BucketOwnership {
   private final OwnerName name;
   private final BucketMark mark;
   private final BucketCounter counter;
+
+  /** Counts what is acknowledged while the other stands still, since that can be lost too. */
+  private final BucketCounter interim;
+
+  private final SharedRounds raises;
   private final BucketProof proof;
   private final String location;
 
@@ -82,7 +87,9 @@ final class BucketOwnership {
     monitor = new HeartbeatMonitor(layout);
     name = new OwnerName(layout);
     mark = new BucketMark(catalog, layout);
-    counter = new BucketCounter(catalog, layout);
+    counter = new BucketCounter(catalog, catalog.bucketCount(), layout, BucketLayout.COUNTS);
+    interim = new BucketCounter(catalog, catalog.interimCount(), layout, BucketLayout.INTERIM_COUNTS);
+    raises = new SharedRounds(tasks, BucketCounter.SHARED_FOR, this::raise);
     proof = new BucketProof(peers, layout, mark, counter);
     location = layout.bucket().location();
   }
@@ -150,6 +157,9 @@ final class BucketOwnership {
       catalog.missing().beginSurvey(watch.count());
     }
     boolean first = prove(marked);
+    if (interim.look() != null) {
+      noteInterimLoss();
+    }
     if (!written.equals(Optional.of(id))) {
       nameOwner(id, id);
     }
@@ -164,7 +174,7 @@ final class BucketOwnership {
   private Optional<String> checkBucket(boolean unused) throws IOException {
     try {
       Optional<String> marked = mark.check(unused);
-      counter.requireCurrentBucket();
+      requireCurrentBucket();
       return marked;
     } catch (ForeignCatalog e) {
       owned = false;
@@ -173,12 +183,33 @@ final class BucketOwnership {
     }
   }
 
+  private void requireCurrentBucket() throws IOException {
+    counter.requireCurrentBucket();
+    if (interim.done() > 0) {
+      interim.requireCurrentBucket();
+    }
+  }
+
+  private void raise() throws IOException, InterruptedException {
+    if (!counter.raise() && !interim.raise()) {
+      noteInterimLoss();
+      if (!interim.raise()) {
+        throw new Unavailable("another cluster is using " + location);
+      }
+    }
+  }
+
+  private void noteInterimLoss() throws IOException {
+    catalog.missing().repeatSurvey();
+    interim.catchUp();
+  }
+
   /** Returns whether no other node was in service. */
   private boolean prove(Optional<String> marked) throws IOException {
     boolean first = !proof.isGiven() && !proof.askOthers() || marked.isEmpty();
     if (first) {
       mark.replace(marked);
-      counter.requireCurrentBucket(); // One that could not be asked may have written until now.
+      requireCurrentBucket(); // One that could not be asked may have written until now.
     }
     proof.set(true);
     return first;
@@ -193,9 +224,16 @@ final class BucketOwnership {
     }
   }
 
-  /** The same, for what is about to be acknowledged. */
-  void requireAfterWriting() throws IOException {
-    counter.awaitRaise();
+  /**
+   * The same, for what is about to be acknowledged.
+   *
+   * @param session the one before the writes. The catalog of another may have lost the call
+   */
+  void requireAfterWriting(long session) throws IOException {
+    raises.await();
+    if (catalog.session() != session) {
+      throw new Unavailable("this node has lost its ZooKeeper session");
+    }
     require();
   }
 
@@ -211,6 +249,11 @@ final class BucketOwnership {
    */
   boolean mayDestroy() throws IOException {
     return counter.isLevel();
+  }
+
+  /** If not, this catalog has had each run that was ever acknowledged in the bucket. */
+  boolean mayHaveLostRuns() throws Unavailable {
+    return mayHaveLostRequests() || interim.done() > 0;
   }
 
   /** A mark that has been replaced since this node proved its bucket is proof enough. */
@@ -276,6 +319,7 @@ final class BucketOwnership {
     if (force && !isSoundBucket()) {
       mark.replace(marked);
       counter.catchUp();
+      interim.catchUp();
       proof.set(true);
     } else {
       awaitProof(marked);
@@ -347,6 +391,7 @@ final class BucketOwnership {
       if (!watch.showsNoRival()) {
         owned = false;
       } else if (watch.still().compareTo(retention.plus(HeartbeatMonitor.LONGEST_SILENCE)) > 0) {
+        catalog.addPredecessor(catalog.id());
         counter.catchUp();
       }
     } else {

@@ -33,14 +33,12 @@ record BucketRebuildSource(
   }
 
   /**
-   * Nothing is moved when it is set aside, so all count as in use. A run that is still missing
-   * after that step gets a second look, since a listing may have left it out.
+   * Nothing is moved when it is set aside, so all count as in use. The later step is a second
+   * look, since listings may have left a manifest out.
    */
   @Override
   public List<RunManifest> manifests(String run, boolean setAside) throws IOException {
-    return setAside && catalog.runs().read(run).exists()
-        ? List.of()
-        : List.copyOf(layout.allManifestsOf(run).values());
+    return List.copyOf(layout.allManifestsOf(run).values());
   }
 
   /** Files without a manifest were never acknowledged. Two listings may have missed one, though. */

@@ -111,7 +111,7 @@ public final class BucketStore implements RunStore {
   public List<String> storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException {
     ownership.requireLastKnown();
-    layout.bucket().put(layout.newKey(run, trace.blob()), trace.file(), trace.blob());
+    layout.bucket().put(layout.newKeyOfLogs(run, trace.blob()), trace.file(), trace.blob());
     CrashPoint.UPLOAD_KEPT.reach();
     return List.of();
   }
@@ -160,7 +160,7 @@ public final class BucketStore implements RunStore {
   public Blob save(RunEntry run, byte[] bytes) throws IOException {
     ownership.requireLastKnown();
     Blob file = Sha256.of(bytes);
-    layout.bucket().put(layout.newKey(run.name(), file), bytes);
+    layout.bucket().put(layout.newKeyOfResult(run.name(), file), bytes);
     return file;
   }
 
