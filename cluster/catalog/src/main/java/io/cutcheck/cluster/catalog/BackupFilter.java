@@ -1,6 +1,9 @@
 package io.cutcheck.cluster.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -19,17 +23,21 @@ import java.util.stream.Collectors;
  */
 public final class BackupFilter {
   private static final int MOST_WITHHELD = 100;
+  private static final String HIGHEST_VERSION = "@v999999";
+  private static final String DRAFT = "@draft-";
 
   /** The label of a suite's version, which follows its bare name. */
   private static final Pattern LABEL = Pattern.compile("@(v[0-9]+|draft-[0-9a-f]+)$");
 
   private final Catalog catalog;
+  private final Predicate<String> isSuite;
   private final Set<String> knownSuites;
   private final Set<String> knownBatches;
   private final Set<String> withheld = ConcurrentHashMap.newKeySet();
 
   /** The catalog has got back all that the store has. */
-  public BackupFilter(Catalog catalog) throws Unavailable {
+  public BackupFilter(Catalog catalog, Predicate<String> isSuite) throws Unavailable {
+    this.isSuite = isSuite;
     this.catalog = catalog;
     catalog.catchUp();
     knownSuites =
@@ -62,16 +70,6 @@ public final class BackupFilter {
   }
 
   public SharedRecords believed(SharedRecords saved) throws Unavailable {
-    var bindings = new TreeMap<>(saved.bindings());
-    // A binding for a batch that is still to come would choose that night's questions.
-    bindings
-        .entrySet()
-        .removeIf(
-            binding ->
-                knownSuites.contains(bare(binding.getValue()))
-                    || !SuiteBindingTable.suiteOf(binding.getKey())
-                        .map(BackupFilter::bare)
-                        .equals(Optional.of(bare(binding.getValue()))));
     var started = new TreeMap<>(saved.started());
     started.keySet().removeAll(knownBatches);
     var issues = catalog.issues().export();
@@ -85,7 +83,8 @@ public final class BackupFilter {
     for (var batch : saved.rejected().entrySet()) {
       rejected.put(batch.getKey(), believed(batch.getKey(), batch.getValue()));
     }
-    return new SharedRecords(believed(saved.suites()), rejected, bindings, null, started);
+    // A binding would choose a batch's questions, even of a suite that is still to come.
+    return new SharedRecords(believed(saved.suites()), rejected, new TreeMap<>(), null, started);
   }
 
   /** Only new names, and without ids, by which one could replace another or have it cleared. */
@@ -112,7 +111,7 @@ public final class BackupFilter {
     for (var suite : suites.entrySet()) {
       String name = suite.getKey();
       if (NameRule.isValid(name)
-          && (!knownSuites.contains(bare(name))
+          && (!knownSuites.contains(bare(name)) && mayBeNamed(name, suite.getValue())
               || catalog.suites().read(name).equals(Optional.of(suite.getValue())))) {
         texts.put(name, suite.getValue());
       } else {
@@ -120,6 +119,15 @@ public final class BackupFilter {
       }
     }
     return texts;
+  }
+
+  /** A draft's name vouches for its text, and an edit must be able to follow a version. */
+  private boolean mayBeNamed(String name, String text) {
+    String label = name.substring(bare(name).length());
+    return (label.startsWith(DRAFT)
+            ? Sha256.of(text.getBytes(UTF_8)).hash().startsWith(label.substring(DRAFT.length()))
+            : label.length() <= HIGHEST_VERSION.length())
+        && isSuite.test(text);
   }
 
   private void withhold(String what, String wayOut) {

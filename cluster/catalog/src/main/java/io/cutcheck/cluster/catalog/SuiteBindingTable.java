@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * For each batch, the version that a suite's bare name had when it was first used there. So an edit
@@ -219,14 +218,6 @@ public final class SuiteBindingTable {
 
   private List<String> keys() throws Unavailable {
     return znodes.children(CatalogPaths.BINDINGS);
-  }
-
-  /** The name that an exported key binds. */
-  static Optional<String> suiteOf(String key) {
-    return Stream.of(key.split(SEPARATOR, 2))
-        .skip(1)
-        .map(name -> name.replace(IN_PART, ""))
-        .findFirst();
   }
 
   static String batchOf(String key) {

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.security.Role;
+import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.store.CatalogBackup;
 import io.cutcheck.cluster.store.CatalogRebuilder;
 import io.cutcheck.cluster.store.ForeignCatalog;
@@ -30,7 +31,7 @@ public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, Scratc
       Optional<CatalogBackup> backup =
           body.blob().bytes() == 0
               ? Optional.empty()
-              : Optional.of(CatalogBackup.open(body.file()));
+              : Optional.of(CatalogBackup.open(body.file()).withSuitesThat(SuiteCache::parses));
       call.requireClient(); // There may be no catalog in which to look for marks.
       call.reply(200, rebuilder.rebuild(backup, call.flag("force")));
     } catch (CatalogBackup.Damaged e) {

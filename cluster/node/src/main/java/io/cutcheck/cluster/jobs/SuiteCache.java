@@ -156,6 +156,16 @@ public final class SuiteCache {
         : cache.get(new Key(0, check.record().question()), key -> parse(key.name())).suite();
   }
 
+  /** Whether this text may be stored as a suite. */
+  public static boolean parses(String text) {
+    try {
+      SuiteReader.ofStored().read(text, null);
+      return true;
+    } catch (SuiteError no) {
+      return false;
+    }
+  }
+
   private static Parsed parse(String text) {
     try {
       return parse(text, SuiteReader.ofStored());

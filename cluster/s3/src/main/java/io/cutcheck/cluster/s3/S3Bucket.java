@@ -7,7 +7,6 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.bucket.Bucket;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -55,16 +54,27 @@ public final class S3Bucket implements Bucket {
   private static final Consumer<AwsRequestOverrideConfiguration.Builder> PROMPTLY =
       call -> call.apiCallAttemptTimeout(Duration.ofSeconds(60));
 
-  /** The MD5 of an answer's body, its ETag, and whether its encryption lets that be an MD5. */
-  private record Digested(String md5, String tag, boolean plain) {
-    boolean contradicts(String listedTag) {
-      return plain
-          && Stream.of(tag, listedTag).anyMatch(t -> t.matches("[0-9a-f]{32}") && !t.equals(md5));
+  /** What a listing says of an object. The ETag may be empty, and the size null. */
+  record Listed(String tag, Long bytes) {
+    static final Listed NOTHING = new Listed("", null);
+
+    Listed(S3Object object) {
+      this(bare(object.eTag()), object.size());
+    }
+  }
+
+  /** An answer's MD5, size and ETag, and whether its encryption lets that be an MD5. */
+  private record Digested(String md5, long bytes, String tag, boolean plain) {
+    boolean contradicts(Listed listed) {
+      List<String> tags = List.of(tag, listed.tag());
+      return listed.bytes() != null && listed.bytes() != bytes
+          || tags.stream().allMatch(t -> t.matches("[0-9a-f]{32}-[0-9]+")) && !tag.equals(listed.tag())
+          || plain && tags.stream().anyMatch(t -> t.matches("[0-9a-f]{32}") && !t.equals(md5));
     }
   }
 
   private interface AnswerReader<T> {
-    T read(GetObjectResponse head, InputStream body) throws IOException;
+    T read(GetObjectResponse head, SteadyStream body) throws IOException;
   }
 
   private interface Request<T> {
@@ -124,11 +134,9 @@ public final class S3Bucket implements Bucket {
 
   /**
    * Reads an object whose hash nobody has recorded. Its ETag vouches for the bytes if it is their
-   * MD5, as for most objects that were put in one piece. Any other object is read twice.
-   *
-   * @param listedTag the ETag that a listing has given it, or else empty
+   * MD5, as for most objects that were put in one piece. Any other object is read twice, and must have the size and the ETag that were listed.
    */
-  <T extends Closeable> Optional<T> getChecked(String key, String listedTag, ObjectReader<T> reader)
+  <T extends Closeable> Optional<T> getChecked(String key, Listed listed, ObjectReader<T> reader)
       throws IOException {
     var taken = new AtomicReference<T>();
     boolean sound = false;
@@ -136,8 +144,9 @@ public final class S3Bucket implements Bucket {
       Optional<Digested> first = digested(key, in -> taken.getAndSet(reader.read(in)));
       sound =
           first.isEmpty()
-              || first.get().md5().equals(listedTag)
-              || !first.get().contradicts(listedTag) && first.equals(digested(key, _ -> null));
+              ? listed.equals(Listed.NOTHING)
+              : first.get().md5().equals(listed.tag())
+              || !first.get().contradicts(listed) && first.equals(digested(key, _ -> null));
       if (!sound) {
         throw new Unavailable(
             "%s/%s fails its checksum, or has changed while it was read".formatted(folder, key));
@@ -163,20 +172,20 @@ public final class S3Bucket implements Bucket {
                   && (head.serverSideEncryptionAsString() == null
                       || head.serverSideEncryption() == ServerSideEncryption.AES256);
           String md5 = HexFormat.of().formatHex(all.getMessageDigest().digest());
-          return new Digested(md5, bare(head.eTag()), plain);
+          return new Digested(md5, in.bytesRead(), bare(head.eTag()), plain);
         });
   }
 
-  /** The object's ETag as a listing has it. Empty if it has none, or listing is not allowed. */
-  String listedTag(String key) throws IOException {
-    var tag = new AtomicReference<>("");
+  /** Nothing if there is no such object, or listing is not allowed. */
+  Listed listed(String key) throws IOException {
+    var found = new AtomicReference<>(Listed.NOTHING);
     try {
       readPages(
           listing(key).maxKeys(1).build(),
           page -> {
             page.contents().stream()
                 .filter(object -> relative(object.key()).equals(key))
-                .forEach(object -> tag.set(bare(object.eTag())));
+                .forEach(object -> found.set(new Listed(object)));
             return false;
           });
     } catch (Unavailable e) {
@@ -184,7 +193,7 @@ public final class S3Bucket implements Bucket {
         throw e;
       }
     }
-    return tag.get();
+    return found.get();
   }
 
   private static String bare(String etag) {
@@ -290,17 +299,17 @@ public final class S3Bucket implements Bucket {
   }
 
   /**
-   * The paths of the wanted objects in this folder, at any depth, with their ETags. It stops soon
+   * The paths of the wanted objects in this folder, at any depth, as they are listed. It stops soon
    * after so many.
    */
-  SortedMap<String, String> paths(Predicate<String> wanted, int most) throws IOException {
-    var paths = new TreeMap<String, String>();
+  SortedMap<String, Listed> paths(Predicate<String> wanted, int most) throws IOException {
+    var paths = new TreeMap<String, Listed>();
     readPages(
         listing("").build(),
         page -> {
           page.contents().stream()
               .filter(object -> wanted.test(relative(object.key())))
-              .forEach(object -> paths.put(relative(object.key()), bare(object.eTag())));
+              .forEach(object -> paths.put(relative(object.key()), new Listed(object)));
           return paths.size() < most;
         });
     return paths;

@@ -72,8 +72,8 @@ public final class SourceBuckets {
     Optional<ReceivedUpload> tar = Optional.empty();
     if (!run.key().isEmpty()) {
       S3Bucket parent = service.orElseThrow().open(run.parent());
-      String tag = parent.listedTag(run.name());
-      tar = parent.getChecked(run.name(), tag, in -> scratch.upload(in, mostBytes));
+      S3Bucket.Listed listed = parent.listed(run.name());
+      tar = parent.getChecked(run.name(), listed, in -> scratch.upload(in, mostBytes));
     }
     return tar.isPresent() ? tar : fetchFolder(run, mostBytes);
   }
@@ -81,7 +81,7 @@ public final class SourceBuckets {
   private Optional<ReceivedUpload> fetchFolder(S3Location run, long mostBytes)
       throws IOException, RejectedRun {
     S3Bucket bucket = service.orElseThrow().open(run);
-    Map<String, String> paths = bucket.paths(RunSource::matters, MOST_ENTRIES + 1);
+    Map<String, S3Bucket.Listed> paths = bucket.paths(RunSource::matters, MOST_ENTRIES + 1);
     if (paths.size() > MOST_ENTRIES) {
       String message = "more than " + MOST_ENTRIES + " files";
       throw new RejectedRun(List.of(new Problem(Problem.Code.TOO_LARGE, message, null, 0)));
@@ -113,14 +113,14 @@ public final class SourceBuckets {
   }
 
   private void downloadAll(
-      S3Bucket bucket, Map<String, String> tags, Map<String, Path> files, long mostBytes)
+      S3Bucket bucket, Map<String, S3Bucket.Listed> listed, Map<String, Path> files, long mostBytes)
       throws IOException {
     var bytesLeft = new AtomicLong(mostBytes);
     Function<String, Path> download =
         name -> {
           try (HashedFile log =
               bucket
-                  .getChecked(name, tags.get(name), in -> scratch.spool(in, bytesLeft.get()))
+                  .getChecked(name, listed.get(name), in -> scratch.spool(in, bytesLeft.get()))
                   .orElseThrow(
                       () ->
                           new Unavailable(

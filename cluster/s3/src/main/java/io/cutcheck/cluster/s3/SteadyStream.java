@@ -19,10 +19,15 @@ final class SteadyStream extends InputStream {
   private final InputStream in;
   private final LongSupplier nanoTime;
   private long nanosLeft = GRACE_NANOS;
+  private long bytesRead;
 
   SteadyStream(InputStream in, LongSupplier nanoTime) {
     this.in = in;
     this.nanoTime = nanoTime;
+  }
+
+  long bytesRead() {
+    return bytesRead;
   }
 
   @Override
@@ -35,6 +40,7 @@ final class SteadyStream extends InputStream {
   public int read(byte[] bytes, int offset, int length) throws IOException {
     long start = nanoTime.getAsLong();
     int count = in.read(bytes, offset, length);
+    bytesRead += Math.max(0, count);
     long earned = Math.max(0, count) * NANOS_A_BYTE - (nanoTime.getAsLong() - start);
     nanosLeft = Math.min(GRACE_NANOS, nanosLeft + earned);
     if (nanosLeft < 0) {

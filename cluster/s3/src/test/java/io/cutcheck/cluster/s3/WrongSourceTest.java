@@ -52,6 +52,15 @@ class WrongSourceTest {
    */
   private volatile String tags = "object";
 
+  private volatile Fault fault;
+
+  enum Fault {
+    CUT,
+    EMPTY,
+    OLD,
+    NOT_FOUND
+  }
+
   @TempDir private Path folder;
   private HttpServer server;
   private S3Service service;
@@ -105,6 +114,24 @@ class WrongSourceTest {
         .isInstanceOf(Unavailable.class);
   }
 
+  /** As from a cache, which gives the same answer every time. The listing knows better. */
+  @ParameterizedTest
+  @CsvSource({"parts,CUT", "none,CUT", "parts,EMPTY", "parts,OLD", "object,CUT", "object,OLD"})
+  void anAnswerThatIsAlwaysWrongInTheSameWayIsAFailure(String etags, Fault how) {
+    tags = etags;
+    fault = how;
+    for (String run : List.of("tar", "dir")) {
+      assertThatThrownBy(() -> fetch(run)).isInstanceOf(Unavailable.class);
+    }
+  }
+
+  /** Or else a folder of its name would be taken for it. */
+  @Test
+  void soIsAnObjectThatIsListedAndNotFound() {
+    fault = Fault.NOT_FOUND;
+    assertThatThrownBy(() -> fetch("tar")).isInstanceOf(Unavailable.class);
+  }
+
   @Test
   void aBodyThatOnlyTricklesFails() throws IOException {
     assertThat(takingASecondForEach(64 << 10).readAllBytes()).hasSize(8 << 20);
@@ -137,7 +164,12 @@ class WrongSourceTest {
     String key = call.getRequestURI().getPath().replaceFirst("^/logs/?", "");
     if (query != null && query.contains("list-type")) {
       send(call, 200, listing(query.replaceFirst(".*prefix=([^&]*).*", "$1")));
-    } else if (OBJECTS.containsKey(key)) {
+    } else if (OBJECTS.containsKey(key) && fault != null && fault != Fault.NOT_FOUND) {
+      if (!"none".equals(tags)) {
+        call.getResponseHeaders().add("ETag", tagOf(fault == Fault.OLD ? WRONG : RIGHT));
+      }
+      send(call, 200, fault == Fault.OLD ? WRONG : RIGHT.substring(0, fault == Fault.CUT ? 5 : 0));
+    } else if (OBJECTS.containsKey(key) && fault == null) {
       downloads.incrementAndGet();
       String body = wrongBodies.getAndDecrement() > 0 ? WRONG : OBJECTS.get(key);
       if (!"none".equals(tags)) {

@@ -46,8 +46,10 @@ public final class CatalogBackup {
   private final Path file;
   private final SharedRecords shared;
   private final int runs;
+  private final Predicate<String> isSuite;
 
-  private CatalogBackup(Path file, SharedRecords shared, int runs) {
+  private CatalogBackup(Path file, SharedRecords shared, int runs, Predicate<String> isSuite) {
+    this.isSuite = isSuite;
     this.file = file;
     this.shared = shared;
     this.runs = runs;
@@ -92,7 +94,16 @@ public final class CatalogBackup {
     if (!Objects.equals(last.runs(), count - 2)) {
       throw new Damaged("lines are missing");
     }
-    return new CatalogBackup(file, first.shared(), last.runs());
+    return new CatalogBackup(file, first.shared(), last.runs(), _ -> true);
+  }
+
+  /** The same, but it supplies only those of its suites whose texts pass this test. */
+  public CatalogBackup withSuitesThat(Predicate<String> parse) {
+    return new CatalogBackup(file, shared, runs, parse);
+  }
+
+  BackupFilter filterFor(Catalog catalog) throws Unavailable {
+    return new BackupFilter(catalog, isSuite);
   }
 
   public int runs() {

@@ -118,7 +118,7 @@ public final class CatalogRebuilder {
   }
 
   private RebuildReport fromBackup(CatalogBackup backup) throws IOException {
-    var filter = new BackupFilter(catalog);
+    BackupFilter filter = backup.filterFor(catalog);
     RebuildReport report;
     try (Stream<RunManifest> manifests = backup.manifests()) {
       report =

@@ -15,6 +15,7 @@ import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.ByteArrayOutputStream;
@@ -35,6 +36,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A healthy cluster is rebuilt with a backup that somebody has edited. */
 @Isolated
 class EditedBackupTest {
+  private static final String NO_SUITE = "[[[";
+
   @TempDir private Path folder;
 
   @ParameterizedTest
@@ -134,6 +137,48 @@ class EditedBackupTest {
                           .put("unused@v2", "two"));
           assertThat(report.problems()).isEmpty();
           assertThat(history.catalog().suites().names()).containsExactly("unused", "unused@v2");
+        });
+  }
+
+  /** The suite's first real text would be an edit, and these batches would not be asked that. */
+  @Test
+  void itChoosesNoBatchsQuestionsAheadOfASuiteThatIsStillToCome() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          restoreEdited(
+              history,
+              "shared",
+              shared -> {
+                shared.withObjectProperty("suites").put("later", "harmless");
+                shared.withObjectProperty("bindings").put("night,later", "later");
+              });
+          assertThat(history.catalog().bindings().read("night", "later")).isEmpty();
+        });
+  }
+
+  @Test
+  void itSuppliesNoLastVersionNoDraftOfAnotherTextAndNothingThatIsNoSuite() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          String draft = "later@draft-" + Sha256.of("true".getBytes(UTF_8)).hash().substring(0, 12);
+          RebuildReport report =
+              restoreEdited(
+                  history,
+                  "shared",
+                  shared ->
+                      shared
+                          .withObjectProperty("suites")
+                          .put("later@v999999999", "harmless")
+                          .put("later@draft-0123456789ab", "harmless")
+                          .put("broken", NO_SUITE)
+                          .put(draft, "true"));
+          assertThat(history.catalog().suites().names()).containsExactly(draft);
+          assertThat(report.problems()).hasSize(3);
         });
   }
 
@@ -254,6 +299,6 @@ class EditedBackupTest {
       edited.write(RecordCodec.encode(record));
     }
     Path file = Files.write(folder.resolve("backup"), edited.toByteArray());
-    return history.stores().rebuild(Optional.of(CatalogBackup.open(file)));
+    return history.stores().rebuild(Optional.of(CatalogBackup.open(file).withSuitesThat(text -> !NO_SUITE.equals(text))));
   }
 }
