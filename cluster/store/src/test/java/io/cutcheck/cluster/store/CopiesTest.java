@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
@@ -231,6 +232,25 @@ class CopiesTest {
             run.delete();
             history.sleep(5);
             assertThat(history.bucket().contentsOf("run")).isEmpty();
+          }
+        });
+  }
+
+  @Test
+  void aCopyOfTheCatalogTakesNoPinOffItsOwnersRun() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          run.pin(true);
+          SimulatedCluster other = history.cluster().another();
+          other.zooKeeper().copy(history.cluster().zooKeeper());
+          history.upload("later");
+          stopAll(history);
+          try (var copy = new SimulatedStores(other, history.bucket(), 1, Histories.FORTNIGHT)) {
+            copy.awaitReady();
+            RunEntry entry = new RunClient(other, copy, "run").entry();
+            assertThatThrownBy(() -> copy.of(copy.anyNode()).preparePin(entry, false))
+                .hasMessageContaining("cluster rebuild");
           }
         });
   }

@@ -134,6 +134,9 @@ public final class BucketStore implements RunStore {
 
   @Override
   public RunRecord preparePin(RunEntry run, boolean pinned) throws IOException {
+    if (!pinned) {
+      requireLastingDeletions(); // The owner's rebuild would take it over, and the run expire.
+    }
     StoredKnowledge known = knowledgeOf(run);
     var call = new Confirmed(catalog.session(), run.name(), run.record().nonce(), null);
     if (pinned
@@ -206,8 +209,8 @@ public final class BucketStore implements RunStore {
   public void requireLastingDeletions() throws IOException {
     if (ownership.isBehind() && !ownership.mayDestroy()) {
       throw new Unavailable(
-          "the catalog is older than the bucket, as after a restore, and the later one would undo a"
-              + " deletion. First run \"cutcheck cluster rebuild --server URL\"");
+          "the catalog is older than the bucket, as after a restore, and may be a copy, so it deletes"
+              + " and unpins nothing. First run \"cutcheck cluster rebuild --server URL\"");
     }
   }
 
