@@ -33,3 +33,6 @@ while a holder is absent. None of that was measured. With two machines down, eve
 ## Review
 
 By reading: two machines that were gone when the cluster restarted stay on the roster even after their runs are repaired, until `rebuild --force`. That refuses only a rebuild, or the drain of a node that is down, and operations.md now says so.
+
+That is as it must be. `AbsentNodesTest.twoThatWereGoneAtARestartHoldUpOnlyARebuildSinceTheyMayHaveALostRun` plays two histories in which the nodes that are up have the same catalog and the same runs. In one, the two absent machines have the only copies
+of an acknowledged run, so a rule that took them off the roster would let a rebuild succeed without it. In both, uploads, reads and repair go on, and the rebuild names the two. One `--force` ends that.

@@ -25,3 +25,13 @@ A copy of a stopped cluster that starts before the original is the owner, and th
 ## Cost
 
 See [bucket-copy-passes-for-the-store](bucket-copy-passes-for-the-store.md). A restore takes 5 s longer, and frees no space until the rebuild. One more listing before a run's objects are deleted; not measured.
+
+## Review
+
+With real nodes: a running owner's `keeper` folder was copied, the owner took one more run and was killed, and the copy was started and sent deletions, an unpinning and other logs under used names. Then the owner returned, and was rebuilt.
+No object was removed, and the copy stood back. But three of its calls reached the owner by that rebuild:
+
+- A run that was deleted and uploaded with other logs replaced the owner's, and `held` became `never_held`. A deleted batch lost its rejection. A catalog that is behind now [takes no deletion](latest-catalog-returns-deleted-run.md).
+- An unpinning took the owner's pin off, so that the run would have expired. That is refused too (`CopiesTest.aCopyOfTheCatalogTakesNoPinOffItsOwnersRun`).
+
+A copy's uploads, pins, edits and mutes still reach the owner by a rebuild, as those of a restored catalog must. They remove no run.

@@ -13,11 +13,13 @@ In simulation, with a bucket, and only for what was acknowledged since its count
 
 ## Fix
 
-An acknowledgement waits for a number that was begun after its writes (`BucketCounter.awaitRaise`). A first attempt took a number for each, refused 3 of 300 uploads, and left numbers faster than they were deleted. Now:
+An acknowledgement waits for a number that was begun after its writes (`BucketCounter.raise`). A first attempt took a number for each, refused 3 of 300 uploads, and left numbers faster than they were deleted. Now:
 
 - The callers on one node share a round (`SharedRounds`). It reads the count, waits 50 ms, and takes any higher number: another node's, if there is one. So nobody loses a race, and the cluster begins at most 20 a second.
 - Whoever has put a number deletes the one 50 below it.
 - A round needs no listing, but for the first of a session. It looks whether the next number is there already, so that writers can't take a catalog past another cluster's count.
+- A call is not acknowledged if its session has ended since before its writes: the next may be with a catalog that has lost it.
+- A catalog that is behind must not count on, yet serves. It keeps a second count (`interim-counts/`), so a copy or a further restore that lacks one of its calls is known too.
 
 ## Test
 
@@ -25,4 +27,5 @@ An acknowledgement waits for a number that was begun after its writes (`BucketCo
 
 ## Cost
 
-Each round is a get, a put and a deletion, and two writes to the catalog. Verdicts do not wait for it. No format changes.
+Each round is a get, a put and a deletion, and two writes to the catalog. Verdicts do not wait for it. New: `interim-counts/` and the znode `/bucket-interim-count`, and two listings when a node binds.
+Every restore that has lost a call now takes the 5 s of watching. Nodes of 1.0 and 2.0 raise no count.

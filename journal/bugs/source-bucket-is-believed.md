@@ -23,3 +23,7 @@ One more listing for each run and each night, and twice the download of an objec
 ## Review
 
 Read, and not attacked. `aBodyThatOnlyTricklesFails` was seen to fail without the deadline. It tests the stream alone, and not that downloads use it.
+
+It was then attacked through the real client, by a service that gives the same wrong answer every time, as a cache does. An object with an MD5 for its ETag was safe. One that was put in parts, or has no ETag, was taken when it was cut short or empty,
+and the former also in an older version. And a tar that was listed, and then not found, counted as absent. Now an object that no MD5 vouches for must have the size and the ETag that were listed, and a listed one must be there
+(two more cases of `WrongSourceTest`). Other bytes of the same size, under the listed ETag of an upload in parts, pass if they come twice: nothing is known of such an object that could tell.

@@ -28,3 +28,12 @@ By reading only: no single wrong listing was found that deletes a file or hides 
 Old, empty and slow answers were then put into the simulated histories (`StoreSimulationTest.aMisleadingBucketCostsOnlyTimeEvenInARebuild`), and one rebuild ended without a run. A rebuild now believes no single listing, and fails if a last look
 finds a manifest that it has left out. A restored catalog [deletes nothing](copied-catalog-empties-bucket.md), whatever is listed. Both have cases in `WrongBucketTest`. That doubles a rebuild's listings; not measured.
 A store that leaves an object out of every listing can't be told from one that has lost it.
+
+Two wrong listings in a row could still do harm, in two ways. Both are mended.
+
+- They deleted the logs of a run that a rebuilt catalog lacked, since those then looked like an abandoned upload. Once a catalog may have lost runs, logs that nothing names stay until every look for a retention time has found them so
+  (`UnclaimedLogs`; `norDoTheyDeleteTheLogsOfARunThatARebuildHasMissed`). A catalog that has lost nothing has every acknowledged run, and needs no listing to spare one. Keys of reports and checkpoints, which can be computed again, now say so.
+  The cost: in such a cluster an abandoned upload, or logs whose deletion failed halfway, take space for a retention time.
+- They left a lost pin or batch of a known run out of a rebuild. It now reads those manifests twice too (`twoListingsWithoutItsManifestsLeaveNoPinOutOfARebuild`).
+
+To hide a run from a rebuild takes at least five wrong listings, and [that can't be helped](lasting-wrong-listings-hide-a-run.md).

@@ -165,7 +165,7 @@ class WrongBucketTest {
                           ? withoutManifests(logs).apply(prefix)
                           : prefix);
           history.rebuild();
-          run.assertReadable();
+          run.assertAsAcknowledged();
         });
   }
 
