@@ -31,9 +31,9 @@ A store that leaves an object out of every listing can't be told from one that h
 
 Two wrong listings in a row could still do harm, in two ways. Both are mended.
 
-- They deleted the logs of a run that a rebuilt catalog lacked, since those then looked like an abandoned upload. Once a catalog may have lost runs, logs that nothing names stay until every look for a retention time has found them so
-  (`UnclaimedLogs`; `norDoTheyDeleteTheLogsOfARunThatARebuildHasMissed`). A catalog that has lost nothing has every acknowledged run, and needs no listing to spare one. Keys of reports and checkpoints, which can be computed again, now say so.
-  The cost: in such a cluster an abandoned upload, or logs whose deletion failed halfway, take space for a retention time.
+- They deleted the logs of a run that a rebuilt catalog lacked, since those then looked like an abandoned upload. Once a catalog may have lost runs, logs that nothing names move to `set-aside/` for a retention time, and return when a sweep or a rebuild sees their manifest
+  (`SetAsideLogs`; `norDoTheyDeleteTheLogsOfARunThatARebuildHasMissed`). A catalog that has lost nothing has every acknowledged run, and needs no listing to spare one. Keys of reports and checkpoints, which can be computed again, now say so.
+  The cost: in such a cluster an abandoned upload, or logs whose deletion failed halfway, are copied once, and take space for a retention time.
 - They left a lost pin or batch of a known run out of a rebuild. It now reads those manifests twice too (`twoListingsWithoutItsManifestsLeaveNoPinOutOfARebuild`).
 
 To hide a run from a rebuild takes at least five wrong listings, and [that can't be helped](lasting-wrong-listings-hide-a-run.md).

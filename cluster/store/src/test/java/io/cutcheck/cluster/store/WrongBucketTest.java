@@ -128,6 +128,23 @@ class WrongBucketTest {
   }
 
   @Test
+  void aRebuildFindsLogsThatWrongListingsHaveSetAside() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          String logs = run.entry().record().trace().hash();
+          history.loseCatalog();
+          history.bucket().mixUpListings(withoutManifests(logs));
+          history.rebuild();
+          history.sleep(700);
+          assertThat(history.bucket().contentsOf("run")).containsOnly("manifest");
+          history.bucket().mixUpListings(prefix -> prefix);
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
   void anAbandonedUploadStillLeavesTheBucketOfARebuiltCatalog() {
     Histories.play(
         Medium.BUCKET,
@@ -140,8 +157,12 @@ class WrongBucketTest {
           try (HashedFile tar = store.scratch().spool(new ByteArrayInputStream(new byte[9]), 9)) {
             store.storeTrace("abandoned", tar, Optional.empty());
           }
-          history.sleep(1500);
+          Bucket bucket = history.bucket().seenBy(history.cluster().node("n0"));
+          history.sleep(600);
           assertThat(history.bucket().contentsOf("abandoned")).isEmpty();
+          assertThat(bucket.list("set-aside/")).hasSize(1);
+          history.sleep(900);
+          assertThat(bucket.list("set-aside/")).isEmpty();
         });
   }
 

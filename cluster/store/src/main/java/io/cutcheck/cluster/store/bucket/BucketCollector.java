@@ -35,7 +35,7 @@ record BucketCollector(
     BucketOwnership ownership,
     RetentionPolicy retention,
     DisposalRule rule,
-    UnclaimedLogs unclaimed) {
+    SetAsideLogs aside) {
   /** Returns whether it left files of an acknowledged run that the catalog lacks. */
   boolean collect(String name) throws IOException {
     return collect(name, true);
@@ -71,6 +71,10 @@ record BucketCollector(
         obsolete.add(entry.getKey());
       } else {
         setAside = true;
+        Blob logs = manifest.record().trace();
+        if (listed.stream().noneMatch(object -> object.content().equals(logs.hash()))) {
+          aside.bringBack(name, logs);
+        }
       }
     }
     ownership.require();
@@ -80,12 +84,9 @@ record BucketCollector(
       layout.putManifest(current.get());
     }
     Set<String> hashes = needed.stream().map(Blob::hash).collect(Collectors.toSet());
-    Set<String> spared = unclaimed.spared(name, unclaimedLogs(listed, hashes, stored.values()));
-    List<String> files =
+    List<RunObject> files =
         listed.stream()
             .filter(object -> judged && !object.isManifest() && !hashes.contains(object.content()))
-            .map(RunObject::key)
-            .filter(key -> !spared.contains(key))
             .toList();
     // A manifest that the new one covers is no loss, even if the catalog is behind.
     boolean harmless =
@@ -98,27 +99,29 @@ record BucketCollector(
     for (String key : obsolete) {
       layout.bucket().delete(key);
     }
-    if (!obsolete.isEmpty() && !files.isEmpty()) {
+    var going = new ArrayList<String>();
+    for (RunObject file : files) {
+      if (mayGo(file, stored.values())) {
+        going.add(file.key());
+      }
+    }
+    if (!going.isEmpty()) {
       ownership.require(); // A successor may have read those manifests while this node was paused.
     }
-    for (String key : files) {
+    for (String key : going) {
       layout.bucket().delete(key);
     }
     return setAside;
   }
 
-  /** Empty while the catalog's own silence shows that they were never acknowledged, or deleted. */
-  private List<String> unclaimedLogs(
-      List<RunObject> listed, Set<String> needed, Collection<RunManifest> stored)
-      throws IOException {
-    var claimed = new HashSet<>(needed);
-    stored.forEach(manifest -> manifest.files().forEach(file -> claimed.add(file.hash())));
-    List<String> keys =
-        listed.stream()
-            .filter(object -> object.mayBeLogs() && !claimed.contains(object.content()))
-            .map(RunObject::key)
-            .toList();
-    return keys.isEmpty() || ownership.mayHaveLostRuns() ? keys : List.of();
+  /** If the catalog has never lost a run, its silence shows that nobody needs these logs. */
+  private boolean mayGo(RunObject file, Collection<RunManifest> stored) throws IOException {
+    return !file.mayBeLogs()
+        || stored.stream()
+            .flatMap(manifest -> manifest.files().stream())
+            .anyMatch(named -> named.hash().equals(file.content()))
+        || !ownership.mayHaveLostRuns()
+        || aside.add(file);
   }
 
   /**

@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
  * runs/RUN/HASH-TIME-RANDOM       a trace, a report or a checkpoint. RANDOM begins with six zeros
  *                                 only for the latter two, which can be computed again
  * runs/RUN/manifest-TIME-RANDOM   a copy of the run's records
+ * set-aside/RUN/HASH              logs that nothing was seen to name
  * shared-records                  suites and rejected uploads
  * issues/HASH                     one version of a suite, or one change to an issue
  * notes/KIND/NAME/…               a deletion, an ad-hoc query or a rejected upload

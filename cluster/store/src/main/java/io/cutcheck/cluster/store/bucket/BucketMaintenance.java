@@ -94,7 +94,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     this.tasks = layout.tasks();
     retention = new RetentionPolicy(catalog, terms);
     collector =
-        new BucketCollector(catalog, layout, ownership, retention, new DisposalRule(catalog), new UnclaimedLogs(catalog, retention));
+        new BucketCollector(catalog, layout, ownership, retention, new DisposalRule(catalog), new SetAsideLogs(catalog, layout, reader, retention));
     updater = ManifestUpdater.listening(catalog, this, tasks);
     merger = new SharedRecordsMerger(catalog, retention);
     sweeper = new BucketSweeper(collector);
@@ -127,6 +127,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
         catalog,
         layout,
         ownership,
+        collector.aside(),
         () -> peers.coordinators().forEach(node -> peers.tell(node, SWEEP_PATH)));
   }
 
@@ -343,6 +344,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     if (ownership.mayDestroy()) {
       new BucketNotes(layout, ownership::isBehind).settle(catalog);
       notes.sweep(catalog, retention);
+      collector.aside().expire();
     }
   }
 }

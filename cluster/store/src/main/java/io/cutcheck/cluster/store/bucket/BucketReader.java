@@ -7,6 +7,7 @@ import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.cluster.store.bucket.BucketLayout.RunObject;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -30,21 +31,12 @@ final class BucketReader {
 
   /** A scratch copy. Empty if the object store answers, and has no sound one. */
   Optional<HashedFile> download(String run, Blob file) throws IOException {
-    return firstSound(
-        run,
-        file,
-        in -> {
-          try {
-            HashedFile copy = scratch.spool(in, file.bytes());
-            if (copy.blob().equals(file)) {
-              return copy;
-            }
-            copy.close();
-            return null;
-          } catch (TooLarge wrong) {
-            return null;
-          }
-        });
+    return firstSound(run, file, in -> soundCopy(in, file));
+  }
+
+  /** The same, of this one object. */
+  Optional<HashedFile> downloadKey(String key, Blob file) throws IOException {
+    return layout.bucket().get(key, in -> soundCopy(in, file));
   }
 
   /** As {@link #download}, but into memory. */
@@ -61,6 +53,19 @@ final class BucketReader {
   /** How often it was given wrong bytes. */
   long damaged() {
     return damaged.get();
+  }
+
+  private HashedFile soundCopy(InputStream in, Blob file) throws IOException {
+    try {
+      HashedFile copy = scratch.spool(in, file.bytes());
+      if (copy.blob().equals(file)) {
+        return copy;
+      }
+      copy.close();
+      return null;
+    } catch (TooLarge wrong) {
+      return null;
+    }
   }
 
   private <T> Optional<T> firstSound(String run, Blob file, Bucket.ObjectReader<T> checker)

@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /** The bucket as a source for a rebuild. Every acknowledged run there has a manifest. */
 record BucketRebuildSource(
-    Catalog catalog, BucketLayout layout, BucketOwnership ownership, Runnable whenDone)
+    Catalog catalog, BucketLayout layout, BucketOwnership ownership, SetAsideLogs aside, Runnable whenDone)
     implements RebuildSource {
   @Override
   public boolean isShared() {
@@ -65,7 +65,8 @@ record BucketRebuildSource(
     boolean usable =
         !layout.copiesOf(manifest.run(), trace).isEmpty()
             || layout.objectsOf(manifest.run()).stream()
-                .anyMatch(object -> object.content().equals(trace.hash()));
+                .anyMatch(object -> object.content().equals(trace.hash()))
+            || aside.bringBack(manifest.run(), trace);
     return usable ? Optional.of(List.of()) : Optional.empty();
   }
 
