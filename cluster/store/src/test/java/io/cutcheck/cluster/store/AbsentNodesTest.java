@@ -121,7 +121,7 @@ class AbsentNodesTest {
           history.upload("later").assertReadable();
           assertThat(rebuild(history, false).problems().getLast()).contains("n1, n2", "down");
           if (theyHave) {
-            start(history, List.of("n1"));
+            start(history, List.of("n1", "n2"));
             history.rebuild();
             lost.assertReadable();
           } else {
