@@ -1,6 +1,6 @@
 """Carries out the recipes under "Recover" in docs/operations.md as they are written, while clients upload and ask.
 
-Each waits for what the log is said to say, and then does what the table tells the operator. No client is kept away.
+Each waits for what the log is said to say, and then does what the table tells the operator. Clients go on calling throughout.
 """
 import contextlib
 import os
@@ -18,13 +18,14 @@ import record
 from api import Api, Transport
 from faults import stop_at_once
 from history import History
+from machine import Machine
 from record import now
 from recovery_faults import COMPARED_REPORTS, RecoveryFaults
 
 # The first is how the cluster begins, so it can't come later.
 KINDS = """cluster_of_one_among_blank_ones cluster_of_one_among_others disk_may_be_old server_gone_for_good damaged_disk unreadable_disk
 full_disk_of_one full_disks_of_all damaged_disks_mended damaged_disks_moved_away no_sound_copy most_servers_gone other_history
-different_histories replaced_server_returns lastingly_unreadable_disk""".split()
+different_histories replaced_server_returns two_gone_for_good lastingly_unreadable_disk""".split()
 
 GIVEN_UP_SECONDS = 5 * 60
 
@@ -83,6 +84,11 @@ class Recipes(RecoveryFaults):
 
     def _run_rebuild(self):
         self._rebuild(now(), False, self._backup, self._old_reports)
+
+    def _delete_again(self, history):
+        """Only looks. The clients are at work, and one may be about to use a deleted name again."""
+        for run in history.deleted:
+            self._persist(lambda url: self.operator.describe(url, run))
 
     def _asks_for_rebuild(self):
         """Here it is the log that asks, if anything does."""
@@ -260,6 +266,31 @@ class Recipes(RecoveryFaults):
         self._says(old[0], "the disks are of different histories")
         self._reboot(old, self._move_keeper_away)
         self._run_rebuild()
+
+    def two_gone_for_good(self, _):
+        """Uploads pause for the moment of the loss, or one might have its only two copies on them."""
+        gone = [Machine(self.lab, self.lab.next_number(), False, 0) for _ in range(2)]
+        everybody = [*self.lab.machines, *gone]
+        for machine in gone:
+            machine.start()
+        self.lab.await_ready(gone)
+        self._wait()
+        for machine in self.lab.machines:
+            machine.block([lab.CLIENTS_ADDRESS], "refusing_calls")
+        self._wait()
+        self.restore("before two machines were lost", everybody)
+        stop_at_once(everybody)
+        self._heal_network()
+        for machine in gone:
+            machine.scrap()
+        for machine in self.lab.machines:
+            machine.start()
+        self.lab.await_ready()
+        self.restore("after two machines were lost")
+        asked = self.lab.machines[0]
+        for flags, wanted in ((), 4), (("--force",), 0), ((), 0):
+            code = self.lab.cluster_command(asked, self.lab.urls, "rebuild", *flags, patience_seconds=0)
+            self._await(f"exit with {wanted}", asked, lambda: code == wanted, 0)
 
     def replaced_server_returns(self, gone):
         command = self.lab.command(gone)

@@ -48,6 +48,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
 | the cluster | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
 | | [old-disks](old-disks.md) | a ZooKeeper server never trusts its own disk |
+| | [recipes](recipes.md) | each recipe for recovery, carried out under load |
 | | [replication](replication.md) | copying files, and removing them safely |
 | | [catalog-recovery](catalog-recovery.md) | remove files only on evidence, and rebuild the catalog from manifests |
 | | [scheduling](scheduling.md) | who checks what and when; the cluster against its bars |

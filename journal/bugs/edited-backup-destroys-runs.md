@@ -35,5 +35,5 @@ Forged backups were then given to a real node. Four of them did harm, and are me
 - Another text under the name that a draft would get. The true draft was refused. A draft's name must now fit its text.
 - A text that does not parse, with a check of it: that check gave 500, and its job could not start. Such a text is withheld.
 
-`EditedBackupTest` has two more cases for them. These did no harm: a warning under the name of a later rejection, another run's logs, paths in names, and a batch that begins in the year 999,999,999.
+`EditedBackupTest` has two more cases for them. These did no harm: a warning under the name of a later rejection, other statuses, a check with a question of its own, cancellations, another run's logs, paths in names, and a batch that begins in the year 999,999,999.
 A backup can still take a free suite's name, as anybody with the write token can. A `PUT` of the real text then gets 409.

@@ -36,4 +36,4 @@ These broke, and are mended. Each has a case in `MissingRunsTest` or `RecoveryTe
 - [A deletion by version 1.0](upgrade-misses-deleted-runs.md) passed for a loss.
 
 These recipes of operations.md were carried out on three real nodes, on disks and on a bucket, while two clients uploaded and read: an empty machine under a lost one's name, all nodes killed, most ZooKeeper folders lost,
-all restored, all lost, a backup and its rebuild, a disk of another history, and `--replace-keeper`. No acknowledged run was lost or got 404. Those for damaged, unreadable and full disks, and for a cluster of one, were not.
+all restored, all lost, a backup and its rebuild, a disk of another history, and `--replace-keeper`. No acknowledged run was lost or got 404. Those for damaged, unreadable and full disks, and for a cluster of one, [came later](../recipes.md).
