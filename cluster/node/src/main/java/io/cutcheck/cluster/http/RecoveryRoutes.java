@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.jobs.SuiteCache;
+import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.CatalogBackup;
 import io.cutcheck.cluster.store.CatalogRebuilder;
 import io.cutcheck.cluster.store.ForeignCatalog;

@@ -68,7 +68,8 @@ public final class S3Bucket implements Bucket {
     boolean contradicts(Listed listed) {
       List<String> tags = List.of(tag, listed.tag());
       return listed.bytes() != null && listed.bytes() != bytes
-          || tags.stream().allMatch(t -> t.matches("[0-9a-f]{32}-[0-9]+")) && !tag.equals(listed.tag())
+          || tags.stream().allMatch(t -> t.matches("[0-9a-f]{32}-[0-9]+"))
+              && !tag.equals(listed.tag())
           || plain && tags.stream().anyMatch(t -> t.matches("[0-9a-f]{32}") && !t.equals(md5));
     }
   }
@@ -134,7 +135,8 @@ public final class S3Bucket implements Bucket {
 
   /**
    * Reads an object whose hash nobody has recorded. Its ETag vouches for the bytes if it is their
-   * MD5, as for most objects that were put in one piece. Any other object is read twice, and must have the size and the ETag that were listed.
+   * MD5, as for most objects that were put in one piece. Any other object is read twice, and must
+   * have the size and the ETag that were listed.
    */
   <T extends Closeable> Optional<T> getChecked(String key, Listed listed, ObjectReader<T> reader)
       throws IOException {
@@ -146,7 +148,7 @@ public final class S3Bucket implements Bucket {
           first.isEmpty()
               ? listed.equals(Listed.NOTHING)
               : first.get().md5().equals(listed.tag())
-              || !first.get().contradicts(listed) && first.equals(digested(key, _ -> null));
+                  || !first.get().contradicts(listed) && first.equals(digested(key, _ -> null));
       if (!sound) {
         throw new Unavailable(
             "%s/%s fails its checksum, or has changed while it was read".formatted(folder, key));

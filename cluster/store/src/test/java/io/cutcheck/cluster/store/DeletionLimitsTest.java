@@ -186,7 +186,8 @@ class DeletionLimitsTest {
         medium,
         Histories.FORTNIGHT,
         history -> {
-          history.sleep(10); // Or the first sweep may take the logs, which no repeat here stores again.
+          history.sleep(
+              10); // Or the first sweep may take the logs, which no repeat here stores again.
           RunClient run = history.upload("run");
           long before = history.backUp();
           history.catalog().deleteRun("run");

@@ -299,6 +299,9 @@ class EditedBackupTest {
       edited.write(RecordCodec.encode(record));
     }
     Path file = Files.write(folder.resolve("backup"), edited.toByteArray());
-    return history.stores().rebuild(Optional.of(CatalogBackup.open(file).withSuitesThat(text -> !NO_SUITE.equals(text))));
+    return history
+        .stores()
+        .rebuild(
+            Optional.of(CatalogBackup.open(file).withSuitesThat(text -> !NO_SUITE.equals(text))));
   }
 }

@@ -159,7 +159,8 @@ final class Survey {
     if (!own.blank() && own.committed().hasOneServer() && !founders.hasOneServer()) {
       return Optional.of(
           "this disk is of a cluster of one, but --keepers names others. Start without --keepers to"
-              + " keep its catalog, or stop this node, move the \"keeper\" folder away, and start it again");
+              + " keep its catalog, or stop this node, move the \"keeper\" folder away, and start"
+              + " it again");
     }
     if (!sides.isEmpty() && (winner.isEmpty() || isForeign())) {
       return Optional.of(

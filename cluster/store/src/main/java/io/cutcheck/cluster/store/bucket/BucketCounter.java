@@ -22,9 +22,9 @@ import java.util.regex.Pattern;
  * <em>behind</em>: it was restored, or it is a copy and another cluster has the original. It does
  * not count on, so it stays behind until it is told to {@link #catchUp}.
  *
- * <p>Each acknowledgement {@linkplain #raise waits for a number} that was begun after its
- * writes, so no copy of either that lacks them has that number. Each number has a key of its own,
- * so no late request can set the count back.
+ * <p>Each acknowledgement {@linkplain #raise waits for a number} that was begun after its writes,
+ * so no copy of either that lacks them has that number. Each number has a key of its own, so no
+ * late request can set the count back.
  */
 final class BucketCounter {
   /** A cluster that runs counts every two seconds. */
@@ -179,8 +179,8 @@ final class BucketCounter {
   }
 
   /**
-   * Gives what was written before this call a number, unless the catalog is behind. While it is not,
-   * this needs no listing, since those can be slow.
+   * Gives what was written before this call a number, unless the catalog is behind. While it is
+   * not, this needs no listing, since those can be slow.
    */
   boolean raise() throws IOException, InterruptedException {
     long session = catalog.session();
@@ -252,8 +252,7 @@ final class BucketCounter {
   }
 
   private Count update(long session, UnaryOperator<Count> change) throws Unavailable {
-    Count count =
-        table.update(c -> catalog.session() == session ? change.apply(c) : c);
+    Count count = table.update(c -> catalog.session() == session ? change.apply(c) : c);
     if (catalog.session() != session) {
       throw new Unavailable("this node has lost its ZooKeeper session");
     }

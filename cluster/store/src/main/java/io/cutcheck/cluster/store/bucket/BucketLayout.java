@@ -221,8 +221,7 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
 
   private String newKey(String run, String content, long random) {
     return "%s%s-%016x-%016x"
-        .formatted(
-            folder(run), content, tasks.clock().now().toEpochMilli(), random);
+        .formatted(folder(run), content, tasks.clock().now().toEpochMilli(), random);
   }
 
   private static String folder(String run) {

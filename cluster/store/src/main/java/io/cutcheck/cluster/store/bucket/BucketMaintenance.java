@@ -94,7 +94,13 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     this.tasks = layout.tasks();
     retention = new RetentionPolicy(catalog, terms);
     collector =
-        new BucketCollector(catalog, layout, ownership, retention, new DisposalRule(catalog), new SetAsideLogs(catalog, layout, reader, retention));
+        new BucketCollector(
+            catalog,
+            layout,
+            ownership,
+            retention,
+            new DisposalRule(catalog),
+            new SetAsideLogs(catalog, layout, reader, retention));
     updater = ManifestUpdater.listening(catalog, this, tasks);
     merger = new SharedRecordsMerger(catalog, retention);
     sweeper = new BucketSweeper(collector);

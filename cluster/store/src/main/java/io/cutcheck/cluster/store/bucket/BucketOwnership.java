@@ -88,7 +88,8 @@ final class BucketOwnership {
     name = new OwnerName(layout);
     mark = new BucketMark(catalog, layout);
     counter = new BucketCounter(catalog, catalog.bucketCount(), layout, BucketLayout.COUNTS);
-    interim = new BucketCounter(catalog, catalog.interimCount(), layout, BucketLayout.INTERIM_COUNTS);
+    interim =
+        new BucketCounter(catalog, catalog.interimCount(), layout, BucketLayout.INTERIM_COUNTS);
     raises = new SharedRounds(tasks, BucketCounter.SHARED_FOR, this::raise);
     proof = new BucketProof(peers, layout, mark, counter);
     location = layout.bucket().location();

@@ -15,7 +15,11 @@ import java.util.Optional;
 
 /** The bucket as a source for a rebuild. Every acknowledged run there has a manifest. */
 record BucketRebuildSource(
-    Catalog catalog, BucketLayout layout, BucketOwnership ownership, SetAsideLogs aside, Runnable whenDone)
+    Catalog catalog,
+    BucketLayout layout,
+    BucketOwnership ownership,
+    SetAsideLogs aside,
+    Runnable whenDone)
     implements RebuildSource {
   @Override
   public boolean isShared() {
@@ -33,8 +37,8 @@ record BucketRebuildSource(
   }
 
   /**
-   * Nothing is moved when it is set aside, so all count as in use. The later step is a second
-   * look, since listings may have left a manifest out.
+   * Nothing is moved when it is set aside, so all count as in use. The later step is a second look,
+   * since listings may have left a manifest out.
    */
   @Override
   public List<RunManifest> manifests(String run, boolean setAside) throws IOException {

@@ -209,8 +209,8 @@ public final class BucketStore implements RunStore {
   public void requireLastingDeletions() throws IOException {
     if (ownership.isBehind() && !ownership.mayDestroy()) {
       throw new Unavailable(
-          "the catalog is older than the bucket, as after a restore, and may be a copy, so it deletes"
-              + " and unpins nothing. First run \"cutcheck cluster rebuild --server URL\"");
+          "the catalog is older than the bucket, as after a restore, and may be a copy, so it"
+              + " deletes and unpins nothing. First run \"cutcheck cluster rebuild --server URL\"");
     }
   }
 
