@@ -1,5 +1,6 @@
 """The load. Clients know nothing of the faults, and judge nothing: they only call, and the checker reads the record."""
 import collections
+import contextlib
 import hashlib
 import itertools
 import random
@@ -26,6 +27,7 @@ class Clients:
         self._numbers = itertools.count()
         self._stopping = threading.Event()
         self._workloads = []
+        self._asking = {workload: threading.Lock() for workload in (self.ask, self.ask_plainly, self.cancel_endless)}
         self._nights = nights.Nights(api, seed, self._retry, self._submit_as_stranger)
 
     def __enter__(self):
@@ -58,7 +60,16 @@ class Clients:
 
     def _repeat(self, pause_seconds, workload, rng):
         while not self._stopping.wait(rng.uniform(0.5, 1.5) * pause_seconds * self.pace):
-            workload(rng)
+            with self._asking.get(workload, contextlib.nullcontext()):
+                workload(rng)
+
+    @contextlib.contextmanager
+    def without_queries(self):
+        """Meanwhile no client asks an ad-hoc query. All else goes on."""
+        with contextlib.ExitStack() as held:
+            for lock in self._asking.values():
+                held.enter_context(lock)
+            yield
 
     def _any(self, rng):
         return rng.choice(self.urls)

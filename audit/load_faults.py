@@ -35,3 +35,5 @@ class LoadFaults(Faults):
 
     def overload(self, machine):
         overload.exceed_limits(self.lab, self.clients.corpus, machine, f"endless-{self.count}")
+        with self.clients.without_queries():
+            overload.exceed_queries_alone(self.lab, self.clients.corpus, machine, f"endless-{self.count}-alone", self.clients.tars())

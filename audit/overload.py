@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from machine import HTTP_PORT
 from record import now
 
-OPEN_UPLOADS, WAITING_CALLS, AD_HOC_QUERIES, BEYOND, LAST_TRIES = 1024, 2048, 256, 100, 20
+OPEN_UPLOADS, WAITING_CALLS, AD_HOC_QUERIES, BEYOND = 1024, 2048, 256, 100
+PATIENCE_SECONDS = 120
 
 # No square leaves 3 when divided by 4, but only a search of every cut shows it.
 _SUM = "sum(p.balance for p in procs)"
@@ -19,6 +20,33 @@ ENDLESS = f"possibly ({_SUM} % 1009) * ({_SUM} % 1009) % 4 == 3"
 
 def exceed_limits(lab, corpus, machine, run):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    note = _noting(lab, machine)
+    uploads = [(f"PUT /v1/runs/{run}-{n} HTTP/1.1\r\nContent-Length: 2000", "a" * 1000) for n in range(OPEN_UPLOADS + BEYOND)]
+    heard = _hold_open(lab, machine, uploads, rest=b"a" * 1000)
+    refusals = [answer or "no answer" for answer in heard if not (answer or "").startswith("HTTP/1.1 422")]
+    note("open uploads", OPEN_UPLOADS, len(heard) - len(refusals), refusals)
+    with _stored(lab, corpus, machine, run) as ask:
+        location = retry(lambda: ask(0))[1].get("Location")
+        waits = [(f"GET {location}?wait=300 HTTP/1.1", "")] * (WAITING_CALLS + BEYOND)
+        heard = _hold_open(lab, machine, waits)
+        note("waiting calls", WAITING_CALLS, heard.count(None), [answer for answer in heard if answer is not None])
+        _exceed_queries(lab, run, ask, note)
+
+
+def exceed_queries_alone(lab, corpus, machine, run, others):
+    """Each query about one of the other runs takes a place unseen, so the count is exact only once they have all ended."""
+    deadline = now() + PATIENCE_SECONDS
+    for other in others:
+        while now() < deadline:
+            status, _, body = retry(lambda: lab.transport.send(machine.url, "GET", f"/v1/runs/{other}"))
+            if status != 200 or not json.loads(body).get("running_queries"):
+                break
+            time.sleep(0.5)
+    with _stored(lab, corpus, machine, run) as ask:
+        _exceed_queries(lab, run, ask, _noting(lab, machine))
+
+
+def _noting(lab, machine):
     process = machine.process
 
     def note(what, limit, taken, refusals, moved=0):
@@ -26,35 +54,35 @@ def exceed_limits(lab, corpus, machine, run):
         facts = dict(what=what, limit=limit, taken=taken, moved=moved, refused=len(refusals), odd=odd[:5], survived=process.poll() is None)
         lab.record.write(op="overload", end=now(), machine=machine.name, **facts)
 
+    return note
+
+
+@contextlib.contextmanager
+def _stored(lab, corpus, machine, run):
+    """Gives a function that asks the run an endless query."""
+
     def ask(number):
         body = json.dumps({"query": ENDLESS, "budget": 10**14 + number})
         return lab.transport.send(machine.url, "POST", f"/v1/runs/{run}/queries", body, timeout=60)
 
-    uploads = [(f"PUT /v1/runs/{run}-{n} HTTP/1.1\r\nContent-Length: 2000", "a" * 1000) for n in range(OPEN_UPLOADS + BEYOND)]
-    heard = _hold_open(lab, machine, uploads, rest=b"a" * 1000)
-    refusals = [answer or "no answer" for answer in heard if not (answer or "").startswith("HTTP/1.1 422")]
-    note("open uploads", OPEN_UPLOADS, len(heard) - len(refusals), refusals)
     tar = corpus.tar(next(name for name, sample in corpus.samples.items() if sample["kind"] == "large"), run)
     try:
         retry(lambda: lab.transport.send(machine.url, "PUT", f"/v1/runs/{run}", tar))
-        location = retry(lambda: ask(0))[1].get("Location")
-        waits = [(f"GET {location}?wait=300 HTTP/1.1", "")] * (WAITING_CALLS + BEYOND)
-        heard = _hold_open(lab, machine, waits)
-        note("waiting calls", WAITING_CALLS, heard.count(None), [answer for answer in heard if answer is not None])
-        with ThreadPoolExecutor(8) as pool:
-            answers = list(pool.map(ask, range(AD_HOC_QUERIES + BEYOND)))
-        # These take the places that other clients' queries give up. The count is exact once one is refused while none moves.
-        for tries in range(BEYOND):
-            moved = _moved(lab, run)
-            answers.append(ask(len(answers)))
-            if answers[-1][0] != 200 and _moved(lab, run) == moved:
-                if tries >= LAST_TRIES:
-                    break
-                time.sleep(0.5)
-        refusals = [f"HTTP/1.1 {status} {dict(headers)} {body}" for status, headers, body in answers if status != 200]
-        note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals, moved)
+        yield ask
     finally:
         retry(lambda: lab.transport.send(machine.url, "DELETE", f"/v1/runs/{run}"))
+
+
+def _exceed_queries(lab, run, ask, note):
+    with ThreadPoolExecutor(8) as pool:
+        answers = list(pool.map(ask, range(AD_HOC_QUERIES + BEYOND)))
+    for _ in range(BEYOND):  # The node is full once a query is refused while none moves.
+        moved = _moved(lab, run)
+        answers.append(ask(len(answers)))
+        if answers[-1][0] != 200 and _moved(lab, run) == moved:
+            break
+    refusals = [f"HTTP/1.1 {status} {dict(headers)} {body}" for status, headers, body in answers if status != 200]
+    note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals, moved)
 
 
 def _moved(lab, run):
