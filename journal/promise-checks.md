@@ -81,12 +81,23 @@ A finding across a lost catalog is counted against P84 alone by the judge. The R
 | --- | --- | --- |
 | `audit run`, but for `--short` | [excuses less](../audit/PROMISES.md#what-only-the-short-form-excuses), times every node after a loss, and keeps five pins through `--expiry`. It says when it leaves the recovery deck out, and counts a crash point that was not reached as a kill | stricter. `test_checker.py` shows that it catches all that the short form does |
 | the races' count of copies | leaves out those that are set aside | stricter |
-| `overload.py` | takes off the jobs that the logs show other nodes to have taken from the full one during the burst | the same if none moves, as in run 12. A moved job of another kind would allow one query too many |
+| `overload.py` | takes off those of its own queries that the logs name as taken by other nodes, each once, at a moment when none moves. Other clients' queries take places unseen, so it counts a second time while they ask none | exact. With a limit of 257 planted it counted 257 (seed 35303; a first form, without the second count, missed that on seed 35302), and with the real one 256 (seed 35304). Those three runs were stopped by hand or by a time limit, so they are no passes |
 | `SchedulerTest.everyClassGetsItsShare…` | starts its spare work 1 ms later, when the others have asked for the core, and plays 20 seeds for one | it still wants none of that work done. 100 seeds pass |
 | `RunClient.assertReadable` | reads the batch at the node that has just caught up, as the product's reads do | the same assertion |
 | `RepairShareTest.aBusyCluster…` | none: [the product was wrong](bugs/deleted-run-waits-for-repair.md) | seeds 1010 to 1049 pass, with the four that had failed |
 
-Their author wrote none of the product. Nobody else has checked these changes yet.
+Their author wrote none of the product. Of these changes, nobody else has checked any but the first and `overload.py`'s first form.
+
+Somebody else, who wrote the present `overload.py` and none of these, has read how they changed between `54240ace` and `2772ea2c`:
+
+| check | judgement |
+| --- | --- |
+| `IssuesTest`, `CutcheckExtensionTest`, `scripts/test-upgrade` | as strict: the same conditions with better messages, or moved into a method, and more of them |
+| `IssueTrackerTest` | **was weaker.** A first failure is now always new, so no case tried which known issue explains a rare variant: with that rule taken out, all passed. Two new cases fail without it, and if it asks for less likeness |
+| `scripts/test-drain-after-restore` | as strict, and [fails at `54240ace`](bugs/drain-releases-set-aside-runs.md) |
+| `SimulatedBucket`, `SimulatedWorker`, `SimulatedStores`, `Neighbour`, `LaggingSession` | as strict: new faults and hooks are off unless a test asks, and no old fault is gone or rarer |
+| `FreePorts` | it judges nothing, and now also keeps two processes apart |
+| `audit/machine.py`, `lab.py`, and the long forms' `checker.py`, `history.py`, `clients.py`, `expiry.py`, `figures.py` and `recovery_faults.py` | the short form excuses nothing new, and the long ones excuse less. The five pinned runs are still swept in the end |
 
 ## What the races still lack
 
