@@ -16,7 +16,7 @@ The nodes [refused only what concerned a run or a check that the catalog lacked]
 - Every other difference is noted as a `LostCall` in `MissingRuns`: the deletion of a run or of a batch, a pin, a tag, a batch that was joined or left, a query, a cancellation or resumption, a final verdict.
   What would deny it gets 503 with the cure: the run, that check, its batches, the lists, every issue, and the digests that compare with such a batch. A call counts only while the catalog lacks it.
   These are not put back at once, so that no start of a node deletes or unpins anything on one disk's word.
-- The same logs, uploaded anew, no longer pass for the run that was lost. An upload under a name whose deletion was lost makes that deletion first, and gets 201.
+- The same logs, uploaded anew, no longer pass for the run that was lost, also in a new batch. An upload under a name whose deletion was lost makes that deletion first, and gets 201.
 - Once one disk has shown a loss, all reads and uploads get 503 until so many disks have been compared that no other can know more (`CatalogComparison`).
 - The first node to be ready may be the one whose disk knows nothing, as after it was cut off. So in a new session a node also waits until enough others have compared, or one says that it has waited:
   up to 30 s for nodes that are at it, and 2 s for those that are absent.

@@ -457,7 +457,7 @@ public final class MissingRuns {
     for (var run : known.runs().entrySet()) {
       Entry entry = run.getValue();
       if (!entry.givenUp()
-          && entry.batches().stream().filter(batches).findFirst().orElse(null)
+          && batchesOf(nameIn(run.getKey()), entry).filter(batches).findFirst().orElse(null)
               instanceof String batch
           && lacks(nameIn(run.getKey()), entry, batches)) {
         throw new Unavailable(
@@ -468,6 +468,14 @@ public final class MissingRuns {
                 + CURE);
       }
     }
+  }
+
+  /** Its own, and those of another run that stands in its place. */
+  private Stream<String> batchesOf(String name, Entry entry) throws Unavailable {
+    RunEntry run = catalog.runs().read(name);
+    return run.exists() && !isOf(entry, run)
+        ? Stream.concat(entry.batches().stream(), run.record().batches().stream())
+        : entry.batches().stream();
   }
 
   /** Fails unless the entries name all that is known to be lost. */

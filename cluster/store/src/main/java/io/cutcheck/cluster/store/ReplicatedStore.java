@@ -130,9 +130,9 @@ public final class ReplicatedStore implements RunStore {
   /** Puts back what can only keep a batch from passing, and notes the rest for a rebuild. */
   private void findLosses() throws IOException {
     catalog.missing().note(collector.manifestsThatDiffer(), settings.retention());
-    folders.notes().noteLostCalls(catalog);
     recallSuites();
     folders.notes().restoreRejections(catalog, retention);
+    folders.notes().noteLostCalls(catalog); // Last, since one may have cleared those rejections.
   }
 
   /** Or a bare name would mean the text before an edit that a restore has lost. */

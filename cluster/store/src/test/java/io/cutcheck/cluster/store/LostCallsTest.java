@@ -124,6 +124,8 @@ class LostCallsTest {
           history.sleep(30);
           run.uploadAgain();
           assertRefused(() -> history.catalog().missing().requireCurrent(run.entry()));
+          run.uploadAgainTo("other");
+          assertRefused(() -> history.catalog().missing().requireAllRunsOf("other"));
           history.rebuild();
           run.assertAsAcknowledged();
           assertNothingRefused(history, List.of("run"));
@@ -141,6 +143,26 @@ class LostCallsTest {
           history.catalog().issues().change("suite", "issue.mute", TextNode.valueOf("muted"), 1);
           restore(history, before);
           assertThat(history.catalog().issues().of("suite")).containsKey("issue.mute");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRejectionThatIsPutBackDoesNotBringItsDeletedBatchBack(Medium medium) {
+    play(
+        medium,
+        history -> {
+          long before = history.backUp();
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), 0);
+          history.catalog().batches().rejectAndCopy("night", rejected);
+          history.catalog().deleteBatch("night");
+          history.sleep(5);
+          for (String node : List.of("n1", "n2")) {
+            history.cluster().node(node).kill();
+          }
+          restore(history, before);
+          history.sleep(30);
+          assertRefused(() -> history.catalog().missing().requireWholeBatch("night"));
         });
   }
 
