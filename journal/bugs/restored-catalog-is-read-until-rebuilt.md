@@ -28,6 +28,7 @@ What no node can know is [still open](loss-is-unknown-until-a-disk-shows-it.md).
 
 `LostCallsTest`, on disks and on a bucket, and `RecoveryTest.aRestoredCatalogDeniesNoCallThatItHasLost` for the routes.
 `RecoverySimulationTest.untilThenEachRunIsRefusedOrAsItWasAcknowledged` tries random calls, and that a sound cluster refuses nothing. Its seed 46 found that the entry of one lost run hid a later one of the same name: each has its own now.
+The two races broke nothing at `64bb35cc`, with the seed of run 18.
 
 ## Cost
 
