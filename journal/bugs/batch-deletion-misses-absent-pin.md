@@ -17,10 +17,13 @@ The tombstone and the note of a run that nobody has named keep the record by whi
 `TombstoneTable.contains` is the one place that says so. Such a copy is set aside, its batches get 503, and a rebuild brings it back under a new nonce, so that it stays when its pin is taken off.
 An expiry has no note, so the manifests of the next run of that name carry it. Refusing the deletion would not do: repair swaps replicas, and one that is gone for good would hold the batch up.
 
+A node of 54240ace obeys every tombstone, and tells nothing of its manifests. So such a replica is sent the catalog's manifest, which makes it set the run aside if it knows more,
+and it counts for the majority only if it has nothing set aside. Otherwise the batch's deletion gets 503 until the rebuild.
+
 ## Test
 
-`DeletionLimitsTest.aBatchsDeletionSparesARunThatOnlyAbsentReplicasKnowToBeKept`, `alsoIfNobodyWasAsked`, `anExpirySparesARunThatOnlyAbsentNodesKnowToBeKept` and `neitherSparesACopyThatIsOnlyStale`.
+`DeletionLimitsTest.aBatchsDeletionSparesARunThatOnlyAbsentReplicasKnowToBeKept`, `alsoIfNobodyWasAsked`, `anExpirySparesARunThatOnlyAbsentNodesKnowToBeKept`, `itWaitsForTheRebuildIfReplicasOfAnOlderVersionKnowMore` and `neitherSparesACopyThatIsOnlyStale`.
 
 ## Cost
 
-About 350 bytes more in such a tombstone or note (not measured), up to 32 KiB for a name. Earlier versions ignore the new fields.
+About 350 bytes more in such a tombstone or note (not measured), up to 32 KiB for a name. Earlier versions ignore the new fields. An older replica costs two more calls for each run.

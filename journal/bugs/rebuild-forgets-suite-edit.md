@@ -19,4 +19,9 @@ Storing a text, also one that is there already, and a batch's first binding of a
 ## Cost
 
 Those calls copy all shared records to two disks, or make three to six requests to the bucket, and get 503 if that fails; not measured. A node remembers which texts it has copied.
-Left: an upload that finds a binding whose own call failed does not copy it again.
+
+## Review
+
+Read, and attacked in simulation on disks and in a bucket. A binding could be in no copy although an upload that used it was acknowledged: its own call had failed, or in a bucket a slow writer
+had put the one object with all bindings back to an earlier state. With such copies put in place, the rebuilt batch had no binding, so its next upload would be checked against the newest version.
+Now a run's manifest has the `bindings` that have chosen its suites: `SharedRecordsAfterLossTest.aBindingThatNoCopyHasComesBackWithTheRunThatUsedIt`. That costs each manifest one more request to the catalog (not measured).

@@ -25,3 +25,7 @@ One more read of the catalog for each manifest (not measured), and one more fiel
 On three real nodes, a batch was deleted and begun again, and the catalog restored to before that. If one of its runs was in another batch too, the rebuild gave the later batch the deleted one's start,
 and so another place among the nights, and checked its next upload against the deleted one's version of the suite. A stale manifest did the same to the start.
 Now a deleted batch's start yields to any other, and its bindings to the versions that the later batch's runs were asked: `CallsAfterLossTest.norDoesADeletedBatchThatARestoreHasBroughtBack` and `norTheStaleManifestOfARunThatHasLeftIt`.
+
+A second review, in simulation: all runs of a batch were deleted one by one, the empty batch was swept away, another began under its name, and the catalog was restored to before that.
+The rebuild gave the later batch the earlier one's place. Now the sweep records that start as deleted, and stores a note if the batch is younger than `--retention`, as expiries have none:
+`SharedRecordsAfterLossTest.aBatchThatHasLostItsLastRunDoesNotDateTheNextOfItsName`.

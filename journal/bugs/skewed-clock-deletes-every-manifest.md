@@ -19,3 +19,8 @@ Pruning deletes only manifests that have strictly less than the one just stored.
 ## Cost
 
 An equal manifest stays for up to ten minutes longer.
+
+## Review
+
+By reading, no deletion of a manifest goes by a key's time any more, and pruning and the sweep can't each take the other's. [Holding up each request in turn](sweep-deletes-run-being-rebuilt.md#review),
+while three nodes pruned and swept, never left the run without a manifest. Those histories have equal clocks.

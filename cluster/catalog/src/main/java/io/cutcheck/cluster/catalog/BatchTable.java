@@ -426,7 +426,20 @@ public final class BatchTable {
         znodes.commit(znodes.delete(CatalogPaths.rejected(batch) + "/" + rejected.run(), -1));
       }
     }
-    removeIfEmpty(batch);
+    if (read(batch).orElse(null) instanceof Batch going && removeIfEmpty(batch)) {
+      // Or a rebuild would give a later batch of its name this one's place among the nights.
+      List<Long> start = List.of(SharedRecords.idOf(batch, going.created()));
+      tombstones.clearOf(batch, start);
+      if (isTooYoungToExpire(going, clock)) {
+        store(Note.of(Note.Kind.BATCH_CLEARED, batch, start)); // As its runs' deletions have.
+      }
+    }
+  }
+
+  private boolean isTooYoungToExpire(Batch batch, long cutoff) throws Unavailable {
+    Znode now = ClusterClock.read(znodes);
+    long age = now.modifiedMillis() - Instant.parse(batch.created()).toEpochMilli();
+    return now.as(Long.class) - age > cutoff;
   }
 
   /** Whether it was there, and has gone. */

@@ -61,7 +61,8 @@ public final class CatalogArchive {
                 entries.size(),
                 catalog.id(),
                 catalog.batches().starts(again.record().batches()),
-                deleted.indirect().stream().filter(IndirectDeletion::expired).toList()))
+                deleted.indirect().stream().filter(IndirectDeletion::expired).toList(),
+                catalog.bindings().to(suites.keySet(), again.record().batches())))
         : Optional.empty();
   }
 
@@ -127,7 +128,7 @@ public final class CatalogArchive {
   }
 
   /**
-   * Gives the run's batches the times at which they began. That comes before the run is added, so
+   * Gives the run's batches the times at which they began, and their bindings. That comes before the run is added, so
    * that no manifest is ever written with the time of the rebuild.
    */
   public void restoreStarts(RunManifest manifest) throws Unavailable {
@@ -140,9 +141,11 @@ public final class CatalogArchive {
       }
       catalog.batches().restoreStart(batch.getKey(), batch.getValue());
       Set<Long> cleared = catalog.tombstones().clearedOf(batch.getKey());
-      if (!cleared.isEmpty()
-          && !cleared.contains(SharedRecords.idOf(batch.getKey(), batch.getValue()))) {
-        catalog.bindings().replaceCleared(batch.getKey(), manifest.suites().keySet(), cleared);
+      if (!cleared.contains(SharedRecords.idOf(batch.getKey(), batch.getValue()))) {
+        if (!cleared.isEmpty()) {
+          catalog.bindings().replaceCleared(batch.getKey(), manifest.suites().keySet(), cleared);
+        }
+        catalog.bindings().restore(batch.getKey(), manifest.bindings());
       }
     }
   }

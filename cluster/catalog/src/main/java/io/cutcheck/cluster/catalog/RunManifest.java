@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param batchStarts when each of the run's batches began, which is the order of the nights; older
  *     manifests have none
  * @param expiredBefore those of the earlier runs that have expired, of which no note tells
+ * @param bindings those by which its batches have chosen its suites, as they are exported
  */
 public record RunManifest(
     String run,
@@ -33,9 +34,11 @@ public record RunManifest(
     int entries,
     String catalog,
     SortedMap<String, String> batchStarts,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<IndirectDeletion> expiredBefore) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<IndirectDeletion> expiredBefore,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, String> bindings) {
   public RunManifest {
     NameRule.require(run);
+    bindings = bindings == null ? new TreeMap<>() : bindings;
     batchStarts = batchStarts == null ? new TreeMap<>() : batchStarts;
     expiredBefore = expiredBefore == null ? List.of() : List.copyOf(expiredBefore);
   }
@@ -43,7 +46,7 @@ public record RunManifest(
   /** The manifest of a run that has no checks. */
   public static RunManifest of(String run, RunRecord record) {
     return new RunManifest(
-        run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null, null);
+        run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null, null, null);
   }
 
   public RunManifest withReplicas(List<String> nodes) {
@@ -56,7 +59,8 @@ public record RunManifest(
         entries,
         catalog,
         batchStarts,
-        expiredBefore);
+        expiredBefore,
+        bindings);
   }
 
   /**
@@ -70,7 +74,7 @@ public record RunManifest(
     open.keySet().retainAll(believedSuites);
     texts.keySet().retainAll(open.keySet());
     open.replaceAll((_, check) -> check.withoutVerdicts());
-    return new RunManifest(run, believed, open, texts, List.of(), entries, null, null, null);
+    return new RunManifest(run, believed, open, texts, List.of(), entries, null, null, null, null);
   }
 
   /** The trace, and then the reports. */

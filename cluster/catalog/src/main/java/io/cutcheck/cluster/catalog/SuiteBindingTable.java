@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * For each batch, the version that a suite's bare name had when it was first used there. So an edit
@@ -90,6 +91,40 @@ public final class SuiteBindingTable {
     return all;
   }
 
+  /** Those that bind a name to one of these versions in one of these batches, in the same form. */
+  SortedMap<String, String> to(Set<String> versions, List<String> batches) throws Unavailable {
+    var keys = new TreeSet<String>();
+    for (String batch : batches) {
+      for (String stored : versions) {
+        keys.add(batch + SEPARATOR + bare(stored));
+        keys.add(batch + SEPARATOR + (stored.contains("@") ? stored : stored + "@v1"));
+      }
+    }
+    var found = znodes.readAll(keys.stream().map(SuiteBindingTable::path).toList()).iterator();
+    var bound = new TreeMap<String, String>();
+    for (String key : keys) {
+      found
+          .next()
+          .map(znode -> znode.as(Binding.class).stored())
+          .filter(versions::contains)
+          .ifPresent(stored -> bound.put(key, stored));
+    }
+    return bound;
+  }
+
+  /** Adds those of a manifest's that are of this batch, and that it lacks. */
+  void restore(String batch, SortedMap<String, String> saved) throws Unavailable {
+    for (var binding : saved.entrySet()) {
+      if (batchOf(binding.getKey()).equals(batch) && find(binding.getKey()).isEmpty()) {
+        create(binding.getKey(), binding.getValue());
+      }
+    }
+  }
+
+  private static String bare(String stored) {
+    return stored.replaceFirst("@v[0-9]+$", "");
+  }
+
   /** Forgets the batch's bindings, so that a later batch of its name starts afresh. */
   public void remove(String batch) throws Unavailable {
     for (String key : keys()) {
@@ -150,7 +185,7 @@ public final class SuiteBindingTable {
             .map(Znode::changed)
             .orElse(0L);
     for (String stored : asked) {
-      String key = batch + SEPARATOR + stored.replaceFirst("@v[0-9]+$", "");
+      String key = batch + SEPARATOR + bare(stored);
       if (znodes.read(path(key)).orElse(null) instanceof Znode found
           && found.changed() < redated
           && !asked.contains(found.as(Binding.class).stored())

@@ -23,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
+import com.fasterxml.jackson.databind.JsonNode;
 
 /**
  * Puts a run's manifest on its replicas. One that misses it catches up in its anti-entropy scan.
@@ -188,7 +189,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
       }
     }
     if (silent.size() > spare) {
-      throw new Unavailable("too few replicas of " + run.name() + " say whether it is pinned");
+      throw new Unavailable("too few replicas of " + run.name() + " say whether it is pinned. If nodes of an older version have set runs aside, run \"cutcheck cluster rebuild\" or upgrade them");
     }
     return all;
   }
@@ -198,9 +199,25 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
       return Optional.of(
           peers.post(replica, KNOWLEDGE_PATH + run.name(), "", StoredKnowledge.class, patience));
     } catch (IOException e) {
-      return Transport.ErrorReply.isUnknownCall(e)
+      return Transport.ErrorReply.isUnknownCall(e) && knowsNoMore(replica, run, patience)
           ? Optional.of(StoredKnowledge.NONE)
           : Optional.empty();
+    }
+  }
+
+  /**
+   * An older version obeys every tombstone, and does not say what it knows. But if it is sent a
+   * manifest that has less than its own, it sets the run aside, and it tells how many are.
+   */
+  private boolean knowsNoMore(Member replica, RunEntry run, Duration patience) {
+    try {
+      if (catalog.archive().manifest(run.name()).orElse(null) instanceof RunManifest manifest) {
+        peers.post(replica, PATH, manifest, Boolean.class, patience);
+      }
+      JsonNode status = peers.get(replica, "/peer/status", JsonNode.class, patience);
+      return status.path("set_aside").asInt() == 0;
+    } catch (IOException e) {
+      return Transport.ErrorReply.isUnknownCall(e); // Version 1.0 keeps no manifests.
     }
   }
 

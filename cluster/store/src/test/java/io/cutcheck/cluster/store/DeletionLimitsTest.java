@@ -21,6 +21,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 
 /** What a deletion hits and what it spares, if nodes were away or are of an older version. */
 @Isolated
@@ -67,6 +70,39 @@ class DeletionLimitsTest {
               .containsExactly("pin".equals(keptBy) ? "night" : "other");
           run.pin(false);
           assertItStaysUntilItIsDeleted(history, run);
+        });
+  }
+
+  /** They would obey the tombstone. All that they tell is how many runs they have set aside. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itWaitsForTheRebuildIfReplicasOfAnOlderVersionKnowMore(boolean knowMore) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          history.sleep(1);
+          for (String node : List.of("n1", "n2")) {
+            var setAside = new AtomicInteger();
+            history
+                .cluster()
+                .start(node, "")
+                .serve(
+                    List.of(
+                        PeerEndpoint.post(
+                            ManifestReplicator.PATH,
+                            _ -> {
+                              setAside.set(knowMore ? 1 : 0);
+                              return true;
+                            }),
+                        PeerEndpoint.get(
+                            "/peer/status", _ -> Map.of("set_aside", setAside.get()))));
+          }
+          history.sleep(30);
+          tryToDeleteWithItsBatch(history, history.cluster().node("n0"));
+
+          assertThat(run.entry().exists()).isEqualTo(knowMore);
         });
   }
 

@@ -53,6 +53,56 @@ class SharedRecordsAfterLossTest {
     }
   }
 
+  /** Its own copy has failed, or in a bucket a slow writer of all the records has replaced it. */
+  @ParameterizedTest
+  @EnumSource
+  void aBindingThatNoCopyHasComesBackWithTheRunThatUsedIt(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.catalog().suites().put("suite", "text");
+          history.catalog().suites().put("suite@v2", "edited");
+          SharedRecords stale = history.catalog().archive().sharedRecords();
+          history.catalog().bindings().bind("night", "suite", "suite");
+          history.upload("run");
+          history.loseCatalog();
+          for (SimulatedNode node : history.cluster().nodes()) {
+            if (medium == Medium.DISKS) {
+              DurableFiles.write(history.stores().diskOf(node).sharedRecords(), stale);
+            } else {
+              history.bucket().seenBy(node).put("shared-records", RecordCodec.encode(stale));
+            }
+          }
+          history.rebuild();
+
+          assertThat(history.catalog().bindings().read("night", "suite")).contains("suite");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBatchThatHasLostItsLastRunDoesNotDateTheNextOfItsName(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient first = history.upload("first");
+          new RunClient(history.cluster(), history.stores(), "between").uploadInto("between");
+          long before = history.backUp();
+          first.delete();
+          while (history.catalog().batches().read("night").isPresent()) {
+            history.sleep(60);
+          }
+          history.upload("later");
+          List<BatchTable.Batch> acknowledged = history.catalog().batches().list();
+          history.restore(before);
+          history.rebuild();
+
+          assertThat(history.catalog().batches().list()).isEqualTo(acknowledged);
+        });
+  }
+
   @ParameterizedTest
   @EnumSource
   void soDoesABatchsRejection(Medium medium) {

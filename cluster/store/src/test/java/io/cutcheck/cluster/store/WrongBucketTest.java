@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import java.util.Map;
 
 /** Late, slow and wrong answers of the object store cost only time. */
 @Isolated
@@ -218,6 +219,44 @@ class WrongBucketTest {
           history.sleep(60);
           run.assertReadable();
         });
+  }
+
+  @Test
+  void whicheverRequestOfTheCleanUpIsHeldUpTheRunKeepsItsLogsAndAManifest() {
+    for (int number = 0; number < 40; number++) {
+      int held = number;
+      play(
+          history -> {
+            long before = history.backUp();
+            RunClient run = history.upload("run");
+            run.publish();
+            history.sleep(5);
+            var requests = new AtomicInteger();
+            var bare = new AtomicBoolean();
+            history
+                .bucket()
+                .setGateway(
+                    (_, key, _) -> {
+                      if (!history.bucket().contentsOf("run").contains("manifest")) {
+                        bare.set(true);
+                      }
+                      if (key.startsWith("runs/run/") && requests.getAndIncrement() == held) {
+                        history.sleep(40);
+                      }
+                    });
+            history.restore(before);
+            history.sleep(10);
+            history.rebuild();
+            run.pin(true);
+            run.tag(Map.of("key", "value"));
+            history.sleep(60);
+            history.loseCatalog();
+            history.rebuild();
+
+            run.assertAsAcknowledged();
+            assertThat(bare).isFalse();
+          });
+    }
   }
 
   @Test
