@@ -128,8 +128,8 @@ public final class CatalogArchive {
   }
 
   /**
-   * Gives the run's batches the times at which they began, and their bindings. That comes before the run is added, so
-   * that no manifest is ever written with the time of the rebuild.
+   * Gives the run's batches the times at which they began, and their bindings. That comes before
+   * the run is added, so that no manifest is ever written with the time of the rebuild.
    */
   public void restoreStarts(RunManifest manifest) throws Unavailable {
     RunEntry run = catalog.runs().read(manifest.run());

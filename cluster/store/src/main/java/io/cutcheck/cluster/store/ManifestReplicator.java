@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
@@ -23,7 +24,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
-import com.fasterxml.jackson.databind.JsonNode;
 
 /**
  * Puts a run's manifest on its replicas. One that misses it catches up in its anti-entropy scan.
@@ -189,7 +189,11 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
       }
     }
     if (silent.size() > spare) {
-      throw new Unavailable("too few replicas of " + run.name() + " say whether it is pinned. If nodes of an older version have set runs aside, run \"cutcheck cluster rebuild\" or upgrade them");
+      throw new Unavailable(
+          "too few replicas of "
+              + run.name()
+              + " say whether it is pinned. If nodes of an older version have set runs aside, run"
+              + " \"cutcheck cluster rebuild\" or upgrade them");
     }
     return all;
   }
