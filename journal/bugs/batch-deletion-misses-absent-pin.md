@@ -18,11 +18,12 @@ The tombstone and the note of a run that nobody has named keep the record by whi
 An expiry has no note, so the manifests of the next run of that name carry it. Refusing the deletion would not do: repair swaps replicas, and one that is gone for good would hold the batch up.
 
 A node of 54240ace obeys every tombstone, and tells nothing of its manifests. So such a replica is sent the catalog's manifest, which makes it set the run aside if it knows more,
-and it counts for the majority only if it has nothing set aside. Otherwise the batch's deletion gets 503 until the rebuild.
+and it counts for the majority only if it has nothing set aside. Otherwise the batch's deletion gets 503 until the rebuild. Once on three real nodes, two of 54240ace, that kept the pinned run.
+For `--retention` after an older version was last seen, it also gets 503 while nodes of two machines are down that may have the only copies of a run.
 
 ## Test
 
-`DeletionLimitsTest.aBatchsDeletionSparesARunThatOnlyAbsentReplicasKnowToBeKept`, `alsoIfNobodyWasAsked`, `anExpirySparesARunThatOnlyAbsentNodesKnowToBeKept`, `itWaitsForTheRebuildIfReplicasOfAnOlderVersionKnowMore` and `neitherSparesACopyThatIsOnlyStale`.
+`DeletionLimitsTest.aBatchsDeletionSparesARunThatOnlyAbsentReplicasKnowToBeKept`, `alsoIfNobodyWasAsked`, `anExpirySparesARunThatOnlyAbsentNodesKnowToBeKept`, `itWaitsForTheRebuildIfReplicasOfAnOlderVersionKnowMore`, `andForTheNodesThatAreDownIfThoseMayBeOfAnOlderVersion` and `neitherSparesACopyThatIsOnlyStale`.
 
 ## Cost
 

@@ -20,7 +20,8 @@ Otherwise the run stays, under a new nonce and token, as long as its logs are st
 ## Test
 
 `DeletionLimitsTest.aDeletionSparesARunThatAnOlderVersionHasAcknowledgedInTheSameTick` and `butNotIfItsLogsAreGoneOrNoOlderVersionHasBeenAboutSince`.
-They make the catalog calls of an older node, and of the node that sees it.
+They make the catalog calls of an older node, and of the node that sees it. Once on three real nodes, one of 54240ace, the repeated run stayed and another deleted one did not return.
+Nor did runs that 54240ace had stored, after a restore from before the upgrade. [One case is open](second-loss-hides-older-versions-repeat.md).
 
 ## Cost
 

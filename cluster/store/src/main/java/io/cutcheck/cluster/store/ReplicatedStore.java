@@ -30,6 +30,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.cutcheck.cluster.catalog.Roster;
 
 /**
  * The store on the nodes' own disks. All files of a run live on its replicas, three nodes by
@@ -304,6 +305,16 @@ public final class ReplicatedStore implements RunStore {
 
   @Override
   public StoredKnowledge prepareDeletion(RunEntry run) throws IOException {
+    // An older version that returns would obey the tombstone, whatever its manifests know.
+    if (!retention.isOver(catalog.missing().unmixedSince(), catalog.clock().now())) {
+      Roster all = catalog.roster().read();
+      List<String> absent = all.holders(node -> peers.find(node).isEmpty());
+      if (all.mayHaveOnlyCopies(absent, terms.copies())) {
+        throw new Unavailable(
+            "%s may be of an older version, and know of a pin of %s. Start them, or give them up with \"cutcheck cluster rebuild --force\""
+                .formatted(String.join(", ", absent), run.name()));
+      }
+    }
     return manifests.knowledgeOfMajority(run);
   }
 

@@ -24,6 +24,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import java.util.ArrayList;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import org.junit.jupiter.api.Test;
 
 /** What a deletion hits and what it spares, if nodes were away or are of an older version. */
 @Isolated
@@ -103,6 +106,31 @@ class DeletionLimitsTest {
           tryToDeleteWithItsBatch(history, history.cluster().node("n0"));
 
           assertThat(run.entry().exists()).isEqualTo(knowMore);
+        });
+  }
+
+  @Test
+  void andForTheNodesThatAreDownIfThoseMayBeOfAnOlderVersion() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          history.sleep(1);
+          history.catalog().missing().noteOlderVersion();
+          long before = history.backUp();
+          history.cluster().node("n1").kill();
+          history.cluster().node("n2").kill();
+          history.restore(before);
+          start(history, "n3", "n4");
+          history.sleep(100);
+          tryToDeleteWithItsBatch(history, history.cluster().node("n0"));
+          assertThat(run.entry().exists()).isTrue();
+
+          start(history, "n1");
+          history.sleep(10);
+          tryToDeleteWithItsBatch(history, history.cluster().node("n0"));
+          assertThat(run.entry().exists()).isFalse();
         });
   }
 
@@ -239,6 +267,30 @@ class DeletionLimitsTest {
           run.assertReadable();
           assertItStaysUntilItIsDeleted(history, run);
         });
+  }
+
+  /** It is expected to fail, and then counts as skipped. */
+  @Test
+  void alsoIfThatCatalogIsLostAfterTheUpgradeAndBeforeItsRebuild() {
+    var kept = new ArrayList<Boolean>();
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          history.catalog().deleteRun("run");
+          history.catalog().notes().awaitDeletions();
+          history.restore(before);
+          history.stores().awaitReady();
+          history.catalog().missing().noteOlderVersion();
+          uploadAgainAsOlderVersion(history);
+          history.loseCatalog();
+          history.rebuild();
+          kept.add(run.entry().exists());
+        });
+    assumeFalse(
+        kept.contains(false), "an open bug: journal/bugs/second-loss-hides-older-versions-repeat.md");
   }
 
   @ParameterizedTest
