@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Note;
+import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.RunTable;
@@ -30,7 +31,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.cutcheck.cluster.catalog.Roster;
 
 /**
  * The store on the nodes' own disks. All files of a run live on its replicas, three nodes by

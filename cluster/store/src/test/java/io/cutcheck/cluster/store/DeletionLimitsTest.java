@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
@@ -15,18 +16,17 @@ import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.ArrayList;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import org.junit.jupiter.api.Test;
 
 /** What a deletion hits and what it spares, if nodes were away or are of an older version. */
 @Isolated
@@ -290,7 +290,8 @@ class DeletionLimitsTest {
           kept.add(run.entry().exists());
         });
     assumeFalse(
-        kept.contains(false), "an open bug: journal/bugs/second-loss-hides-older-versions-repeat.md");
+        kept.contains(false),
+        "an open bug: journal/bugs/second-loss-hides-older-versions-repeat.md");
   }
 
   @ParameterizedTest
