@@ -15,7 +15,7 @@ Random calls on a real node, with restores and rebuilds between them, were compa
 
 ## Fix
 
-1. `ResourceLookup.likelySuite`, which every upload passes before it binds anything, refuses the bare name of an edited suite in a batch that lacks records. The 503 names the rebuild.
+1. `ResourceLookup.likelySuite`, which every upload passes before it binds anything, refuses the bare name of an edited suite in a batch that lacks records. The 503 names the rebuild. `suiteToCheck` asks for the lost runs again when it binds.
 2. Once all runs are back, `SuiteBindingTable.removeCleared` removes a binding that the deletion's note names, if none of the batch's runs was asked that version. That also takes out one that a stale copy of the shared records has brought back.
 
 ## Test

@@ -269,7 +269,14 @@ public final class MissingRuns {
 
   /** Fails if the batch lacks a run or a check. */
   public void requireAllRunsOf(String batch) throws Unavailable {
-    requireRuns(complete(), batch::equals);
+    Known known = complete();
+    requireRuns(known, batch::equals);
+    if (known.runs().values().stream().anyMatch(entry -> !entry.givenUp())) {
+      // A lost run's logs may have been uploaded anew, into a batch that it was never in.
+      for (String run : catalog.batches().runs(batch)) {
+        requireCurrent(known, catalog.runs().read(run));
+      }
+    }
   }
 
   /** Fails if it lacks anything else too: a deletion, a verdict, a cancellation. */

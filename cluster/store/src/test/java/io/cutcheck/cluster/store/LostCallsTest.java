@@ -16,6 +16,7 @@ import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.catalog.RunRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -324,6 +325,54 @@ class LostCallsTest {
     history.restore(before);
     history.stores().start("n0");
     return before;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRejectionThatIsPutBackIsNotShownIfItsBatchWasDeletedSince(Medium medium) {
+    play(
+        medium,
+        history -> {
+          history.upload("run");
+          history.sleep(5);
+          long before = history.backUp();
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), 0);
+          history.catalog().batches().rejectAndCopy("deleted", rejected);
+          history.catalog().deleteBatch("deleted");
+          history.sleep(5);
+          // Only one node compares its disk, as in a cluster of one.
+          history.cluster().node("n1").kill();
+          history.cluster().node("n2").kill();
+          restore(history, before);
+          history.sleep(1);
+
+          if (history.catalog().batches().read("deleted").isPresent()) {
+            assertRefused(() -> history.catalog().missing().requireWholeBatch("deleted"));
+          }
+        });
+  }
+
+  @Test
+  void aBatchIsNotDeletedWhileOneOfItsRunsStandsInForALostOne() {
+    play(
+        Medium.DISKS,
+        history -> {
+          history.upload("other");
+          history.sleep(5);
+          long before = history.backUp();
+          RunRecord lost = history.upload("run").entry().record();
+          history.sleep(5);
+          restore(history, before);
+          Catalog catalog = history.catalog();
+          RunRecord anew = new RunRecord(lost.trace(), lost.replicas(), List.of("again"), 1, 1, 1, true, lost.uploaded(), 0, 1);
+          while (!catalog.runs().read("run").exists()) {
+            catalog.change(catalog.runs().read("run")).put(anew).commit();
+            catalog.catchUp();
+          }
+
+          assertRefused(() -> catalog.missing().requireAllRunsOf("again"));
+          catalog.missing().requireAllRunsOf("another");
+        });
   }
 
   private static void cancel(Histories history, String run) throws IOException {
