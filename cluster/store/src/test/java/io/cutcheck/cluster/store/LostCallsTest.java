@@ -13,10 +13,10 @@ import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
-import io.cutcheck.cluster.catalog.RunRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -364,7 +364,18 @@ class LostCallsTest {
           history.sleep(5);
           restore(history, before);
           Catalog catalog = history.catalog();
-          RunRecord anew = new RunRecord(lost.trace(), lost.replicas(), List.of("again"), 1, 1, 1, true, lost.uploaded(), 0, 1);
+          RunRecord anew =
+              new RunRecord(
+                  lost.trace(),
+                  lost.replicas(),
+                  List.of("again"),
+                  1,
+                  1,
+                  1,
+                  true,
+                  lost.uploaded(),
+                  0,
+                  1);
           while (!catalog.runs().read("run").exists()) {
             catalog.change(catalog.runs().read("run")).put(anew).commit();
             catalog.catchUp();
