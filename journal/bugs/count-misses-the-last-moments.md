@@ -29,3 +29,12 @@ An acknowledgement waits for a number that was begun after its writes (`BucketCo
 
 Each round is a get, a put and a deletion, and two writes to the catalog. Verdicts do not wait for it. New: `interim-counts/` and the znode `/bucket-interim-count`, and two listings when a node binds.
 Every restore that has lost a call now takes the 5 s of watching. Nodes of 1.0 and 2.0 raise no count.
+
+Measured once each, with three real nodes on four cores of a machine that was overloaded, and a service in memory on loopback. A real service adds its time for a put.
+
+| | before | after |
+| --- | --- | --- |
+| an upload by one client, median of 30 | 100 ms | 134 ms |
+| 300 uploads by 60 clients | 5.0 s, none refused | 4.8 s, none refused |
+| numbers begun meanwhile, and left in the bucket | 2 and 10 | 49 and 50 |
+| deleting their batch | 4.2 s | 5.2 s |
