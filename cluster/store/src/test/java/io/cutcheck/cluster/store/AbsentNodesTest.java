@@ -83,6 +83,28 @@ class AbsentNodesTest {
   }
 
   @Test
+  void aNodeThatHearsOfTheLossWhileItWaitsForOthersIsNotReadyEvenForAMoment() {
+    play(
+        history -> {
+          history.upload("run");
+          kill(history, FIRST);
+          history.loseCatalog();
+          List<String> blank = List.of("n0", "n1", "n3");
+          blank.forEach(history.stores()::wipe);
+          start(history, blank);
+          history.stores().awaitReady();
+          history.upload("early");
+          history.sleep(5);
+          kill(history, blank);
+          history.stores().start("n0");
+          history.sleep(1);
+          start(history, List.of("n2"));
+          history.sleep(60);
+          assertThat(history.stores().isReady(history.cluster().node("n0"))).isFalse();
+        });
+  }
+
+  @Test
   void nodesThatAreGoneForGoodAreGivenUpOnceByForce() {
     play(
         history -> {
