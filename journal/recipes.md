@@ -33,5 +33,5 @@ Two rebuilds of seed 2 exited with 4, and succeeded when they were repeated, as 
 
 - **The recipe for a cluster of one among blank nodes did not work.** It said to move the folder away, but the server reads it only when it starts, so all three waited for good. The blank ones meanwhile say `not among`, which the table explained as a replacement.
   The table and the log now say to stop the node and start it again.
-- In that recipe, with seed 3, [a blank node said 404 for half a second](bugs/blank-node-is-ready-before-a-member-has-spoken.md). That is open, so the kind can fail.
+- In that recipe, with seed 3, [a blank node said 404 for half a second](bugs/blank-node-is-ready-before-a-member-has-spoken.md). That is mended only in part, so the kind can fail.
 - Seed 3 also reported a deleted run as back. The audit's operator had deleted a name that a client then uploaded to, so it no longer deletes here.

@@ -1,6 +1,6 @@
 # blank-node-is-ready-before-a-member-has-spoken
 
-Status: open
+Status: fixed in part, and open
 
 ## How it showed
 
@@ -9,16 +9,16 @@ A blank node became ready 0.8 s after that, and closed after another 0.5 s. Mean
 
 ## Cause
 
-A node reads the roster early in its binding, and hears of a loss later by a watch. Nor does it wait for members that have not yet compared their disks with the catalog.
+A node looked for a loss early in its binding, and then waited for other nodes, for up to seconds. Nor does it wait for members that have not yet compared their disks with the catalog.
 
 ## Fix
 
-Not tried yet. Unlike [blank-nodes-pass-for-a-new-cluster](blank-nodes-pass-for-a-new-cluster.md), it seems possible: while the catalog has never stored a run, a node could wait until each member has enrolled or recorded a loss,
-and read the roster once more before it is ready. Nodes of older versions do neither, so the wait needs a limit.
+It now looks again after that wait. The second cause is left, and no fix has been tried. Unlike [blank-nodes-pass-for-a-new-cluster](blank-nodes-pass-for-a-new-cluster.md), it seems possible: while the catalog has never stored a run, a node could wait until each member has enrolled or recorded a loss.
+Nodes of older versions do neither, so the wait needs a limit.
 
 ## Test
 
-`OpenBugsTest.blankNodesWaitForAMemberThatHasNotYetReadItsDisk`, expected to fail.
+`AbsentNodesTest.aNodeThatHearsOfTheLossWhileItWaitsForOthersIsNotReadyEvenForAMoment`. For what is left, `OpenBugsTest.blankNodesWaitForAMemberThatHasNotYetReadItsDisk`, expected to fail.
 
 ## Cost
 

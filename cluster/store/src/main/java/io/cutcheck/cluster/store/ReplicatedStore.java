@@ -126,6 +126,7 @@ public final class ReplicatedStore implements RunStore {
     roster.requireNoLoss();
     terms.promise();
     comparison.compareBeforeServing();
+    roster.requireNoLoss(); // That may have taken seconds.
   }
 
   /** Puts back what can only keep a batch from passing, and notes the rest for a rebuild. */
