@@ -98,7 +98,8 @@ class IssuesTest {
       Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
       node.start();
       cluster.awaitReady(0);
-      assertThat(api.get(issue).is(200).json().path("muted").asBoolean()).isFalse();
+      // The node puts it back before it serves.
+      assertThat(api.get(issue).is(200).json().path("muted").asBoolean()).isTrue();
       api.put("/v1/suites/later", "[q]\nquery = 'possibly true'\n").is(201);
       Path copy = node.data().resolve("store/shared-records");
       Eventually.holds(
