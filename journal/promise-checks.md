@@ -32,6 +32,23 @@ Every command also had `--dir`, and named the commit's launcher. Runs 11 to 13 h
 | 17 | `6611a470` | `race --seed 38109 --only long_check_in_little_memory catalog_lost_with_nodes_absent` | 37, 47 | 3,512, 2 | none broken |
 | 18 | `a4404767` | `race --seed 38110 --only most_keepers_lost catalog_restored` | 58, 70 | 2,926, 2 | **P84 broken** |
 | 19 | `1cde85eb` | `check --seed 38111` | 70, 74 | 13,075, 16 | none broken |
+| 20 | `2772ea2c` | `check --seed 38120` | not noted | not noted | none broken |
+| 21 | `5d77bf8e` | `midsize.py`, seed 560001, 200 runs | not noted | 56,300 comparisons | all passed |
+
+Runs 20 and 21 were started by one of the authors. The next had 7 cores, and the nodes that their commands give them. `large` and the new trials of `alone` were as in `275e739a`, but where the result says otherwise.
+
+| | commit | command | load | calls, faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 22 | `2772ea2c` | `run --seed 4101 --faults 24 --pace 1.5 --kinds hung_disk warm_rolling_restart failing_question kill kill_leader kill_all pause pause_leader partition partition_leader power_loss power_loss_of_all machine_gone old_disk empty_disk slow_disk flipped_bits clock_jump crash_point flood` | 8, 71 | 17,908, 24 | none broken, in 12 minutes. At `54240ace` it broke `no_job_is_lost`, at a mean load of 68 and on shared cores |
+| 23 | `2772ea2c` | `run --seed 7201 --deck all --recovery --nodes 9 --keepers 5 --zones 3 --expiry --faults 24 --pace 1.5` | 73, 77; at most 145 | 47,750, 25 in the first half | first half: none broken. Stopped by hand after 42 minutes, for lack of time, in the third of the six faults of recovery: **no pass** for recovery or expiry |
+| 24 | `2772ea2c` | `alone --seed 38201 --trials tipping_events up_and_down waiting takeovers` | 73, 72 | 2,192 cases | **P37**, by the trial's mistake |
+| 25 | `2772ea2c` | `alone --seed 38201 --trials tipping_events load_test_exits earlier_versions repair_of_busy_nodes --older` 1.0 and `54240ace` | 69, 82 | 2,217 cases | **P44 broken**. **P25**, by the trial's mistake |
+| 26 | `2772ea2c` | `alone --seed 38201 --trials building earlier_versions --older` 1.0 and `54240ace` | 73, 62 | 47 cases | none broken |
+| 27 | `2772ea2c` | `scripts/test-upgrade`, from 1.0 and from `54240ace` | 41, 125 | 230 and 168 runs | no fault. Each logged one error of ZooKeeper's `LearnerHandler`, in the last 5 s, about when its nodes were killed |
+| 28 | `2772ea2c` | `large --seed 38203 --also` a healthy payments run and one with every bug, both of seed 38202 | 77, 65 | 299 runs, 13 | none broken, in 11 minutes. From upload to last verdict: median 10 s, longest 63 s |
+| 29 | `cc56e903` | `alone --seed 38205 --trials load_test_exits` | 51, 54 | 9 cases | none broken |
+
+Runs 24 to 27 shared their cores with run 23.
 
 ## What they found
 
@@ -58,6 +75,11 @@ Every command also had `--dir`, and named the commit's launcher. Runs 11 to 13 h
   See [restored-catalog-passes-without-its-runs](bugs/restored-catalog-passes-without-its-runs.md), and for what is left, [restored-catalog-is-read-until-rebuilt](bugs/restored-catalog-is-read-until-rebuilt.md).
 - **Run 18, P84.** An ad-hoc query that had been answered was 404 until the rebuild, which is that open bug. By hand, the second false pass was gone, and there was a third: an issue that had been unmuted was muted again.
   At `f332ff57` that was gone too. That commit changed the store twice after run 19, and has had no run.
+- **Run 23.** The first half is the record up to the end of its reading back, judged by `audit check`; the nodes' protocol logs were not checked. The whole record breaks `no_trace_is_lost` and `no_job_is_lost`,
+  since what was uploaded after that was never read back, and no other rule. On these cores a drain of two nodes took 205 s, and a backup of 9,723 runs had returned only 198 s into its fault.
+- **Run 25, P44.** `load-test` exited with 3 for a question on which the tool had failed: [load-test-takes-failure-for-incomplete](bugs/load-test-takes-failure-for-incomplete.md). Run 29 is after the fix.
+- **Run 24, P37, and run 25, P25,** were no bugs. One trial compared a reason's values, which are text, with numbers, and wanted a line for the state before any event, which has line 0.
+  The other took 1.0's general help for that of `load-test`, which 1.0 lacks. Both were mended by their author, and nobody else has checked that.
 
 Run 6 was also slow in ways that break no rule, and whose cause was not looked for. A rebuild of the healthy cluster took 100 s, and a second had not ended after two minutes. The issues of a suite with one run took up to 7 s.
 
@@ -71,7 +93,18 @@ and for P89 only a replacement. `alone` has a few cases of each of its promises:
 | broken | P8, P52, P53, P56 and P84, between a restore and its rebuild; P54, by the README's known issue |
 | broken in run 10, and kept in run 17 | P6, P55, P72, P75 |
 | kept | P1 to P5, P7, P9, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P57 to P67, P69, P73, P74, P76, P78 to P83, P85 to P98 |
-| untried | P10, P25, P37, P39, P44, P47, P48, P68, P70, P71, P77 |
+| broken in run 25, and kept in run 29 | P44 |
+| kept in runs 24 to 26 | P25, P37, P39, P47, P68, P70, P71, P77 |
+| tried only in part | P10, P48 |
+
+Of P25 it was not tried that `engine` changes whenever results do, nor of P37 the diagnosis's 10 s. P71 was allowed 30 s for its 6. Of P10, run 28 tried the size of a run, but not 20,000 runs or 1,000 machines.
+For P48, run 28's two payments runs were checked once each on one core, at a load of 50. That is too noisy to confirm or refute 11 s:
+
+| commit | healthy, s | every bug, s | most memory, GiB |
+| --- | --- | --- | --- |
+| `54240ace` | 12.7 | 11.3 | 1.12 |
+| `2772ea2c` | 14.5 | 12.0 | 1.12 |
+| `cc56e903` | 14.3 | 12.7 | 1.12 |
 
 A finding across a lost catalog is counted against P84 alone by the judge. The README's other known issues break promises in ways that no run tried. [exceptions.md](exceptions.md) settles what the documents excused.
 
@@ -101,7 +134,7 @@ Somebody else, who wrote the present `overload.py` and none of these, has read h
 
 ## What the races still lack
 
-They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` has some of those, but keeps its clients from a lost catalog. No run has had all 31 faults.
+They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` and `audit large` have some of those, but keep their clients from a lost catalog. No run has had all 31 faults.
 Each loss of the catalog comes once, so a call that is acknowledged in the moment before it is tried only by chance.
 
 ## All the reproductions
