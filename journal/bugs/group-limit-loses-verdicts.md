@@ -20,3 +20,9 @@ What is made beyond the limit costs steps, so the budget bounds it. All of this 
 ## Cost
 
 Two steps for each 8 bytes of groups beyond 256 MiB. One aggregate whose inner ones need more than that, all different, makes them again for each of its members, and with many members ends as `incomplete`.
+
+## Review
+
+Groups are a function of their key alone, and each query has its own, so neither order nor threads can matter. 2,760 questions on 14 small runs added up nested aggregates that differ in one field, literal, stage or fold.
+All had the answers of a brute force, and the statuses and witnesses of 54240ace. A build that keeps one grouping, and [merges intervals](large-sum-fills-a-small-heap.md) after each one, gave the same verdicts on one thread as this one on three.
+Large runs and small heaps were not tried again.

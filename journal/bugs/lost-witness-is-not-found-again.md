@@ -25,3 +25,9 @@ On real nodes, a peak that 54240ace measured with a budget of 0, and that this e
 ## Cost
 
 A report whose witness can't be found stays 503 for as long as that budget lasts: minutes, at the default. Not timed.
+
+## Review
+
+By reading. Only a witness that this engine finds could close the gap, so what is left is a limit of the engine. The test that is expected to fail forges such an `incomplete`, and has no run behind it.
+Helpers and checkpoints of a search do not depend on the budget, and the record goes on saying that the verdicts are another engine's.
+The larger budget reserves no memory for a wide frontier, just as a suite's check does not. If the heap runs short, the question is stopped, and no verdict changes.

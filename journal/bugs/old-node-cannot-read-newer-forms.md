@@ -15,3 +15,7 @@ Upgraded nodes could refuse such logs and suites until the last node is upgraded
 ## Test
 
 `open-bugs/old-node-cannot-read-newer-forms/reproduce`, expected to fail.
+
+## Review
+
+By reading. The 422 and the 500 come from 1.0's own code, and can't be mended. A check that stays `running` could be kept from such a node, by placing jobs by version. That was not attempted: it only waits until the node is upgraded.

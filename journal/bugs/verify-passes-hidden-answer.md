@@ -25,3 +25,9 @@ It passes nothing. It is "not confirmed", `--strict` exits 3, and so do `check` 
 ## Cost
 
 Verifying an `incomplete` takes a check with that budget. A true report that is not final exits 3 where it exited 0, and so does an earlier engine's `incomplete` in which this one finds a violation.
+
+## Review
+
+True reports with `incomplete` verdicts passed: of this engine, with `--budget`, `--skew` and `--only`; of a node, with `--param`; and of 54240ace. Those of 1.0 exited 3 where this engine finds a violation with a budget of 0, as "Cost" says.
+On three runs, no question was decided with a budget of 0 and left open with a larger one. The work is bounded by the suite's budget, which `check` had too.
+With the older engine's name, `theBoundsOfAnIncompletePeakAreChecked` no longer showed that a false bound of this engine is refused, and is more than a missing answer. It now tries both names.

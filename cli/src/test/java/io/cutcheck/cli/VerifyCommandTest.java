@@ -268,6 +268,10 @@ class VerifyCommandTest {
     Ran verified = verify(run, ofAnOlderEngine(measured).replaceFirst("\"measured\"", incomplete));
     assertThat(verified.exit()).as(verified.out()).isEqualTo(exit);
     assertThat(verified.out()).contains(key);
+    // This engine would have measured it, which is no excuse for a false bound.
+    Ran ofThisEngine = verify(run, measured.replaceFirst("\"measured\"", incomplete));
+    assertThat(ofThisEngine.exit()).as(ofThisEngine.out()).isEqualTo(exit == 0 ? 3 : exit);
+    assertThat(ofThisEngine.out()).contains(exit == 0 ? "answer missing" : key);
   }
 
   @Test
@@ -319,6 +323,23 @@ class VerifyCommandTest {
       addEntry(out, "two\nlines/n1.jsonl", '1', "/old.jsonl.1", event);
       addEntry(out, "latest", '2', "two\nlines", "two\nlines");
       addEntry(out, "two\nlines/n2.jsonl/.", '0', "", event);
+      out.write(new byte[1024]);
+    }
+    String query = "possibly sum(p.x for p in procs) == 2";
+    String report = cutcheck("check", tar, "--query", query, "--json").out();
+    assertThat(verify(tar, report, "--strict").out()).contains("1 confirmed in full");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, 1", "x, 2", "g, 1"})
+  void soHasOneThatFollowsALinkWithASizeInAPaxHeader(char header, char link) throws IOException {
+    Path tar = scratch.resolve("pax.tar");
+    String event = "{\"set\":{\"x\":1}}\n{\"end\":1}\n";
+    try (OutputStream out = Files.newOutputStream(tar)) {
+      addEntry(out, "n1.jsonl", '0', "", event);
+      addEntry(out, "header", header, "", "11 size=" + event.length() + "\n");
+      addEntry(out, "latest", link, "n1.jsonl", "");
+      addEntry(out, "n2.jsonl", '0', "", event);
       out.write(new byte[1024]);
     }
     String query = "possibly sum(p.x for p in procs) == 2";

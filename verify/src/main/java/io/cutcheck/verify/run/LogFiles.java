@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
-import org.apache.commons.compress.archivers.tar.TarUtils;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 
@@ -71,23 +70,18 @@ final class LogFiles {
 
   /** A link or a device has no content, though some programs state a size for it. */
   private static final class SizelessLinks extends TarArchiveInputStream {
-    private static final int SIZE_AT = 124;
-    private static final int TYPE_AT = 156;
-
     SizelessLinks(InputStream tar) {
       super(tar, "UTF-8");
     }
 
     @Override
-    protected byte[] readRecord() throws IOException {
-      byte[] block = super.readRecord();
-      if (block != null
-          && block[TYPE_AT] >= TarConstants.LF_LINK
-          && block[TYPE_AT] <= TarConstants.LF_FIFO
-          && TarUtils.verifyCheckSum(block)) {
-        TarUtils.formatLongOctalBytes(0, block, SIZE_AT, TarConstants.SIZELEN);
+    public TarArchiveEntry getNextEntry() throws IOException {
+      if (getCurrentEntry() instanceof TarArchiveEntry last
+          && last.getLinkFlag() >= TarConstants.LF_LINK
+          && last.getLinkFlag() <= TarConstants.LF_FIFO) {
+        setCurrentEntry(null); // The library would skip that size first.
       }
-      return block;
+      return super.getNextEntry();
     }
   }
 
