@@ -48,6 +48,7 @@ Runs 20 and 21 were started by one of the authors. The next had 7 cores, and the
 | 28 | `2772ea2c` | `large --seed 38203 --also` a healthy payments run and one with every bug, both of seed 38202 | 77, 65 | 299 runs, 13 | none broken, in 11 minutes. From upload to last verdict: median 10 s, longest 63 s |
 | 29 | `cc56e903` | `alone --seed 38205 --trials load_test_exits` | 51, 54 | 9 cases | none broken |
 | 30 | `cc56e903` | `run --seed 38204 --ceph --short --kinds kill_gateway kill_ceph pause_osd power_loss_of_all` | 51, 33 | 3,367, 4 | none broken, in 4 minutes. It is the short form, which excuses more: there was no time for every deck on Ceph |
+| 31 | `cc56e903` | `run --seed 38206 --ceph --short --recovery` | 31 at its start | not noted | not ended when this was written: **no pass**. Its rebuild of 444 runs from the bucket had succeeded, in about a minute |
 
 Runs 24 to 27 shared their cores with run 23, and run 29 with run 30.
 
