@@ -110,7 +110,8 @@ final class NodeCommand implements Callable<Integer> {
       description =
           "Heap of each ZooKeeper server that the ad-hoc queries of all runs may take,"
               + " and disk that their checkpoints may, as may those of suites."
-              + " The suites' texts may take as much heap again, and at least 256 MiB"
+              + " The suites' texts may take as much heap again, and at least 256 MiB,"
+              + " if that is within a tenth of the catalog's share"
               + DEFAULT)
   private long querySpaceMib = 256;
 

@@ -25,15 +25,19 @@ class FullCatalogTest {
     var tar = new ByteArrayOutputStream();
     Traces.writeTar(RunSource.ofLogs("run", Map.of("a.jsonl", "{\"set\":{\"x\":1}}\n")), tar);
     try (var cluster = TestCluster.up(folder, 1)) {
+      Api api = cluster.api(0);
+      // Of the room of 24 MiB, these take most, since they count five times.
+      byte[] suite = (SUITE + "x".repeat(250_000)).getBytes();
+      for (int i = 0; i < 17; i++) {
+        assertThat(api.persist("PUT", "/v1/suites/s" + i, suite).status()).isLessThan(300);
+      }
       cluster.node(0).kill();
       cluster.node(0).start(Map.of("_JAVA_OPTIONS", "-Xms96m -Xmx96m"));
       cluster.awaitReady(0);
-      Api api = cluster.api(0);
-      // Of the room of 24 MiB, these take most, since they count five times.
-      for (int i = 0; i < 17; i++) {
-        byte[] suite = (SUITE + "x".repeat(250_000)).getBytes();
-        assertThat(api.persist("PUT", "/v1/suites/s" + i, suite).status()).isLessThan(300);
-      }
+      // Nothing would free their room, so this node stores no more of them.
+      Eventually.holds(
+          "the suites' own bound",
+          () -> api.put("/v1/suites/beyond", SUITE).text().contains("the suites' texts"));
       String kept = "/v1/runs/kept";
       assertThat(api.persist("PUT", kept + "?suite=s0", tar.toByteArray()).status())
           .isLessThan(300);

@@ -15,6 +15,11 @@ record HeapShares(long heap, long forChecks) {
     return Math.clamp(rest - forChecks, rest / 2, rest / 4 * 3);
   }
 
+  /** Suites count five times and stay for good, so they must leave half the room to runs. */
+  long roomForSuites() {
+    return roomForCatalog() / 10;
+  }
+
   /**
    * Checks make way for a catalog of more than an eighth of the heap, so that an eighth is free.
    */

@@ -150,11 +150,14 @@ public final class Node implements AutoCloseable {
 
   /** Has the checks make way for the catalog, and says how much room that has left. */
   private Fullness shareHeap(long bytes) {
-    long heap = Runtime.getRuntime().maxMemory();
-    var shares = new HeapShares(heap, settings.jobs().memoryBytes());
+    HeapShares shares = heapShares();
     jobs.scheduler().admitUpTo(shares.forChecksBeside(bytes));
     return Fullness.of(
-        bytes, (peers.isLarge() ? new HeapShares(heap, 0) : shares).roomForCatalog());
+        bytes, (peers.isLarge() ? new HeapShares(shares.heap(), 0) : shares).roomForCatalog());
+  }
+
+  private HeapShares heapShares() {
+    return new HeapShares(Runtime.getRuntime().maxMemory(), settings.jobs().memoryBytes());
   }
 
   private RunStore openStore() throws IOException {
@@ -178,7 +181,7 @@ public final class Node implements AutoCloseable {
         new ResourceLookup(
             catalog,
             jobs.suites(),
-            new SuiteVersionTable(catalog, suiteSpace),
+            new SuiteVersionTable(catalog, Math.min(suiteSpace, heapShares().roomForSuites())),
             settings.jobs().maxBudget());
     new SuiteRoutes(catalog, lookup).addTo(routes);
     new SourceRoutes(sources).addTo(routes);

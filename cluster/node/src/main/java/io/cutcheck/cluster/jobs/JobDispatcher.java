@@ -310,6 +310,10 @@ public final class JobDispatcher {
     boolean computed = false;
     try (permit) {
       attempt = executor.begin(job, suite, permit).orElse(null);
+      if (attempt != null && stopped) {
+        executor.withdraw(attempt); // Nothing is computed yet, so it moves with those that wait.
+        attempt = null;
+      }
       computed = attempt != null && compute(job, attempt);
     } finally {
       if (attempt == null) {

@@ -140,6 +140,11 @@ public final class JobExecutor {
         : Optional.empty();
   }
 
+  /** Takes back an attempt that has only been counted. */
+  void withdraw(JobAttempt attempt) {
+    amendClaim(attempt, STAYS, RetryPolicy::excused);
+  }
+
   /** Computes verdicts under the attempt's permit. False if this node can't read the run now. */
   boolean compute(JobAttempt attempt, Callable<Trace> load) throws InterruptedException {
     running.put(attempt.id(), attempt);

@@ -46,7 +46,7 @@ final class SuiteQuota {
     }
     if (bytes > mostBytes) {
       throw new Unavailable(
-          "with %s, the suites' texts would take more than %d bytes; use a stored suite, or raise the nodes' --query-space"
+          "with %s, the suites' texts would take more than %d bytes; use a stored suite, or raise the nodes' --query-space and their heaps, of which the texts get about a twentieth"
               .formatted(name, mostBytes));
     }
   }
