@@ -20,3 +20,7 @@ A worker that fills the reserve too between two safe points can still end the no
 ## Cost
 
 A 32nd of the heap, at most 16 MiB. A question that only just fitted may now be `failed`, which is not final. Not timed.
+
+## Review
+
+One node with four workers took six payments runs of 512 processes and 2 million events at once, with heaps of 2,457 and of 1,000 MB. All 32 questions of each were decided, and the brake never acted.

@@ -29,6 +29,12 @@ Older nodes neither say nor heed any of it. An external ensemble, and a server t
 
 ## Review
 
-Only by its author. Three real nodes had 300, 300 and 88 MB. Through the larger two, 24 clients sent rejected uploads, tagged runs and checks of 300 peaks, each in a new batch, and then deleted unknown runs and batches.
+First by its author. Three real nodes had 300, 300 and 88 MB. Through the larger two, 24 clients sent rejected uploads, tagged runs and checks of 300 peaks, each in a new batch, and then deleted unknown runs and batches.
 Each kind got 503 in its turn, and no heap ran out. Reads, a backup and a batch's deletion went on, and the small node restarted and refused again.
 By reading, a check lost its blanks when it was moved, or cancelled and asked again. That is mended. A catalog of the documented size was not built; `HeapSharesTest` only does the sum.
+
+A second review: a real node counted 3.0 KB for a run with a suite of 32 questions, a batch and two tags, and 1.8 KB after its batch's deletion. Less the marks, which go, that is about 2.5 and 0.8 KB.
+So 14 nights and their tombstones take about 900 of the 1,204 MiB at the documented heap. A third suite on every run would not fit.
+A node of 54240ace was filled, and upgraded with a heap for which that was overfull. It refused uploads and pins; reads, a backup, a call to rebuild and the deletion of a pinned run and of batches worked, and then uploads did.
+`FullnessTest` fails if a scan reads all at once. Broken: [suites-fill-the-catalog-for-good](suites-fill-the-catalog-for-good.md).
+The read token can still take all but the last eighth of a room that is smaller than `--query-space`.

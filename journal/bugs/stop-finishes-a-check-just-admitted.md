@@ -1,18 +1,17 @@
-# A stop finishes a check that was only just admitted
-
-Status: open. It costs only time. No fix has been tried.
+# A stop finished a check that was only just admitted
 
 ## How it showed
 `SchedulingRulesTest` allows a stopping node 14 s for each check that it has begun. Of seeds 0 to 290, the last took 16.6 s.
 
 ## Cause
-The node had no open upload. It had admitted two first checks, and finished both. The test counted one, since the other showed no progress yet.
+An admitted check first counts its attempt in the catalog. A stop that came meanwhile waited for all of it, though nothing was computed yet.
 
 ## Fix
-None yet. Left to try: give such a check away with those that wait.
+`JobDispatcher` looks again after that, takes the attempt back, and the check moves with those that wait.
 
 ## Test
-`SchedulingRulesTest.aCheckThatWasOnlyJustAdmittedKeepsNoStoppingNode`, expected to fail while that seed has this history.
+`SchedulingRulesTest.aCheckThatWasOnlyJustAdmittedKeepsNoStoppingNode` stops the node at that very moment. Without the fix the stop takes 8 to 12 s.
+No stop took too long on seeds 0 to 899 of the first history. One [failed otherwise](slowest-nodes-miss-a-stops-limit.md).
 
 ## Cost
-None.
+One more write to the catalog in that case.

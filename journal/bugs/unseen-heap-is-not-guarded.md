@@ -12,7 +12,8 @@ By reading. With `--zookeeper`, nothing ever refuses a run for the catalog's siz
 
 ## Fix
 
-None was tried. An external ensemble's room would have to be given by its operator, in a new option. Until then, [size and watch it](../../docs/operations.md#size), and give embedded servers equal heaps.
+None that holds without the operator. A ZooKeeper server with default settings was asked: `srvr` tells its count of znodes, but it refuses `mntr` and `envi`, which tell their bytes and its heap once they are whitelisted.
+An assumed heap would refuse a sound, larger ensemble. So it takes a new option, or that whitelist. And to heed a server that is down would stop uploads for the sake of a node that more heap cures. Until then, [size and watch it](../../docs/operations.md#size), and give embedded servers equal heaps.
 
 ## Test
 

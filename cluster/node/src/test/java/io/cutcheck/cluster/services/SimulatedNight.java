@@ -50,7 +50,7 @@ final class SimulatedNight implements AutoCloseable {
   private static final double REPAIR_RATE = 6 / 70.0;
 
   private static final double LEAST_SLOWNESS = 0.8;
-  private static final double MOST_SLOWNESS = 1.6;
+  static final double MOST_SLOWNESS = 1.6;
   private static final Duration CLIENT_LOOKS_EVERY = Duration.ofMillis(100);
   private static final Duration CLIENT_LEAVES_AFTER = Duration.ofSeconds(3);
   private static final Duration PROCESS_START = Duration.ofSeconds(6);
@@ -80,6 +80,13 @@ final class SimulatedNight implements AutoCloseable {
 
   SimulatedNight(SimulatedCluster cluster, int nodes, Machine machine, Times times, int questions)
       throws IOException, InterruptedException, RejectedRun {
+    this(cluster, nodes, machine, times, questions, Map.of());
+  }
+
+  /** The seed chooses how slow the other nodes are. */
+  SimulatedNight(SimulatedCluster cluster, int nodes, Machine machine, Times times, int questions, Map<String, Double> slowNodes)
+      throws IOException, InterruptedException, RejectedRun {
+    slowness.putAll(slowNodes);
     this.cluster = cluster;
     this.machine = machine;
     this.clock = cluster.clock();
