@@ -84,7 +84,13 @@ final class SimulatedNight implements AutoCloseable {
   }
 
   /** The seed chooses how slow the other nodes are. */
-  SimulatedNight(SimulatedCluster cluster, int nodes, Machine machine, Times times, int questions, Map<String, Double> slowNodes)
+  SimulatedNight(
+      SimulatedCluster cluster,
+      int nodes,
+      Machine machine,
+      Times times,
+      int questions,
+      Map<String, Double> slowNodes)
       throws IOException, InterruptedException, RejectedRun {
     slowness.putAll(slowNodes);
     this.cluster = cluster;
