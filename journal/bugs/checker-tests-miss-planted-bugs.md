@@ -27,3 +27,5 @@ None.
 
 28 of those places were reached by no claim. Eight serve only the reasons of a verdict. Fifteen read the hints, which no claim has, but `CutEvaluatorTest` gives wrong ones at random: it failed for both of two bugs that were planted by hand in
 `MemberSelector.selects`. One more, a key that is sought in a list of integers, could confirm a false `held`. `key-in-a-list.txt` now catches that, and was seen to. The last four change a constant, or an index, and were not tried.
+
+After the last change to `verify`, at `d0c66166`, the whole of `scripts/plant-checker-bugs 670001` ran. Of 4,772 planted bugs two escaped, in `join` and `sums`. Their claims are kept, and then none escaped on CI's rounds. No claim reaches 300.
