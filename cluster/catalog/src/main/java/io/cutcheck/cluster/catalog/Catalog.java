@@ -70,6 +70,7 @@ public final class Catalog {
     }
     if (znodes.read(CatalogPaths.DELETING).isEmpty() && runs.count() > 0) {
       new OlderVersions(znodes).see(random.nextLong());
+      olderHolders().listIfNobodyHas();
     }
     // These came later, so a catalog may have all the rest without them.
     layOut(CatalogPaths.FILED, CatalogPaths.filedShards());
@@ -296,6 +297,10 @@ public final class Catalog {
 
   public AbsenceTable absences() {
     return new AbsenceTable(this);
+  }
+
+  public OlderHolderTable olderHolders() {
+    return new OlderHolderTable(this);
   }
 
   public RosterTable roster() {

@@ -38,6 +38,9 @@ public interface CatalogListener {
    */
   void recallSuites() throws Unavailable;
 
+  /** A member of an older version was seen, and the catalog says so. */
+  void olderVersionSeen();
+
   /** A suite was added or a binding removed. It must not block. */
   void suitesChanged();
 }

@@ -29,6 +29,7 @@ final class CatalogPaths {
   static final String ROSTER = "/roster";
   static final String MISSING = "/missing";
   static final String OLDER_VERSIONS = "/older-versions";
+  static final String OLDER_HOLDERS = "/older-holders";
   static final String ABSENCES = "/absences";
   static final String STORE = "/store";
   static final String BUCKET_MARK = "/bucket-mark";

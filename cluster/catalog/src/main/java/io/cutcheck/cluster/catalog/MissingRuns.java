@@ -237,6 +237,7 @@ public final class MissingRuns {
     update(
         known ->
             known.mixedUntil() != null && known.mixedUntil() >= now ? known : known.withMixed(now));
+    catalog.listeners().forEach(CatalogListener::olderVersionSeen);
   }
 
   /** From this reading of the clock on, no older version has had a part in deletions. */

@@ -35,13 +35,23 @@ public record Note(
     /** Its id is the run's nonce. */
     QUERY,
     /** Its ids are the rejection's. */
-    REJECTION
+    REJECTION,
+    /**
+     * An {@linkplain OlderVersions older version} has had the run since a restore lost the deletion
+     * that its id stands for.
+     */
+    DELETION_DOUBTED
   }
 
   public Note {
     Objects.requireNonNull(kind);
     NameRule.require(name);
     ids = List.copyOf(ids);
+  }
+
+  /** Stands for the doubt about this deletion. */
+  long doubt() {
+    return SharedRecords.idOf("doubted deletion", ids + " " + olderVersions);
   }
 
   static Note of(Kind kind, String name, List<Long> ids) {

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -103,7 +104,21 @@ public final class NoteArchive {
         }
       }
       case REJECTION -> restoreRejections(name, notes);
+      case DELETION_DOUBTED -> catalog.tombstones().recallDoubts(name, ids);
     }
+  }
+
+  /**
+   * The note to store if the catalog has lost this deletion, and an older version may acknowledge
+   * the run again. Without it, that would be forgotten with this catalog.
+   */
+  public Optional<Note> doubtAbout(Note deletion) throws Unavailable {
+    RunEntry run = catalog.runs().read(deletion.name());
+    return run.exists()
+            && hits(List.of(deletion), run.record())
+            && new OlderVersions(znodes).mayFollow(deletion)
+        ? Optional.of(Note.of(Note.Kind.DELETION_DOUBTED, run.name(), List.of(deletion.doubt())))
+        : Optional.empty();
   }
 
   /** The ids of the rejections that the batch has, or has had. */
@@ -166,11 +181,15 @@ public final class NoteArchive {
    */
   public void deleteRun(String name, List<Note> notes, Logs logs) throws IOException {
     var sure = new ArrayList<Note>();
+    var doubted = new ArrayList<Long>();
     for (Note note : notes) {
-      if (!new OlderVersions(znodes).mayFollow(note)) {
+      if (catalog.tombstones().isDoubted(note)) {
+        doubted.addAll(note.ids());
+      } else if (!new OlderVersions(znodes).mayFollow(note)) {
         sure.add(note);
       }
     }
+    sure.forEach(note -> doubted.removeAll(note.ids()));
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
       boolean isHit = run.exists() && hits(notes, run.record());
@@ -180,9 +199,13 @@ public final class NoteArchive {
         catalog.change(run).put(kept).commit();
         continue;
       }
-      catalog
-          .tombstones()
-          .recall(name, notes, sure.size() < notes.size(), isInDoubt ? run.record() : null);
+      var spared = new ArrayList<Long>();
+      if (isInDoubt) {
+        spared.add(run.record().lastCall());
+      } else if (!run.exists() || Collections.disjoint(doubted, run.record().identities())) {
+        spared.addAll(doubted); // The record that the older version had was lost with its catalog.
+      }
+      catalog.tombstones().recall(name, notes, sure.size() < notes.size(), spared);
       if (!isHit || catalog.runs().deleteAgain(run)) {
         return;
       }

@@ -115,11 +115,11 @@ public final class TombstoneTable {
 
   /** Whether an {@linkplain OlderVersions older version} may have acknowledged it since. */
   private static boolean isInDoubt(List<Long> seen, RunRecord copy) {
-    return copy.acks() == null && seen.contains(DOUBTED) || seen.contains(doubted(copy));
+    return copy.acks() == null && seen.contains(DOUBTED) || seen.contains(doubted(copy.lastCall()));
   }
 
-  private static long doubted(RunRecord copy) {
-    return SharedRecords.idOf("doubted", Long.toString(copy.lastCall()));
+  private static long doubted(long call) {
+    return SharedRecords.idOf("doubted", Long.toString(call));
   }
 
   /** Stands for a call that the deletion of a batch had seen. */
@@ -164,9 +164,9 @@ public final class TombstoneTable {
    * Puts back the deletions of which these notes tell. What they spare comes first.
    *
    * @param inDoubt whether they are to spare the copies that an older version has written
-   * @param spared a record whose copies they are to spare besides, or null
+   * @param spared the last calls of the copies that they are to spare besides
    */
-  void recall(String run, List<Note> deletions, boolean inDoubt, RunRecord spared)
+  void recall(String run, List<Note> deletions, boolean inDoubt, List<Long> spared)
       throws Unavailable {
     addIndirect(
         run, deletions.reversed().stream().map(Note::withBatch).filter(Objects::nonNull).toList());
@@ -175,10 +175,16 @@ public final class TombstoneTable {
     if (inDoubt) {
       ids.add(DOUBTED);
     }
-    if (spared != null) {
-      ids.add(doubted(spared));
-    }
+    spared.forEach(call -> ids.add(doubted(call)));
     addAll(SEEN + run, ids, MOST_SEEN_OF_A_RUN);
+  }
+
+  void recallDoubts(String run, List<Long> doubts) throws Unavailable {
+    addAll(SEEN + run, doubts, MOST_SEEN_OF_A_RUN);
+  }
+
+  boolean isDoubted(Note deletion) throws Unavailable {
+    return nonces(SEEN + deletion.name()).contains(deletion.doubt());
   }
 
   private static List<Long> callsOf(Note deletion) {

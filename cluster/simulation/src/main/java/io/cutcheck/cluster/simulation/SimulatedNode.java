@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.simulation;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.ZnodeTree;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
@@ -71,6 +72,11 @@ public final class SimulatedNode {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** To make the catalog look like an older version's. */
+  public ZnodeTree tree() {
+    return session;
   }
 
   /** Answers these calls from now on. */

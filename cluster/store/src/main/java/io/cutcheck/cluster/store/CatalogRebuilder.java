@@ -80,7 +80,8 @@ public final class CatalogRebuilder {
     source.beginRebuild(force);
     List<Member> nodes = source.isShared() ? List.of(peers.self()) : peers.all();
     RebuildReport report =
-        notesOnEach(nodes, Note.Kind.RUN_DELETED)
+        notesOnEach(nodes, Note.Kind.DELETION_DOUBTED)
+            .plus(notesOnEach(nodes, Note.Kind.RUN_DELETED))
             .plus(notesOnEach(nodes, Note.Kind.BATCH_CLEARED))
             .plus(onEach(nodes, Step.MANIFESTS_IN_USE))
             .plus(onEach(nodes, Step.MANIFESTS_SET_ASIDE))

@@ -46,6 +46,10 @@ record DiskRebuildSource(
   @Override
   public List<String> missedNodes(List<String> asked, boolean force) throws IOException {
     catalog.catchUp();
+    if (force) {
+      List<String> older = catalog.olderHolders().read().nodes();
+      catalog.olderHolders().remove(older.stream().filter(node -> !asked.contains(node)).toList());
+    }
     Roster all = catalog.roster().read();
     List<String> absent = all.holders(node -> !asked.contains(node));
     if (!all.mayHaveOnlyCopies(absent, replicator.wanted())) {

@@ -198,7 +198,8 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     return all;
   }
 
-  private Optional<StoredKnowledge> ask(Member replica, RunEntry run, Duration patience) {
+  /** Empty if it is silent, or of an older version and may know more than the catalog. */
+  Optional<StoredKnowledge> ask(Member replica, RunEntry run, Duration patience) {
     try {
       return Optional.of(
           peers.post(replica, KNOWLEDGE_PATH + run.name(), "", StoredKnowledge.class, patience));
@@ -245,6 +246,11 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   public void write(StoredNotes.Dated note, List<String> near)
       throws IOException, InterruptedException {
     new NoteReplicator(peers, disk.notes(), tasks).write(note, near);
+  }
+
+  @Override
+  public StoredNotes notes() {
+    return disk.notes();
   }
 
   /** Replaces the copies of notes that have left with a node or a disk, if any may have. */

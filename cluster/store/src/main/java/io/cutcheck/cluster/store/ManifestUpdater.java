@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the stored copies of the catalog's records up with this node's own writes. */
 public final class ManifestUpdater implements CatalogListener {
@@ -41,6 +42,9 @@ public final class ManifestUpdater implements CatalogListener {
     /** Returns once it would survive the catalog and any one machine. */
     void write(StoredNotes.Dated note, List<String> near) throws IOException, InterruptedException;
 
+    /** Those that this node reaches without its peers. */
+    StoredNotes notes();
+
     /** Returns once this change would survive the catalog and any one machine. */
     void replicate(SharedRecords change) throws IOException;
 
@@ -54,6 +58,9 @@ public final class ManifestUpdater implements CatalogListener {
   /** A change that need not be copied again, though each night's clients store their suite anew. */
   private record Copied(long session, Blob change) {}
 
+  /** The catalog can't go back in time while both stay the same. */
+  private record Link(long session, long connection) {}
+
   private final Set<Copied> copied = ConcurrentHashMap.newKeySet();
   private final Catalog catalog;
   private final Destination destination;
@@ -62,6 +69,7 @@ public final class ManifestUpdater implements CatalogListener {
   private final Set<String> inDoubt = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<String> queue = new LinkedBlockingQueue<>();
   private final Semaphore sharedChanges = new Semaphore(0);
+  private volatile Link doubtedIn;
 
   private ManifestUpdater(Catalog catalog, Destination destination, BackgroundTasks tasks) {
     this.catalog = catalog;
@@ -153,6 +161,19 @@ public final class ManifestUpdater implements CatalogListener {
       destination.recallSuites();
     } catch (IOException e) {
       throw new Unavailable("can't read the copy of the suites: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void olderVersionSeen() {
+    var link = new Link(catalog.session(), catalog.connection());
+    try {
+      if (!link.equals(doubtedIn)) {
+        destination.notes().doubtLostDeletions(catalog);
+        doubtedIn = link;
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(ManifestUpdater.class).debug("the notes are read again soon", e);
     }
   }
 

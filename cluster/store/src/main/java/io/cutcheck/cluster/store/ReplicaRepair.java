@@ -100,6 +100,7 @@ final class ReplicaRepair {
           return farther.isEmpty() ? State.WHOLE : State.CROWDED;
         }
       }
+      catalog.olderHolders().listIfNobodyHas(); // Repair does not wait for a restored catalog to open.
       if (catalog.runs().move(run, repaired, Set.copyOf(files))) {
         LOG.info("{} is now held by {}, and was by {}", name, repaired, replicas);
       }

@@ -125,6 +125,7 @@ public final class ReplicatedStore implements RunStore {
     disk.bindTo(catalog);
     roster.requireNoLoss();
     terms.promise();
+    catalog.olderHolders().remove(List.of(peers.self().id()));
     comparison.compareBeforeServing();
     roster.requireNoLoss(); // That may have taken seconds.
   }
@@ -316,7 +317,8 @@ public final class ReplicatedStore implements RunStore {
                 .formatted(String.join(", ", absent), run.name()));
       }
     }
-    return manifests.knowledgeOfMajority(run);
+    var older = new OlderHolders(catalog, peers, terms, retention, manifests);
+    return manifests.knowledgeOfMajority(run).and(older.hear(run));
   }
 
   @Override

@@ -188,9 +188,10 @@ final class StoreMaintenance {
     String catalogId = catalog.id();
     long now = catalog.clock().now();
     var audit = new FileCountAudit(peers, repairs, tasks.clock());
+    var older = new OlderHolders(catalog, peers, terms, retention, manifests);
     var stale = new ArrayList<String>();
     for (var scan = catalog.runs().scan(names); scan.next() instanceof RunEntry run; ) {
-      if (!run.exists() || retention.expire(run, now, manifests::knowledgeOf)) {
+      if (!run.exists() || retention.expire(run, now, older::beforeExpiry)) {
         repairs.schedule(run.name(), Duration.ZERO);
         continue;
       }

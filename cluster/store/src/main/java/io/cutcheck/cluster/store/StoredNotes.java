@@ -139,6 +139,10 @@ public record StoredNotes(Shelf shelf) {
         List<Listed> owed = owedTo(absent, listed, kind, catalog, retention);
         var rest = new ArrayList<>(listed);
         rest.removeAll(new HashSet<>(owed));
+        if (kind == Note.Kind.DELETION_DOUBTED) {
+          var deleted = new HashSet<>(names(Note.Kind.RUN_DELETED));
+          rest.removeIf(doubt -> deleted.contains(doubt.name())); // It must outlast the deletion.
+        }
         sweep(rest, kind, catalog, retention);
         if (absent.anyIsBack() && kind == Note.Kind.RUN_DELETED) {
           renewTombstones(owed, catalog);
@@ -250,21 +254,62 @@ public record StoredNotes(Shelf shelf) {
 
   /** Notes the deletions and queries that the catalog lacks. */
   public void noteLostCalls(Catalog catalog) throws IOException {
+    for (Listed entry : list(prefix(Note.Kind.DELETION_DOUBTED))) {
+      if (catalog.runs().read(entry.name()).exists()) {
+        Note.Kind kind = Note.Kind.DELETION_DOUBTED;
+        catalog.notes().restore(kind, entry.name(), readOrRedated(kind, entry), null);
+      }
+    }
     for (Note.Kind kind :
         List.of(Note.Kind.RUN_DELETED, Note.Kind.BATCH_CLEARED, Note.Kind.QUERY)) {
       List<Listed> listed = list(prefix(kind));
       for (List<Listed> some : listed.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
-        catalog.catchUp();
-        List<RunEntry> runs = catalog.runs().readAll(some.stream().map(Listed::name).toList());
-        var notes = new ArrayList<Note>();
-        for (int i = 0; i < some.size(); i++) {
-          if (kind == Note.Kind.BATCH_CLEARED || runs.get(i).exists()) {
-            notes.addAll(readOrRedated(kind, some.get(i)));
-          }
-        }
+        List<Note> notes = ofExistingRuns(kind, some, catalog);
         catalog.missing().noteCalls(notes);
+        if (kind == Note.Kind.RUN_DELETED) {
+          doubt(notes, catalog);
+        }
       }
     }
+  }
+
+  /** A full disk must not keep its node from serving, and others have these deletions too. */
+  private void doubt(List<Note> deletions, Catalog catalog) throws Unavailable {
+    for (Note deletion : deletions) {
+      if (catalog.notes().doubtAbout(deletion).orElse(null) instanceof Note doubt) {
+        Dated dated = Dated.now(doubt, catalog);
+        try {
+          if (!lacking(List.of(dated.key())).isEmpty()) {
+            add(dated);
+          }
+        } catch (IOException e) {
+          LoggerFactory.getLogger(StoredNotes.class)
+              .warn("can't store the note {}: {}", dated.key(), e.getMessage());
+        }
+      }
+    }
+  }
+
+  /** Stores a doubt about each deletion that the catalog has lost, if an older version has that. */
+  void doubtLostDeletions(Catalog catalog) throws IOException {
+    List<Listed> listed = list(prefix(Note.Kind.RUN_DELETED));
+    for (List<Listed> some : listed.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
+      doubt(ofExistingRuns(Note.Kind.RUN_DELETED, some, catalog), catalog);
+    }
+  }
+
+  /** Those of batches, and of the runs that the catalog has. */
+  private List<Note> ofExistingRuns(Note.Kind kind, List<Listed> some, Catalog catalog)
+      throws IOException {
+    catalog.catchUp();
+    List<RunEntry> runs = catalog.runs().readAll(some.stream().map(Listed::name).toList());
+    var notes = new ArrayList<Note>();
+    for (int i = 0; i < some.size(); i++) {
+      if (kind == Note.Kind.BATCH_CLEARED || runs.get(i).exists()) {
+        notes.addAll(readOrRedated(kind, some.get(i)));
+      }
+    }
+    return notes;
   }
 
   /** After a restore, a sweep dates the very notes anew that the catalog lacks. */

@@ -435,7 +435,7 @@ class CallsAfterLossTest {
           history.loseCatalog();
           history.rebuild();
           history.sleep(150);
-          assertThat(kindsOfNotes(history)).containsOnly(Note.Kind.values());
+          assertThat(kindsOfNotes(history)).containsOnly(Note.Kind.RUN_DELETED, Note.Kind.BATCH_CLEARED, Note.Kind.QUERY, Note.Kind.REJECTION);
 
           for (int i = 0; i < 5; i++) {
             for (SimulatedNode node : history.cluster().nodes()) {

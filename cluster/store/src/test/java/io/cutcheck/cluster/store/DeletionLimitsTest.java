@@ -3,12 +3,14 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,78 @@ class DeletionLimitsTest {
           tryToDeleteWithItsBatch(history, history.cluster().node("n0"));
           assertThat(run.entry().exists()).isFalse();
         });
+  }
+
+  /** No upgraded node has met them, and repair takes them off the record. */
+  @ParameterizedTest
+  @ValueSource(strings = {"upgraded", "given up", "gone for good"})
+  void alsoIfTheCatalogIsFromBeforeTheUpgrade(String fate) {
+    Histories.play(
+        Medium.DISKS,
+        SHORT,
+        history -> {
+          RunClient run = history.upload("run");
+          run.publish();
+          history.sleep(150);
+          restoreToBeforeTheUpgrade(history, List.of("n0", "o1", "o2"));
+          history.sleep(150);
+          assertThat(run.entry().exists()).as("it has not expired").isTrue();
+          assertThat(run.entry().record().replicas()).doesNotContain("o1", "o2");
+          tryToDeleteWithItsBatch(history, history.cluster().node("n0"));
+          assertThat(run.entry().exists()).isTrue();
+
+          switch (fate) {
+            case "upgraded" -> start(history, "o1");
+            case "given up" ->
+                history.stores().rebuild(history.cluster().node("n0"), Optional.empty(), true);
+            default -> history.sleep(100);
+          }
+          history.sleep(25);
+          assertThat(run.entry().exists()).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void andWhenThoseReturnTheyAreAskedThoughTheyAreNoReplicas(int setAside) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          restoreToBeforeTheUpgrade(history, List.of("n0", "o1", "o2"));
+          history.sleep(150);
+          for (String node : List.of("o1", "o2")) {
+            history
+                .cluster()
+                .start(node, "")
+                .serve(
+                    List.of(
+                        PeerEndpoint.post(ManifestReplicator.PATH, _ -> true),
+                        PeerEndpoint.get("/peer/status", _ -> Map.of("set_aside", setAside))));
+          }
+          history.sleep(30);
+          assertThat(run.entry().record().replicas()).doesNotContain("o1", "o2");
+          tryToDeleteWithItsBatch(history, history.cluster().node("n0"));
+
+          assertThat(run.entry().exists()).isEqualTo(setAside > 0);
+        });
+  }
+
+  /** It is expected to fail. Two nodes that have joined after the backup have a pin of the run. */
+  @Test
+  void alsoIfNothingNamesThoseNodes() {
+    var obeyed = new ArrayList<Long>();
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          restoreToBeforeTheUpgrade(history, List.of("n0", "n1", "n2"));
+          tryToDeleteWithItsBatch(history, history.cluster().node("n0"));
+          obeyed.addAll(history.catalog().tombstones().nonces("run"));
+        });
+    assumeTrue(obeyed.isEmpty(), "an open bug: journal/bugs/unseen-older-versions-lose-a-run.md");
   }
 
   /** A node puts a lost token back by itself, so the deletion has seen that, and not the pin. */
@@ -269,29 +344,80 @@ class DeletionLimitsTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "DISKS,true,lost", "DISKS,false,lost", "BUCKET,true,lost", "BUCKET,false,lost",
+    "DISKS,false,restored", "BUCKET,false,restored"
+  })
+  void alsoIfThatCatalogIsLostAfterTheUpgradeAndBeforeItsRebuild(
+      Medium medium, boolean writes, String how) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.sleep(10);
+          RunClient run = history.upload("run");
+          long before = loseItsDeletion(history);
+          history.catalog().missing().noteOlderVersion();
+          if (writes) {
+            uploadAgainAsOlderVersion(history);
+          }
+          if ("lost".equals(how)) {
+            history.loseCatalog();
+          } else {
+            history.restore(before);
+            history.stores().awaitReady();
+          }
+          history.rebuild();
+
+          run.assertReadable();
+          assertItStaysUntilItIsDeleted(history, run);
+        });
+  }
+
+  /** The nodes see the older version by themselves, and forget their doubt in the end. */
+  @ParameterizedTest
+  @EnumSource
+  void alsoIfThatVersionHasOnlyBeenAMember(Medium medium) {
+    Histories.play(
+        medium,
+        SHORT,
+        history -> {
+          history.sleep(10);
+          RunClient run = history.upload("run");
+          run.pin(true);
+          loseItsDeletion(history);
+          history.cluster().start("old", "");
+          history.sleep(1);
+          history.cluster().node("old").kill();
+          history.loseCatalog();
+          history.stores().rebuild(history.cluster().node("n0"), Optional.empty(), true);
+          history.stores().awaitReady();
+          history.sleep(1000);
+
+          assertThat(run.entry().exists()).isTrue();
+          history.loseCatalog();
+          history.stores().rebuild(history.cluster().node("n0"), Optional.empty(), true);
+          assertThat(run.entry().exists()).isTrue();
+        });
+  }
+
   /** It is expected to fail, and then counts as skipped. */
   @Test
-  void alsoIfThatCatalogIsLostAfterTheUpgradeAndBeforeItsRebuild() {
+  void alsoIfNoNewerNodeHasSeenThat() {
     var kept = new ArrayList<Boolean>();
     Histories.play(
         Medium.DISKS,
         Histories.FORTNIGHT,
         history -> {
           RunClient run = history.upload("run");
-          long before = history.backUp();
-          history.catalog().deleteRun("run");
-          history.catalog().notes().awaitDeletions();
-          history.restore(before);
-          history.stores().awaitReady();
-          history.catalog().missing().noteOlderVersion();
-          uploadAgainAsOlderVersion(history);
+          loseItsDeletion(history); // A repeat on version 2.0 then writes nothing at all.
           history.loseCatalog();
           history.rebuild();
           kept.add(run.entry().exists());
         });
     assumeFalse(
-        kept.contains(false),
-        "an open bug: journal/bugs/second-loss-hides-older-versions-repeat.md");
+        kept.contains(false), "an open bug: journal/bugs/unseen-older-versions-lose-a-run.md");
   }
 
   @ParameterizedTest
@@ -340,7 +466,7 @@ class DeletionLimitsTest {
             assertThat(run.entry().record().replicas()).doesNotContain("n2");
           }
           run.delete();
-          history.sleep(700); // Until the sweeps have met its tombstone and its notes.
+          history.sleep(1500); // Until the sweeps have met its tombstone and its notes.
           assertThat(history.catalog().tombstones().containsName("run")).isFalse();
           start(history, "n2");
           if ("later".equals(how)) {
@@ -382,6 +508,30 @@ class DeletionLimitsTest {
           history.stores().awaitReady();
           assertThat(history.catalog().batches().rejected("night", List.of())).hasSize(1);
         });
+  }
+
+  /** Older versions lay out no znode for the deletions that await their notes. */
+  private static void restoreToBeforeTheUpgrade(Histories history, List<String> replicas)
+      throws Exception {
+    Catalog catalog = history.catalog();
+    RunEntry run;
+    do {
+      run = catalog.runs().read("run");
+    } while (!catalog.change(run).put(run.record().withReplicas(replicas)).commit());
+    var deletion = new ZnodeOp(ZnodeOp.Type.DELETE, "/deleting", null, -1);
+    assertThat(history.cluster().node("n0").tree().commit(List.of(deletion))).isTrue();
+    history.restore(history.backUp());
+    history.stores().awaitReady();
+  }
+
+  /** Deletes the run, but not its files, and restores the backup that it returns. */
+  private static long loseItsDeletion(Histories history) throws Exception {
+    long before = history.backUp();
+    history.catalog().deleteRun("run");
+    history.catalog().notes().awaitDeletions();
+    history.restore(before);
+    history.stores().awaitReady();
+    return before;
   }
 
   private static void assertItStaysUntilItIsDeleted(Histories history, RunClient run)

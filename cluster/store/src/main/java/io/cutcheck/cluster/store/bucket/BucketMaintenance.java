@@ -289,6 +289,11 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   }
 
   @Override
+  public StoredNotes notes() {
+    return notes;
+  }
+
+  @Override
   public boolean keepsSharedRecords() {
     return peers.isCoordinator();
   }
