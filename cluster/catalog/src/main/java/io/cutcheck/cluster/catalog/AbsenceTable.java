@@ -10,11 +10,12 @@ import java.util.function.LongPredicate;
 /** The nodes of the {@link Roster} that are away, released or not, or have only just returned. */
 public final class AbsenceTable {
   /**
-   * Both are readings of the {@link ClusterClock}.
+   * All are readings of the {@link ClusterClock}.
    *
+   * @param behindSince earlier than {@code since} if it left again before it had caught up
    * @param back null while it is away
    */
-  public record Absence(long since, Long back) {}
+  public record Absence(long behindSince, long since, Long back) {}
 
   record Absences(SortedMap<String, Absence> nodes) {}
 
@@ -44,9 +45,9 @@ public final class AbsenceTable {
                 Absence last = old.nodes().get(node);
                 boolean wasAway = last != null && last.back() == null;
                 if (!members.contains(node)) {
-                  all.put(node, wasAway ? last : new Absence(now, null));
+                  all.put(node, wasAway ? last : new Absence(last == null ? now : last.behindSince(), now, null));
                 } else if (wasAway) {
-                  all.put(node, new Absence(last.since(), now));
+                  all.put(node, new Absence(last.behindSince(), last.since(), now));
                 } else if (last != null && !isLongAgo.test(last.back())) {
                   all.put(node, last);
                 }

@@ -14,10 +14,11 @@ import java.util.List;
  * deletions stay beyond the retention time.
  *
  * @param allUntil all stay that were made until this reading of the cluster's clock
- * @param anyIsBack whether one has returned, and needs tombstones to drop its copies
+ * @param backSince since when those have been away that have returned, and need tombstones to drop
+ *     their copies; null if none has
  */
-record AbsentDisks(boolean any, long allUntil, boolean anyIsBack) {
-  static final AbsentDisks NONE = new AbsentDisks(false, Long.MIN_VALUE, false);
+record AbsentDisks(boolean any, long allUntil, Long backSince) {
+  static final AbsentDisks NONE = new AbsentDisks(false, Long.MIN_VALUE, null);
 
   /** Of the later ones so many stay. A disk has such a run only if that was pinned or renewed. */
   static final int MOST_LATER = 10_000;
@@ -41,6 +42,6 @@ record AbsentDisks(boolean any, long allUntil, boolean anyIsBack) {
         : new AbsentDisks(
             true,
             retention.allGoneBy(latest),
-            absences.stream().anyMatch(absence -> absence.back() != null));
+            absences.stream().filter(absence -> absence.back() != null).map(Absence::behindSince).min(Long::compare).orElse(null));
   }
 }

@@ -144,8 +144,10 @@ public record StoredNotes(Shelf shelf) {
           rest.removeIf(doubt -> deleted.contains(doubt.name())); // It must outlast the deletion.
         }
         sweep(rest, kind, catalog, retention);
-        if (absent.anyIsBack() && kind == Note.Kind.RUN_DELETED) {
-          renewTombstones(owed, catalog);
+        if (absent.backSince() instanceof Long since && kind == Note.Kind.RUN_DELETED) {
+          // Earlier ones stay for other disks, and there may be years of them.
+          renewTombstones(
+              owed.stream().filter(note -> !retention.isOver(note.clock(), since)).toList(), catalog);
         }
       }
     }

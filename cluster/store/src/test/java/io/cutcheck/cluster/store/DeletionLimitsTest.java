@@ -483,6 +483,30 @@ class DeletionLimitsTest {
         });
   }
 
+  @Test
+  void whatStaysForThatDiskDoesNotFillTheCatalogWhenAnotherNodeRestarts() {
+    Histories.play(
+        Medium.DISKS,
+        Duration.ofSeconds(20),
+        history -> {
+          start(history, "n3");
+          RunClient run = history.upload("run");
+          history.cluster().node("n3").kill();
+          run.delete();
+          history.sleep(700);
+          assertThat(history.catalog().tombstones().containsName("run")).isFalse();
+          history.cluster().node("n2").kill();
+          history.sleep(30);
+          start(history, "n2");
+          history.sleep(15);
+          assertThat(history.catalog().tombstones().containsName("run")).isFalse();
+
+          start(history, "n3");
+          history.sleep(15);
+          assertThat(history.catalog().tombstones().containsName("run")).isTrue();
+        });
+  }
+
   @ParameterizedTest
   @EnumSource
   void theRejectionsOfABatchThatAnOlderVersionHasDeletedStayOutOfTheNext(Medium medium) {
