@@ -28,3 +28,8 @@ For `--retention` after an older version was last seen, it also gets 503 while n
 ## Cost
 
 About 350 bytes more in such a tombstone or note (not measured), up to 32 KiB for a name. Earlier versions ignore the new fields. An older replica costs two more calls for each run.
+
+## Review
+
+It [did not hold](older-holders-obey-a-tombstone.md) after a restore to before the upgrade. In 75 random histories of a sound cluster, with pins, batches, deletions, expiry and a node down,
+no deleted or expired run came back or stayed in the store, and no rebuild listed one as `lost`. `scripts/test-upgrade` passed from 1.0 and from 54240ace.

@@ -23,3 +23,9 @@ and the latest 10,000 of the others. When it is back, they become tombstones aga
 
 For a node that never returns, those notes stay for good, at one small file each on three disks, and each rebuild reads them. A new znode, `/absences`. Not measured.
 An expiry has no note, so a rebuild gives a run that has expired meanwhile another retention time.
+
+## Review
+
+With one node gone for good, any other node's return made tombstones of all the notes that stay for it, which can be years of them. Now a node gets only those from `--retention` before it left onward
+(`DeletionLimitsTest.whatStaysForThatDiskDoesNotFillTheCatalogWhenAnotherNodeRestarts`). The first test waits 1,500 s again.
+By reading, the files stay as above, so a cluster that retires a node every month keeps all its notes of deletions.

@@ -21,9 +21,13 @@ Otherwise the run stays, under a new nonce and token, as long as its logs are st
 
 `DeletionLimitsTest.aDeletionSparesARunThatAnOlderVersionHasAcknowledgedInTheSameTick` and `butNotIfItsLogsAreGoneOrNoOlderVersionHasBeenAboutSince`.
 They make the catalog calls of an older node, and of the node that sees it. Once on three real nodes, one of 54240ace, the repeated run stayed and another deleted one did not return.
-Nor did runs that 54240ace had stored, after a restore from before the upgrade. [One case is open](second-loss-hides-older-versions-repeat.md).
+Nor did runs that 54240ace had stored, after a restore from before the upgrade. [A second loss](second-loss-hides-older-versions-repeat.md) takes the mark away, and has a fix of its own.
 
 ## Cost
 
 After a restore or a loss in a cluster of mixed versions, or a restore from before the upgrade, a deleted run returns if its logs were not cleaned up yet. A new znode, `/older-versions`,
 which each node writes every 15 s during an upgrade, and one more read for each deletion (not measured).
+
+## Review
+
+The tests call `noteOlderVersion` by hand. A real member of 54240ace does lead to that call: both upgraded nodes of three then stored their doubt. One test now leaves it to the simulated nodes.

@@ -1,25 +1,27 @@
-# A deletion's note destroys an older version's repeat if the catalog is then lost too
+# A deletion's note destroyed an older version's repeat if the catalog was then lost too
 
-Status: open. LOST DATA.
+LOST DATA.
 
 ## How it showed
 
-In simulation, on disks. A run is deleted, a restore brings its record back, and an older version acknowledges it again within the tick of its last upload.
-Nobody rebuilds. The last older node is upgraded or stopped, and then the catalog is lost. The rebuild deletes the run.
+In simulation, and on three real nodes, one of 54240ace. A run is deleted, a restore brings its record back, and the older version acknowledges it again within the tick of its last upload.
+Nobody rebuilds. The last older node is upgraded or stopped, and then the catalog is lost. The rebuild deleted the run.
 
 ## Cause
 
-The mark by which [such a repeat is spared](note-takes-older-versions-repeat.md) goes with the catalog, and the new one sees no older version.
+The mark by which [such a repeat is spared](note-takes-older-versions-repeat.md) went with the catalog, and the new one sees no older version.
 
 ## Fix
 
-The repeat's manifest is byte for byte one that the older version may have written before the deletion. So no rule that reads only the disks can spare it and still keep a deleted run from returning with a stale disk.
-Not tried: to keep the mark on the disks too.
+A node that has the note of a lost deletion, and sees an older version or a changed mark, stores a doubt beside it (`Note.Kind.DELETION_DOUBTED`). A rebuild reads the doubts first.
+A doubted deletion spares the run if its logs are stored, and the run is born anew. A later deletion is not doubted. The doubt stays as long as the deletion's note.
+[If no such node runs in that time](unseen-older-versions-lose-a-run.md), nothing is left to go by.
 
 ## Test
 
-`DeletionLimitsTest.alsoIfThatCatalogIsLostAfterTheUpgradeAndBeforeItsRebuild` is expected to fail.
+`DeletionLimitsTest.alsoIfThatCatalogIsLostAfterTheUpgradeAndBeforeItsRebuild`, also in a bucket and with a second restore, and `alsoIfThatVersionHasOnlyBeenAMember`.
+Once on the real nodes, the run was gone without the fix and stayed with it.
 
 ## Cost
 
-None yet.
+A new kind of note. A deleted run whose logs were not cleaned up yet returns after such a history. A node that sees an older version reads its notes of deletions once for each connection to the catalog (not measured).
