@@ -45,7 +45,11 @@ public final class AbsenceTable {
                 Absence last = old.nodes().get(node);
                 boolean wasAway = last != null && last.back() == null;
                 if (!members.contains(node)) {
-                  all.put(node, wasAway ? last : new Absence(last == null ? now : last.behindSince(), now, null));
+                  all.put(
+                      node,
+                      wasAway
+                          ? last
+                          : new Absence(last == null ? now : last.behindSince(), now, null));
                 } else if (wasAway) {
                   all.put(node, new Absence(last.behindSince(), last.since(), now));
                 } else if (last != null && !isLongAgo.test(last.back())) {

@@ -42,6 +42,10 @@ record AbsentDisks(boolean any, long allUntil, Long backSince) {
         : new AbsentDisks(
             true,
             retention.allGoneBy(latest),
-            absences.stream().filter(absence -> absence.back() != null).map(Absence::behindSince).min(Long::compare).orElse(null));
+            absences.stream()
+                .filter(absence -> absence.back() != null)
+                .map(Absence::behindSince)
+                .min(Long::compare)
+                .orElse(null));
   }
 }

@@ -100,7 +100,9 @@ final class ReplicaRepair {
           return farther.isEmpty() ? State.WHOLE : State.CROWDED;
         }
       }
-      catalog.olderHolders().listIfNobodyHas(); // Repair does not wait for a restored catalog to open.
+      catalog
+          .olderHolders()
+          .listIfNobodyHas(); // Repair does not wait for a restored catalog to open.
       if (catalog.runs().move(run, repaired, Set.copyOf(files))) {
         LOG.info("{} is now held by {}, and was by {}", name, repaired, replicas);
       }

@@ -147,7 +147,8 @@ public record StoredNotes(Shelf shelf) {
         if (absent.backSince() instanceof Long since && kind == Note.Kind.RUN_DELETED) {
           // Earlier ones stay for other disks, and there may be years of them.
           renewTombstones(
-              owed.stream().filter(note -> !retention.isOver(note.clock(), since)).toList(), catalog);
+              owed.stream().filter(note -> !retention.isOver(note.clock(), since)).toList(),
+              catalog);
         }
       }
     }

@@ -435,7 +435,12 @@ class CallsAfterLossTest {
           history.loseCatalog();
           history.rebuild();
           history.sleep(150);
-          assertThat(kindsOfNotes(history)).containsOnly(Note.Kind.RUN_DELETED, Note.Kind.BATCH_CLEARED, Note.Kind.QUERY, Note.Kind.REJECTION);
+          assertThat(kindsOfNotes(history))
+              .containsOnly(
+                  Note.Kind.RUN_DELETED,
+                  Note.Kind.BATCH_CLEARED,
+                  Note.Kind.QUERY,
+                  Note.Kind.REJECTION);
 
           for (int i = 0; i < 5; i++) {
             for (SimulatedNode node : history.cluster().nodes()) {

@@ -346,8 +346,12 @@ class DeletionLimitsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "DISKS,true,lost", "DISKS,false,lost", "BUCKET,true,lost", "BUCKET,false,lost",
-    "DISKS,false,restored", "BUCKET,false,restored"
+    "DISKS,true,lost",
+    "DISKS,false,lost",
+    "BUCKET,true,lost",
+    "BUCKET,false,lost",
+    "DISKS,false,restored",
+    "BUCKET,false,restored"
   })
   void alsoIfThatCatalogIsLostAfterTheUpgradeAndBeforeItsRebuild(
       Medium medium, boolean writes, String how) {
