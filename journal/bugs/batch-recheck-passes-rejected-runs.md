@@ -64,3 +64,10 @@ A fourth mended what those had left, and its tests failed first:
 
 A call without the right to write must leave nothing in a batch, or any stranger could fail a night. So no fix is possible there, nor for a call that names no legal batch or is no well-formed HTTP.
 Its sender fails, as does one that stops before it sends. A gate says what became of the runs that the batch was sent. No node can know how many it should have been sent.
+
+A fifth attacked the router, on a node with tokens. Every route of `openapi.json`, and some of peers, operators and the page, was called in up to 22 odd spellings (`//`, `..`, `;`, `%2F`, `%2e%2e`, `%252F`, `%00`, a backslash),
+with no token, a reader's and a peer's. All 3,147 calls got 400, 401, 403, 404 or 405. The rights go with the route that is found, and never with the path.
+
+Of 28 odd uploads, three kinds left their batch untold, so a later gate passed: one with another parameter that is badly encoded, as in `tag=load=100%`; one whose name is encoded but is no UTF-8;
+and one whose name makes the path of a call that takes no PUT, such as `a/logs`. The batch now hears of them (`BatchGateTest.andOfOneWhoseUrlIsBadlyEncodedOrLooksLikeAnotherCall`, which failed first).
+A request line that Jetty can't or won't parse (a bare `%` or `%00` in the path, `%u`, a fragment, `..` above the root, over 8 KiB) reaches no route and shows no token, and `a/pin` and `a/checks/b` are other calls. No node can take those for uploads.

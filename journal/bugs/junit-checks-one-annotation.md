@@ -25,3 +25,6 @@ None, but for the checks that were asked for.
 
 An annotation on a `@BeforeEach` method, or on the interface's method that a test implements, was passed over in silence if the class had another. The first now applies to each test, and the second unless
 the test has its own (`CutcheckExtensionTest.soIsThatOfASetUpMethodAndOfAMethodThatATestImplements`, which failed first).
+
+If a `@MethodSource` method took the `RunLog`, all invocations shared that run, and under an annotation on the class none was checked. They now fail
+(`CutcheckExtensionTest.aRunThatASourceOfArgumentsHasAskedForDoesNotGoUnchecked`, which failed first).

@@ -23,3 +23,14 @@ A refusal yields to later uploads of its name (`CallIntent.refusal`), if the cal
 ## Cost
 
 One more read for each rejection that an upload mends, and one more condition in a refusal's transactions; not measured. A client that sends the header and loses a race for a name in a batch gets one 503 before its 409.
+
+## Review
+
+Two more orders were tried, and both tests failed first:
+
+- A late sound upload still mended a later rejection that went by the run's own name, since that counts as mended once the batch has the run. So the batch passed.
+  A rejection now leaves the mark `rejected,batch,BATCH,RUN`, and an upload to that batch yields to it (`LateCallsTest.norOneThatGoesByItsOwnName`).
+- Late logs under a taken or an illegal name were listed again, though they had been stored under another name since. An upload that mends `logs+HASH` now leaves a mark
+  to which such a refusal yields (`logsThatWereStoredUnderAnotherNameSinceAreNotListedAgain`).
+
+Each upload to a batch reads one more mark, and has one more condition in its transaction; not measured. A sound upload that races a rejected one of its name may get one 503. Older nodes neither leave nor heed these marks.

@@ -33,3 +33,10 @@ These still gave a sealed run, and are mended, each with a test in `OtlpImporter
 - JSON with one key twice, and a span with no times, which are now refused.
 
 A parent that is not in the input is still only a note, since an untraced caller looks the same.
+
+Three more silent losses were found, and their tests failed first:
+
+- Whatever followed the first gzip member was dropped unless it began as a whole member, and so was a later zstd frame that was cut off, as a killed writer leaves it. The run was sealed.
+  Both are refused now (`OtlpDecoderTest.soIsDamageAfterTheFirstCompressedPart`).
+- An `intValue` that was no integer of 64 bits became 0. It is refused (`OtlpImporterTest.anIntegerThatCannotBeReadIsNotTakenForZero`).
+- A span event outside its span was moved into it. Over 5 ms, that earns a warning (`aSpanEventIsNotMovedIntoItsSpanInSilence`).

@@ -43,3 +43,7 @@ A log that could not be started left no trace, in either language: for an illega
 and the run was sealed without the process. Now it leaves a file that no process can be named after, so every version rejects the run. A program that tries `open` and then `resume` takes it back.
 The tests failed first (`ProcessLogTest.aLogThatCouldNotBeStartedHasItsRunRejected`, and its like in `test_logging.py`); the lack of descriptors was tried only in Python.
 A Python `Flag` without a name, such as the empty one, removed its key from a map (`test_a_flag_without_a_name_does_not_remove_its_key`, which failed first).
+
+By reading, that file rejects no sound run: a first `resume`, a later one and Python's repeated `process(name)` leave none. Two other ways past it were mended, and their tests failed first.
+The example in Go erased a log that was there, so a process that restarted lost its earlier events, and the run was sealed (`DocumentsTest.theExampleInGoDoesNotEraseALogThatIsThere`).
+Java's `resume` failed before it could leave a trace if a durable variable was named twice, which it now allows (`ProcessLogTest.aDurableVariableThatIsNamedTwiceDoesNotKeepALogFromGoingOn`).

@@ -37,3 +37,7 @@ suite, with initial states and forgetting. No bug was missed. The cookbook was n
 
 All eight of the cookbook's cases under "Test" were seen to fail with its old text. Its fast recipes had never met their bugs, and all do in `CookbookTest.eachFastRecipeFailsOnARunWithItsBug`.
 In `examples/ratis`, `log_matching` and `acknowledged_write_is_kept` looked at one cut, and missed a bug across a crash. Both now range over `history` (`SharedSuitesTest.theSuiteForRatisSeesABugAcrossACrash`).
+
+Later, all questions of the three suites but the peak, and the cookbook's second group but `duplicates_were_tried`, were held against their descriptions written out in Python, on 400 random runs each, with messages, clocks, forgetting and initial states.
+One missed its bug: `bank_total` excused for ever the money of a transfer that one side had committed and the other aborted. It no longer does (`CookbookTest.aDisguisedBugIsFound`, which failed first),
+and a healthy run of 30,000 events is still decided by induction. The first group was only read again.

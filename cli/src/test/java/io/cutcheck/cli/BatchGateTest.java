@@ -383,6 +383,19 @@ class BatchGateTest {
   }
 
   @Test
+  void andOfOneWhoseUrlIsBadlyEncodedOrLooksLikeAnotherCall() throws Exception {
+    List<String> targets =
+        List.of("a?tag=city=K%F6ln&", "a?tag=cut=%C3&", "K%F6ln?", "cut%C3?", "a/logs?");
+    for (int i = 0; i < targets.size(); i++) {
+      api.put("/v1/runs/" + targets.get(i) + "batch=encoded-" + i, "logs").is(400);
+      JsonNode batch = api.get("/v1/batches/encoded-" + i).is(200).json();
+      assertThat(batch.path("rejected")).as(targets.get(i)).hasSize(1);
+    }
+    api.get("/v1/runs/K%F6ln").is(400);
+    api.get("/v1/runs?tag=city=K%F6ln").is(400);
+  }
+
+  @Test
   void alsoIfSubmitIsGivenThatName() throws IOException {
     Path suite = suite("spaced", "x");
     submit(suite, "spaced-1", run("spaced-a"));

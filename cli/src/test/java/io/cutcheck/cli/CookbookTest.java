@@ -66,6 +66,7 @@ class CookbookTest {
       leader_completeness  | n3 | "commit":0 | "commit":1,"log_term":{"1":0},"log_hash":{"1":666}
       state_machine_safety | n3 | "applied":0,"state_hash":0 | "applied":1,"state_hash":66 | "set":{"term":2, | "set":{"applied":0,"state_hash":0,"term":2,
       atomicity            | bank-a | {"t2":"aborted"} | {"t1":null,"t2":"aborted"} | bank-b | "t2":"aborted" | "t1":"aborted","t2":"aborted"
+      bank_total           | bank-b | "t2":"aborted"} | "t2":"committed"},"amount":{"t2":5},"balance":135
       commit_without_votes | bank-b | "kind":"yes","txn":"t1" | "kind":"no","txn":"t1" | bank-a | "send":[{"id":"yes1a" | "send":[{"id":"again","to":"coordinator","data":{"kind":"yes","txn":"t1"}},{"id":"yes1a" | coordinator | ["yes1a", | ["again","yes1a",
       """;
 

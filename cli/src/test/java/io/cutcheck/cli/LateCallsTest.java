@@ -249,6 +249,35 @@ class LateCallsTest {
     assertThat(get("/v1/batches/unmended").make().path("rejected")).isEmpty();
   }
 
+  @Test
+  void norOneThatGoesByItsOwnName() throws Exception {
+    Call upload = upload("overtaken", "batch=overtaken");
+    String sent = sentNow();
+    assertThat(statusOf(new Call("PUT", upload.path(), new byte[] {1}))).isEqualTo(422);
+
+    deliver(upload, sent);
+    assertThat(get("/v1/batches/overtaken").make().path("rejected")).hasSize(1);
+    upload.make();
+    assertThat(get("/v1/batches/overtaken").make().path("rejected")).isEmpty();
+  }
+
+  @Test
+  void logsThatWereStoredUnderAnotherNameSinceAreNotListedAgain() throws Exception {
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.ofLogs("other", Map.of("a.jsonl", "{\"end\":0}\n")), tar);
+    new Call("PUT", at("taken"), tar.toByteArray()).make();
+    for (String name : List.of("taken", ".illegal")) {
+      String batch = "renamed" + name;
+      Call late = upload(name, "batch=" + batch);
+      assertThat(statusOf(late)).isIn(400, 409);
+      String sent = sentNow();
+      stored(batch, "batch=" + batch);
+
+      deliver(late, sent);
+      assertThat(get("/v1/batches/" + batch).make().path("rejected")).as(name).isEmpty();
+    }
+  }
+
   private static int statusOf(Call call) {
     return cluster.api(0).persist(call.method(), call.path(), call.body()).status();
   }

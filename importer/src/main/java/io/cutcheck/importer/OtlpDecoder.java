@@ -10,7 +10,10 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import java.util.Objects;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 
 /** Decodes OTLP in any of its forms, told apart by content: JSON or protobuf, compressed or not. */
 final class OtlpDecoder {
@@ -46,16 +49,36 @@ final class OtlpDecoder {
     if (!gzip && !startsWith(input, ZSTD_MAGIC)) {
       return input;
     }
-    InputStream raw = new ByteArrayInputStream(input);
-    try (InputStream in = gzip ? new GZIPInputStream(raw) : new ZstdInputStream(raw)) {
+    try (InputStream in = gzip ? gzipMembers(input) : zstdFrames(input)) {
       byte[] bytes = in.readNBytes(maxBytes);
       if (in.read() >= 0) {
         throw new ImportException(source + ": over " + maxBytes + " bytes when decompressed");
       }
       return bytes;
     } catch (IOException e) {
-      throw new ImportException(source + ": can't be decompressed: " + e.getMessage());
+      String why = Objects.toString(e.getMessage(), "it is cut off");
+      throw new ImportException(source + ": can't be decompressed: " + why);
     }
+  }
+
+  /** The JDK's own reader ignores whatever follows a member, unless that begins as one. */
+  private static InputStream gzipMembers(byte[] input) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(new ByteArrayInputStream(input))
+        .setDecompressConcatenated(true)
+        .get();
+  }
+
+  /** The library's stream takes a later frame that is cut off for a clean end. */
+  private static InputStream zstdFrames(byte[] input) throws IOException {
+    try {
+      for (int at = 0; at < input.length; ) {
+        at += (int) Zstd.findFrameCompressedSize(input, at);
+      }
+    } catch (ZstdException e) {
+      throw new IOException("it is damaged or cut off", e);
+    }
+    return new ZstdInputStream(new ByteArrayInputStream(input));
   }
 
   private static boolean startsWith(byte[] bytes, byte[] prefix) {

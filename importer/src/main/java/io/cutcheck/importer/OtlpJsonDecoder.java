@@ -11,6 +11,7 @@ import io.cutcheck.importer.OtlpSpan.SpanEvent;
 import io.cutcheck.importer.OtlpSpan.SpanOrigin;
 import io.cutcheck.importer.OtlpSpan.SpanRole;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,9 @@ final class OtlpJsonDecoder {
           "resourceLogs",
           "resourceProfiles",
           "dictionary");
+
+  /** Reading a number takes time in the square of its length. */
+  private static final int LONGEST_NUMBER = 100;
 
   private OtlpJsonDecoder() {}
 
@@ -69,6 +73,8 @@ final class OtlpJsonDecoder {
           source,
           e.getLocation() == null ? 1 : e.getLocation().getLineNr(),
           "not JSON: " + e.getOriginalMessage());
+    } catch (NumberFormatException e) {
+      throw new ImportException(source + ": " + e.getMessage());
     }
     return spans;
   }
@@ -147,7 +153,7 @@ final class OtlpJsonDecoder {
           .forEachEntry(
               (type, value) -> {
                 switch (type) {
-                  case "intValue" -> attributes.put(key, value.asLong());
+                  case "intValue" -> attributes.put(key, integer(key, value));
                   case "boolValue" -> attributes.put(key, value.asBoolean());
                   case "stringValue" -> attributes.put(key, value.asText());
                   case "doubleValue" -> attributes.put(key, Double.toString(value.asDouble()));
@@ -156,6 +162,17 @@ final class OtlpJsonDecoder {
               });
     }
     return attributes;
+  }
+
+  /** Exporters write one as a number or as a string. Jackson would make 0 of anything else. */
+  private static long integer(String key, JsonNode value) {
+    String text = value.asText().length() > LONGEST_NUMBER ? "" : value.asText();
+    try {
+      return value.isNull() ? 0 : new BigDecimal(text).longValueExact();
+    } catch (NumberFormatException | ArithmeticException _) {
+      throw new NumberFormatException(
+          "the intValue of \"%.80s\" is %.80s, which is no integer of 64 bits".formatted(key, value));
+    }
   }
 
   private static String id(JsonNode owner, String key) {

@@ -29,11 +29,14 @@ public final class ShiVizImporter {
       Pattern.compile("\\{\\s*\\\\?\"[^\"\\n]+\"\\s*:\\s*\\d+\\s*(,[^}\\n]*}?|})");
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]");
 
+  private static final Pattern COUNT = Pattern.compile("\"([^\"\\\\]+)\\\\?\"\\s*:\\s*(\\d+)");
+
   private final String file;
   private final String text;
   private final JavaScriptPattern pattern;
   private final int[] lineEnds;
   private final List<Integer> skippedLines = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
 
   /**
    * Makes a run of each execution in the text.
@@ -82,6 +85,14 @@ public final class ShiVizImporter {
         String name =
             title == null || title.isBlank() ? "execution-" + (runs.size() + 1) : title.strip();
         builders.add(events.toRun());
+        if (events.firstThat(entry -> hasSwallowedAnother(entry, events)).orElse(null)
+            instanceof VectorClockLog.ClockedEvent greedy) {
+          builders.getLast().markIncomplete();
+          warnings.add(
+              ("%s:%d: this event's text looks like the entry of an event that is missing, so the run"
+                      + " is not sealed; see whether writers have mixed their lines")
+                  .formatted(file, greedy.line()));
+        }
         runs.add(builders.getLast().finish(names.claim(name), initialValues, notes));
       }
     }
@@ -97,7 +108,7 @@ public final class ShiVizImporter {
     notes.add(
         "clocks hide any message that tells its receiver nothing new, so this can't answer"
             + " questions about inflight");
-    return new ImportResult(runs, List.copyOf(notes), List.of());
+    return new ImportResult(runs, List.copyOf(notes), List.copyOf(warnings));
   }
 
   /**
@@ -158,6 +169,25 @@ public final class ShiVizImporter {
     }
     skip(read, end);
     return events;
+  }
+
+  /**
+   * Whether its text has a host's name, and a clock that counts one more event of that host than
+   * there are. Any but a host's last entry would be missed by its count.
+   */
+  private static boolean hasSwallowedAnother(VectorClockLog.ClockedEvent entry, VectorClockLog all) {
+    for (Object value : entry.variables().values()) {
+      Matcher clock = LIKE_A_CLOCK.matcher(value.toString());
+      if (clock.find()) {
+        Set<String> words = new HashSet<>(List.of(clock.replaceAll(" ").split("\\s+")));
+        if (COUNT.matcher(value.toString()).results().anyMatch(
+                count -> words.contains(count.group(1))
+                        && count.group(2).equals(Integer.toString(all.countOf(count.group(1)) + 1)))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Real logs have other output between their events, but a skipped clock is a lost event. */

@@ -40,6 +40,7 @@ final class SpanConstraints {
   private final Map<String, OtlpSpan> spans;
   private final Map<String, Long> ticks = new HashMap<>();
   private final Set<String> contradicted = new LinkedHashSet<>();
+  private final List<String> movedEvents = new ArrayList<>();
   private final Map<String, SpanPoint> starts = new HashMap<>();
   private final Map<String, SpanPoint> ends = new HashMap<>();
   private final Map<String, TreeMap<Long, SpanPoint>> pointsByTime = new HashMap<>();
@@ -67,6 +68,13 @@ final class SpanConstraints {
                   USUAL_SKEW_MILLIS,
                   constraints.contradicted.iterator().next()));
     }
+    List<String> moved = constraints.movedEvents;
+    if (!moved.isEmpty()) {
+      warnings.add(
+          ("%d span events lie outside their spans by over %d ms, and are moved to the nearer end,"
+                  + " which may hide what they overlap. The first is in %s")
+              .formatted(moved.size(), USUAL_SKEW_MILLIS, moved.getFirst()));
+    }
     return timelines;
   }
 
@@ -88,6 +96,9 @@ final class SpanConstraints {
     starts.put(span.id(), points.getLast());
     for (SpanEvent event : span.events().stream().sorted(comparingLong(SpanEvent::time)).toList()) {
       long time = Math.clamp(event.time(), span.start(), span.end());
+      if (Math.abs(time - event.time()) > USUAL_SKEW) {
+        movedEvents.add(span.id());
+      }
       append(new SpanPoint(span, PointKind.EVENT, time, event), points);
     }
     append(new SpanPoint(span, PointKind.END, span.end(), null), points);

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The events of one execution, each with a vector clock. Converts the clocks into the fewest
@@ -25,17 +28,35 @@ final class VectorClockLog {
 
   private final String file;
   private final Map<String, List<ClockedEvent>> byHost = new TreeMap<>();
-  private final List<ClockedEvent> initialStates = new ArrayList<>();
+  private final Map<String, ClockedEvent> initialStates = new TreeMap<>();
 
   VectorClockLog(String file) {
     this.file = file;
   }
 
   /** An entry whose clock counts nothing is not an event: it is its host's initial state. */
-  void add(ClockedEvent entry) {
+  void add(ClockedEvent entry) throws ImportException {
     List<ClockedEvent> own = byHost.computeIfAbsent(entry.host(), _ -> new ArrayList<>());
-    boolean initial = entry.clock().values().stream().allMatch(count -> count == 0);
-    (initial ? initialStates : own).add(entry);
+    if (entry.clock().values().stream().anyMatch(count -> count > 0)) {
+      own.add(entry);
+    } else if (initialStates.put(entry.host(), entry) instanceof ClockedEvent first
+        && !first.variables().equals(entry.variables())) {
+      throw error(
+          entry,
+          "the clock counts nothing, as on line %d, so \"%s\" has two initial states; count each event",
+          first.line(),
+          entry.host());
+    }
+  }
+
+  int countOf(String host) {
+    return byHost.getOrDefault(host, List.of()).size();
+  }
+
+  Optional<ClockedEvent> firstThat(Predicate<ClockedEvent> test) {
+    return Stream.concat(initialStates.values().stream(), byHost.values().stream().flatMap(List::stream))
+        .filter(test)
+        .min(Comparator.comparingInt(ClockedEvent::line));
   }
 
   boolean isEmpty() {
@@ -53,7 +74,7 @@ final class VectorClockLog {
           host,
           byHost.get(host).stream().map(entry -> describe(entry, process.addEvent())).toList());
     }
-    for (ClockedEvent initial : initialStates) {
+    for (ClockedEvent initial : initialStates.values()) {
       initial.variables().forEach(builder.process(initial.host()).init()::set);
     }
     for (List<ClockedEvent> entries : byHost.values()) {
@@ -116,7 +137,7 @@ final class VectorClockLog {
     for (String host : entry.clock().keySet()) {
       long number = entry.knows(host);
       if (!host.equals(entry.host()) && number > (previous == null ? 0 : previous.knows(host))) {
-        if (number > byHost.getOrDefault(host, List.of()).size()) {
+        if (number > countOf(host)) {
           throw error(
               entry,
               "the clock counts event %d of \"%s\", which is missing, or the pattern does not match"

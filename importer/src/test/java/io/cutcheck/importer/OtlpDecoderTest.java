@@ -53,6 +53,23 @@ class OtlpDecoderTest {
         .hasMessageContaining("over 1000 bytes");
   }
 
+  @Test
+  void soIsDamageAfterTheFirstCompressedPart() throws Exception {
+    byte[] proto = protobuf("work");
+    for (byte[] part : List.of(gzip(proto), Zstd.compress(proto))) {
+      byte[] two = ByteBuffer.allocate(2 * part.length).put(part).put(part).array();
+      assertThat(OtlpDecoder.decode("in", two, LIMIT)).hasSize(2);
+      for (int length = part.length + 1; length < two.length; length++) {
+        byte[] cutOff = Arrays.copyOf(two, length);
+        assertThatThrownBy(() -> OtlpDecoder.decode("in", cutOff, LIMIT))
+            .hasMessageStartingWith("in: can't be decompressed");
+      }
+      two[part.length] = 0;
+      assertThatThrownBy(() -> OtlpDecoder.decode("in", two, LIMIT))
+          .hasMessageStartingWith("in: can't be decompressed");
+    }
+  }
+
   private static byte[] protobuf(String name) {
     ExportTraceServiceRequest.Builder request = ExportTraceServiceRequest.newBuilder();
     request

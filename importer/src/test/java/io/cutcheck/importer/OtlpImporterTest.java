@@ -292,6 +292,28 @@ class OtlpImporterTest {
         .anyMatch(note -> note.contains("merged into one process"));
   }
 
+  @Test
+  void anIntegerThatCannotBeReadIsNotTakenForZero() throws Exception {
+    String sound = export("web", span("a", "", "1", 1, 2, attribute("n", 77)));
+    for (String odd : List.of("{\"low\":5,\"high\":0}", "\"18446744073709551615\"", "\"many\"")) {
+      assertThatThrownBy(() -> read(sound.replace("77", odd))).hasMessageContaining("\"n\"");
+    }
+    for (String usual : List.of("\"-77\"", "-77.0", "\"-7.7e1\"")) {
+      Trace trace = ShiVizImporterTest.trace(read(sound.replace("77", usual)));
+      assertThat(trace.variables().get("n").valueAt(0, 1)).isEqualTo(-77);
+    }
+  }
+
+  @Test
+  void aSpanEventIsNotMovedIntoItsSpanInSilence() throws Exception {
+    String event = ",\"events\":[{\"name\":\"release\",\"timeUnixNano\":%d}]";
+    assertThat(read(export("web", timed("a", "", "1", 50, 60, event.formatted(7_000_000)))).warnings())
+        .singleElement(STRING)
+        .startsWith("1 span events lie outside their spans");
+    assertThat(read(export("web", timed("a", "", "1", 50, 60, event.formatted(60_900_000)))).warnings())
+        .isEmpty();
+  }
+
   /** The call lasts from 0 to 100 ms, and is served in 10. */
   private static List<String> linksOfCall(String attributes, long served) throws Exception {
     return links(

@@ -178,6 +178,28 @@ class ShiVizImporterTest {
     assertThat(read(log, loose).runs()).hasSize(2);
   }
 
+  @Test
+  void aLastEntryThatIsTakenForTheTextOfAnotherLeavesTheRunUnsealed() throws Exception {
+    String start = "b {\"b\":1}\nidle\na {\"a\":1}\n";
+    for (String lost : List.of("b {\"b\":2}", "c {\"c\":1, \"b\":1}")) {
+      ImportResult imported = read(start + lost + "\nenter\n", ShiVizImporter.GOVECTOR_PATTERN);
+      assertThat(imported.warnings()).singleElement().asString().startsWith("app.log:3:");
+      assertThat(trace(imported).sealed()).isFalse();
+    }
+    for (String text : List.of("got b {\"b\":1}", "put {\"x\":1}", "put x {\"x\":5}")) {
+      ImportResult imported = read(start + text + "\n", ShiVizImporter.GOVECTOR_PATTERN);
+      assertThat(imported.warnings()).isEmpty();
+      assertThat(trace(imported).sealed()).isTrue();
+    }
+  }
+
+  @Test
+  void anInitialStateDoesNotReplaceAnother() {
+    String log = "a {\"a\":0}\nenter\na {\"a\":0}\nleave\nb {\"b\":1}\nenter\n";
+    assertThatThrownBy(() -> read(log, ShiVizImporter.GOVECTOR_PATTERN))
+        .hasMessageContainingAll("app.log:3:", "line 1");
+  }
+
   /** Each event's line, with a vector clock worked out from the trace's messages. */
   private static List<String> linesOf(Trace trace) {
     Events events = trace.events();

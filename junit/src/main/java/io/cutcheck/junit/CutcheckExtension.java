@@ -53,6 +53,11 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
   public void afterEach(ExtensionContext test) throws IOException, InterruptedException {
     RunLog run = store(test).remove(RunLog.class, RunLog.class);
     if (run == null) {
+      if (store(test).get(RunLog.class) != null) {
+        // Its store is the parent of each invocation's, so they have all been given that run.
+        throw new ExtensionConfigurationException(
+            "a source of arguments can't take a RunLog, since each test has its own");
+      }
       if (findAnnotation(test.getTestMethod(), Cutcheck.class).isPresent()
           && test.getExecutionException().isEmpty()) {
         throw new ExtensionConfigurationException("@Cutcheck needs a parameter of type RunLog");

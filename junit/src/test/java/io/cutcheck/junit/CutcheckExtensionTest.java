@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.engine.TestExecutionResult;
 import org.junit.platform.engine.reporting.ReportEntry;
@@ -92,6 +93,25 @@ class CutcheckExtensionTest {
   void overloadedTestsHaveFoldersOfTheirOwn() {
     assertThat(outcomes(run(Overloads.class)).values()).containsExactly("passed", "passed");
     assertThat(folder.resolve(Overloads.class.getName()).toFile().list()).hasSize(2);
+  }
+
+  @Test
+  void aRunThatASourceOfArgumentsHasAskedForDoesNotGoUnchecked() {
+    assertThat(outcomes(run(RunOfASource.class)).get("first")).contains("a source of arguments");
+  }
+
+  @Cutcheck(query = "possibly any(p.x == 1 for p in procs)")
+  static class RunOfASource {
+    static List<Integer> values(RunLog run) {
+      run.process("a");
+      return List.of(1);
+    }
+
+    @ParameterizedTest(name = "first")
+    @MethodSource("values")
+    void sets(int x, RunLog run) {
+      run.process("a").set("x", x);
+    }
   }
 
   private Events run(Class<?> tests) {

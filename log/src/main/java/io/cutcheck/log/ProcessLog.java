@@ -2,6 +2,7 @@ package io.cutcheck.log;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,7 +88,7 @@ public final class ProcessLog implements AutoCloseable {
    */
   public static ProcessLog resume(
       Path folder, String name, Map<String, ?> state, String... durableVariables) {
-    return new ProcessLog(folder, name, state, true, Set.of(durableVariables));
+    return new ProcessLog(folder, name, state, true, new HashSet<>(Arrays.asList(durableVariables)));
   }
 
   /** The process's name, to which others send. */

@@ -292,6 +292,13 @@ class ProcessLogTest {
     assertThat(folder.toFile().list()).containsExactly("a.jsonl");
   }
 
+  @Test
+  void aDurableVariableThatIsNamedTwiceDoesNotKeepALogFromGoingOn() throws Exception {
+    ProcessLog.open(folder, "a", Map.of("term", 1)).close();
+    ProcessLog.resume(folder, "a", Map.of("term", 0), "term", "term").close();
+    assertThat(lines("a")).contains("restart");
+  }
+
   private String lines(String process) throws Exception {
     return Files.readString(folder.resolve(process + ".jsonl"));
   }

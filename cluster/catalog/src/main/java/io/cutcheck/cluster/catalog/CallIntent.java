@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
@@ -40,8 +41,15 @@ public record CallIntent(
     this(leaves, yieldsTo, (_, _) -> List.of(), MeantFor.OLDER_RUNS);
   }
 
-  /** The batch may be null. Uploads don't yield to each other, so they may store the same run. */
+  /**
+   * The batch may be null. Sound uploads don't yield to each other, so they may store the same run.
+   * One yields to a rejection of its name in its batch, which it would mend by joining that.
+   */
   public static CallIntent upload(String run, String batch) {
+    return batch == null ? storing(run, null) : storing(run, batch).yielding(rejected(batch, run));
+  }
+
+  private static CallIntent storing(String run, String batch) {
     return new CallIntent(
         marks(STORED, run, batch),
         marks(DELETED, run, batch),
@@ -56,7 +64,22 @@ public record CallIntent(
    *     race for the name, and gets its answer at once
    */
   public static CallIntent refusal(String run, String batch, boolean mayBeLate) {
-    return mayBeLate ? upload(run, batch).replacingTag(run) : upload(run, batch);
+    return mayBeLate ? storing(run, batch).replacingTag(run) : storing(run, batch);
+  }
+
+  /** For a refusal that goes by the run's name. */
+  public CallIntent rejecting(String batch, String run) {
+    return leaving(List.of(rejected(batch, run)));
+  }
+
+  /** For one that goes by a name for its logs, which may have come under any other since. */
+  public CallIntent unlessMended(String batch, String logs) {
+    return yielding(mended(batch, logs));
+  }
+
+  /** What an upload that is stored does to its batch's rejections. It mends those named. */
+  public static CallIntent mending(String run, String batch, Set<String> names) {
+    return storing(run, batch).leaving(names.stream().map(name -> mended(batch, name)).toList());
   }
 
   /** What an upload first writes about its batch. */
@@ -71,8 +94,7 @@ public record CallIntent(
 
   /** For an upload that gives a tag another value. */
   public CallIntent replacingTag(String run) {
-    return new CallIntent(
-        leaves, plus(yieldsTo, List.of(mark(STORED, RUN, run))), yieldsOnRun, meantFor);
+    return yielding(mark(STORED, RUN, run));
   }
 
   /** For an upload that resumes a check against a version of the suite with this bare name. */
@@ -194,6 +216,22 @@ public record CallIntent(
 
   static boolean isDeletionOfRun(String mark) {
     return mark.startsWith(deletionOf(""));
+  }
+
+  private CallIntent leaving(List<String> more) {
+    return new CallIntent(plus(leaves, more), yieldsTo, yieldsOnRun, meantFor);
+  }
+
+  private CallIntent yielding(String mark) {
+    return new CallIntent(leaves, plus(yieldsTo, List.of(mark)), yieldsOnRun, meantFor);
+  }
+
+  private static String rejected(String batch, String run) {
+    return mark("rejected", BATCH, batch, run);
+  }
+
+  private static String mended(String batch, String name) {
+    return mark("mended", BATCH, batch, name);
   }
 
   /** For calls of which each could undo any other. */

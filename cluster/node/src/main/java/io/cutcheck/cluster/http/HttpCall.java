@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpHeader;
@@ -31,6 +32,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
+import org.eclipse.jetty.util.UrlEncoded;
 
 /** One request and its answer. Whatever the client got wrong is thrown as a {@link HttpProblem}. */
 public final class HttpCall implements PeerEndpoint.Request {
@@ -58,6 +60,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private final RequestBody body;
   private Map<String, String> pathValues = Map.of();
   private Fields parameters;
+  private boolean isBadlyEncoded;
   private CallerMemory.Share memory;
   private long drainBytes = 64 << 20;
   private CallArrival arrival;
@@ -102,13 +105,30 @@ public final class HttpCall implements PeerEndpoint.Request {
     return Optional.ofNullable(parameters().getValue(key));
   }
 
+  /** An upload's batch, though other parameters are badly encoded: it must hear of the refusal. */
+  Optional<String> batch() {
+    return Optional.ofNullable(wellEncodedParameters().getValue("batch"))
+        .map(value -> checked("batch", value));
+  }
+
   private Fields parameters() {
-    try {
-      if (parameters == null) {
-        parameters = Request.extractQueryParameters(request, UTF_8);
-      }
-    } catch (RuntimeException e) {
+    Fields read = wellEncodedParameters();
+    if (isBadlyEncoded) {
       throw new HttpProblem(400, "the URL's parameters are not well encoded");
+    }
+    return read;
+  }
+
+  private Fields wellEncodedParameters() {
+    if (parameters == null) {
+      parameters = new Fields(true);
+      for (String pair : Objects.toString(request.getHttpURI().getQuery(), "").split("&")) {
+        try {
+          UrlEncoded.decodeUtf8To(pair, 0, pair.length(), parameters::add, false, false, false);
+        } catch (RuntimeException _) {
+          isBadlyEncoded = true;
+        }
+      }
     }
     return parameters;
   }

@@ -26,8 +26,10 @@ final class Router {
           Violation.AMBIGUOUS_PATH_PARAMETER,
           Violation.AMBIGUOUS_PATH_SEGMENT,
           Violation.AMBIGUOUS_PATH_SEPARATOR,
+          Violation.BAD_UTF8_ENCODING,
           Violation.ILLEGAL_PATH_CHARACTERS,
-          Violation.SUSPICIOUS_PATH_CHARACTERS);
+          Violation.SUSPICIOUS_PATH_CHARACTERS,
+          Violation.TRUNCATED_UTF8_ENCODING);
 
   private final PathMappings<Map<String, Route>> byPath = new PathMappings<>();
   private final Route upload;
@@ -52,7 +54,8 @@ final class Router {
             .map(Violation::getDescription)
             .findFirst()
             .orElse(null);
-    if ((matches.isEmpty() || violation != null) && isUploadToBatch(request, call)) {
+    boolean takesPut = !matches.isEmpty() && matches.getFirst().getResource().containsKey("PUT");
+    if ((!takesPut || violation != null) && isUploadToBatch(request, call)) {
       // Its route refuses the name, and tells the batch.
       call.bind(Map.of("run", path.substring(UploadRoutes.FOLDER.length())));
       return upload;
@@ -84,6 +87,6 @@ final class Router {
         && request.getMethod().equals("PUT")
         && path.startsWith(UploadRoutes.FOLDER)
         && !NameRule.isValid(path.substring(UploadRoutes.FOLDER.length()))
-        && call.parameter("batch").isPresent();
+        && call.batch().isPresent();
   }
 }

@@ -63,7 +63,7 @@ public final class UploadRoutes {
 
   private void upload(HttpCall call) throws IOException, InterruptedException {
     call.drainUpTo(mostTarBytes);
-    String batch = call.nameParameter("batch").orElse(null);
+    String batch = call.batch().orElse(null);
     if (batch != null && !NameRule.isValid(call.uncheckedName("run"))) {
       tellBatchOfIllegalName(call, batch);
     }
@@ -154,7 +154,7 @@ public final class UploadRoutes {
     takePlace();
     try (ReceivedUpload received = receiveIfPossible(call)) {
       call.store(
-          CallIntent.misnamed(batch),
+          CallIntent.misnamed(batch).unlessMended(batch, UploadRouter.nameOfLogs(received)),
           () -> {
             router.recordMisnamed(call.uncheckedName("run"), batch, received);
             return null;
@@ -203,7 +203,7 @@ public final class UploadRoutes {
       throws IOException {
     if (batch != null) {
       call.store(
-          CallIntent.refusal(run, batch, call.mayBeLate()),
+          CallIntent.refusal(run, batch, call.mayBeLate()).rejecting(batch, run),
           () -> {
             router.recordRejection(run, batch, receipt);
             return null;

@@ -32,16 +32,7 @@ record BatchRefusals(Catalog catalog) {
     add(batch, catalog.batches().has(batch, run) ? sentAgain(run) : run, first);
   }
 
-  void refused(String run, String batch, UploadReceipt receipt, ReceivedUpload received)
-      throws IOException {
-    if (receipt.kind() == UploadReceipt.Kind.CONFLICT) {
-      nameTaken(run, batch, received);
-    } else {
-      rejected(run, batch, receipt);
-    }
-  }
-
-  private void nameTaken(String run, String batch, ReceivedUpload received) throws IOException {
+  void nameTaken(String run, String batch, ReceivedUpload received) throws IOException {
     String message =
         "the name %s has other logs; upload this same tar under another name, or delete the batch";
     ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "name_taken");
@@ -59,7 +50,7 @@ record BatchRefusals(Catalog catalog) {
                 NameRule.RULE,
                 received == null ? "" : "upload this same tar under another name, or ");
     ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "malformed");
-    add(batch, received == null ? UNREAD : otherLogs(received), problem.put("message", message));
+    add(batch, otherLogs(received), problem.put("message", message));
   }
 
   /** The refusals that this upload mends if it is stored, each with its version. */
@@ -115,7 +106,7 @@ record BatchRefusals(Catalog catalog) {
     return run + "+again";
   }
 
-  private static String otherLogs(ReceivedUpload received) throws IOException {
-    return "logs+" + received.hashed().blob().hash().substring(0, HASH_DIGITS);
+  static String otherLogs(ReceivedUpload received) throws IOException {
+    return received == null ? UNREAD : "logs+" + received.hashed().blob().hash().substring(0, HASH_DIGITS);
   }
 }

@@ -118,22 +118,30 @@ public final class UploadRouter {
     metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
     LOG.info("upload of {}, {} bytes: {}", upload.run(), received.bytes(), outcome);
     if (batch != null) {
-      switch (receipt.kind()) {
-        case REJECTED, CONFLICT -> {
-          var intent =
-              CallIntent.refusal(upload.run(), batch, mayBeLate || clientHasGone.getAsBoolean());
-          catalog
-              .marks()
-              .guarded(
-                  arrival,
-                  intent,
-                  () -> {
-                    refusals.refused(upload.run(), batch, receipt, received);
-                    return null;
-                  });
-        }
-        case CREATED, SAME -> refusals.accepted(upload.run(), batch, receipt, mended);
-      }
+      String run = upload.run();
+      BooleanSupplier isLate = () -> mayBeLate || clientHasGone.getAsBoolean();
+      CallIntent intent =
+          switch (receipt.kind()) {
+            case REJECTED ->
+                CallIntent.refusal(run, batch, isLate.getAsBoolean()).rejecting(batch, run);
+            case CONFLICT ->
+                CallIntent.refusal(run, batch, isLate.getAsBoolean())
+                    .unlessMended(batch, nameOfLogs(received));
+            case CREATED, SAME -> CallIntent.mending(run, batch, mended.keySet());
+          };
+      catalog
+          .marks()
+          .guarded(
+              arrival,
+              intent,
+              () -> {
+                switch (receipt.kind()) {
+                  case REJECTED -> refusals.rejected(run, batch, receipt);
+                  case CONFLICT -> refusals.nameTaken(run, batch, received);
+                  case CREATED, SAME -> refusals.accepted(run, batch, receipt, mended);
+                }
+                return null;
+              });
     }
     return receipt;
   }
@@ -143,7 +151,12 @@ public final class UploadRouter {
     refusals.rejected(run, batch, receipt);
   }
 
-  /** The same for logs that came under an illegal name. They are null if they could not be had. */
+  /** What a batch calls refused logs that can't go by their run's name. They may be null. */
+  public static String nameOfLogs(ReceivedUpload received) throws IOException {
+    return BatchRefusals.otherLogs(received);
+  }
+
+  /** The same as {@link #recordRejection} for logs that came under an illegal name. They are null if they could not be had. */
   public void recordMisnamed(String name, String batch, ReceivedUpload received)
       throws IOException {
     refusals.misnamed(name, batch, received);
