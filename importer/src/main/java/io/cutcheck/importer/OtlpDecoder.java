@@ -2,6 +2,8 @@ package io.cutcheck.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.ByteArrayInputStream;
@@ -9,11 +11,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 
 /** Decodes OTLP in any of its forms, told apart by content: JSON or protobuf, compressed or not. */
 final class OtlpDecoder {

@@ -171,7 +171,8 @@ final class OtlpJsonDecoder {
       return value.isNull() ? 0 : new BigDecimal(text).longValueExact();
     } catch (NumberFormatException | ArithmeticException _) {
       throw new NumberFormatException(
-          "the intValue of \"%.80s\" is %.80s, which is no integer of 64 bits".formatted(key, value));
+          "the intValue of \"%.80s\" is %.80s, which is no integer of 64 bits"
+              .formatted(key, value));
     }
   }
 

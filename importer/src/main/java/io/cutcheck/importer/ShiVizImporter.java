@@ -89,8 +89,8 @@ public final class ShiVizImporter {
             instanceof VectorClockLog.ClockedEvent greedy) {
           builders.getLast().markIncomplete();
           warnings.add(
-              ("%s:%d: this event's text looks like the entry of an event that is missing, so the run"
-                      + " is not sealed; see whether writers have mixed their lines")
+              ("%s:%d: this event's text looks like the entry of an event that is missing, so the"
+                   + " run is not sealed; see whether writers have mixed their lines")
                   .formatted(file, greedy.line()));
         }
         runs.add(builders.getLast().finish(names.claim(name), initialValues, notes));
@@ -175,14 +175,21 @@ public final class ShiVizImporter {
    * Whether its text has a host's name, and a clock that counts one more event of that host than
    * there are. Any but a host's last entry would be missed by its count.
    */
-  private static boolean hasSwallowedAnother(VectorClockLog.ClockedEvent entry, VectorClockLog all) {
+  private static boolean hasSwallowedAnother(
+      VectorClockLog.ClockedEvent entry, VectorClockLog all) {
     for (Object value : entry.variables().values()) {
       Matcher clock = LIKE_A_CLOCK.matcher(value.toString());
       if (clock.find()) {
         Set<String> words = new HashSet<>(List.of(clock.replaceAll(" ").split("\\s+")));
-        if (COUNT.matcher(value.toString()).results().anyMatch(
-                count -> words.contains(count.group(1))
-                        && count.group(2).equals(Integer.toString(all.countOf(count.group(1)) + 1)))) {
+        if (COUNT
+            .matcher(value.toString())
+            .results()
+            .anyMatch(
+                count ->
+                    words.contains(count.group(1))
+                        && count
+                            .group(2)
+                            .equals(Integer.toString(all.countOf(count.group(1)) + 1)))) {
           return true;
         }
       }

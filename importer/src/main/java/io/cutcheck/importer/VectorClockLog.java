@@ -43,7 +43,8 @@ final class VectorClockLog {
         && !first.variables().equals(entry.variables())) {
       throw error(
           entry,
-          "the clock counts nothing, as on line %d, so \"%s\" has two initial states; count each event",
+          "the clock counts nothing, as on line %d, so \"%s\" has two initial states; count each"
+              + " event",
           first.line(),
           entry.host());
     }
@@ -54,7 +55,8 @@ final class VectorClockLog {
   }
 
   Optional<ClockedEvent> firstThat(Predicate<ClockedEvent> test) {
-    return Stream.concat(initialStates.values().stream(), byHost.values().stream().flatMap(List::stream))
+    return Stream.concat(
+            initialStates.values().stream(), byHost.values().stream().flatMap(List::stream))
         .filter(test)
         .min(Comparator.comparingInt(ClockedEvent::line));
   }

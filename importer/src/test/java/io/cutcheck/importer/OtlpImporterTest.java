@@ -307,10 +307,13 @@ class OtlpImporterTest {
   @Test
   void aSpanEventIsNotMovedIntoItsSpanInSilence() throws Exception {
     String event = ",\"events\":[{\"name\":\"release\",\"timeUnixNano\":%d}]";
-    assertThat(read(export("web", timed("a", "", "1", 50, 60, event.formatted(7_000_000)))).warnings())
+    assertThat(
+            read(export("web", timed("a", "", "1", 50, 60, event.formatted(7_000_000)))).warnings())
         .singleElement(STRING)
         .startsWith("1 span events lie outside their spans");
-    assertThat(read(export("web", timed("a", "", "1", 50, 60, event.formatted(60_900_000)))).warnings())
+    assertThat(
+            read(export("web", timed("a", "", "1", 50, 60, event.formatted(60_900_000))))
+                .warnings())
         .isEmpty();
   }
 

@@ -88,7 +88,8 @@ public final class ProcessLog implements AutoCloseable {
    */
   public static ProcessLog resume(
       Path folder, String name, Map<String, ?> state, String... durableVariables) {
-    return new ProcessLog(folder, name, state, true, new HashSet<>(Arrays.asList(durableVariables)));
+    return new ProcessLog(
+        folder, name, state, true, new HashSet<>(Arrays.asList(durableVariables)));
   }
 
   /** The process's name, to which others send. */

@@ -107,6 +107,8 @@ record BatchRefusals(Catalog catalog) {
   }
 
   static String otherLogs(ReceivedUpload received) throws IOException {
-    return received == null ? UNREAD : "logs+" + received.hashed().blob().hash().substring(0, HASH_DIGITS);
+    return received == null
+        ? UNREAD
+        : "logs+" + received.hashed().blob().hash().substring(0, HASH_DIGITS);
   }
 }

@@ -156,7 +156,10 @@ public final class UploadRouter {
     return BatchRefusals.otherLogs(received);
   }
 
-  /** The same as {@link #recordRejection} for logs that came under an illegal name. They are null if they could not be had. */
+  /**
+   * The same as {@link #recordRejection} for logs that came under an illegal name. They are null if
+   * they could not be had.
+   */
   public void recordMisnamed(String name, String batch, ReceivedUpload received)
       throws IOException {
     refusals.misnamed(name, batch, received);
