@@ -90,7 +90,7 @@ public final class ShiVizImporter {
           builders.getLast().markIncomplete();
           warnings.add(
               ("%s:%d: this event's text looks like the entry of an event that is missing, so the"
-                   + " run is not sealed; see whether writers have mixed their lines")
+                      + " run is not sealed; see whether writers have mixed their lines")
                   .formatted(file, greedy.line()));
         }
         runs.add(builders.getLast().finish(names.claim(name), initialValues, notes));
