@@ -134,6 +134,9 @@ Somebody else, who wrote the present `overload.py` and none of these, has read h
 | `FreePorts` | it judges nothing, and now also keeps two processes apart |
 | `audit/machine.py`, `lab.py`, and the long forms' `checker.py`, `history.py`, `clients.py`, `expiry.py`, `figures.py` and `recovery_faults.py` | the short form excuses nothing new, and the long ones excuse less. The five pinned runs are still swept in the end |
 
+A third, who wrote neither, has checked the present `overload.py` by reading, and the two new cases of `IssueTrackerTest` by planting their bugs. Each case fails on its bug, and no other does.
+The count is as strict as before or stricter: the first is still made under the whole load, and the hold on clients' queries lasts only for the second, which is an addition. The short audit, which CI runs, has no overload.
+
 ## What the races still lack
 
 They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` and `audit large` have some of those, but keep their clients from a lost catalog. No run has had all 31 faults.
