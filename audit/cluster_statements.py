@@ -1,5 +1,6 @@
 """The trials of statements.py that need a cluster on this machine, or an earlier version."""
 import contextlib
+import functools
 import http.server
 import json
 import os
@@ -245,19 +246,34 @@ def _keys(value, path=""):
 @tries(25)
 def earlier_versions(bench):
     """Needs --older."""
+    @functools.cache
+    def help_of(command, launcher=None):
+        return bench.call(*command, "--help", launcher=launcher).stdout
+
+    def commands(launcher, parent=()):
+        lists = re.findall(r"^(?!Example)[A-Z].*:\n((?:  .*\n)+)", help_of(parent, launcher), re.M)
+        return [it for name in re.findall(r"^  ([a-z][a-z-]*)  ", "".join(lists), re.M) for it in [(*parent, name), *commands(launcher, (*parent, name))]]
+
     def flags(command, launcher=None):
-        """Empty for a command that this version lacks, for which it prints the general help."""
-        text = bench.call(*command.split(), "--help", launcher=launcher).stdout
-        return set(re.findall(r"^ +(?:-\w, )?(--[a-z\[\]-]+)", text, re.M)) if f"Usage: cutcheck {command}" in text else set()
+        listed = re.findall(r"^ +(?:-\w, )?(--[a-z\[\]-]+)", help_of(command, launcher), re.M)
+        return {flag.replace("[no-]", form) for flag in listed for form in ("", "no-")}
+
+    def is_unknown(command, flag):
+        """A flag may be hidden. An unknown one is not always called so, since a missing parameter is named first."""
+        real, made_up = (bench.call(*command, it).stderr.replace(it, "").partition("\n")[0] for it in (flag, "--no-such-flag"))
+        return real == made_up
 
     def calls():
         return {(re.sub(r"\{.*?\}", "{}", path), method) for path, methods in cluster.send(0, "GET", "/openapi.json")[1]["paths"].items() for method in methods}
 
     version = bench.call("--version").stdout.split()[-1]
     for older in bench.older:
-        for command in "check", "verify", "cuts", "generate", "submit", "node", "load-test", "cluster up", "cluster down", "import shiviz":
-            gone = {flag for flag in flags(command, older) - flags(command) if "Unknown option" in bench.call(*command.split(), flag).stderr}
-            yield f"`{command}` has the flags of {older}", not gone, gone
+        yield f"the commands of {older} are found", {("check",), ("cluster", "up"), ("import", "shiviz")} <= set(commands(older)), commands(older)
+        for command in commands(older):
+            # For a command that it lacks, the program prints the help of the one above.
+            yield f"`{' '.join(command)}` is still there", help_of(command) not in ("", help_of(command[:-1])), help_of(command)
+            gone = {flag for flag in flags(command, older) - flags(command) if is_unknown(command, flag)}
+            yield f"`{' '.join(command)}` has the flags of {older}", flags(command, older) and not gone, gone
         bench.call("generate", "--seed", bench.rng.randrange(10**6), "--out", run := bench.path(), launcher=older)
         suite = (run / "suite.toml").read_text()
         old, new = (bench.check([run], suite, "--proofs", launcher=launcher)[1][0] for launcher in (older, None))

@@ -318,8 +318,13 @@ def tipping_events(bench):
             for place in [culprit, *reason.get("values", ()), *reason.get("messages", ()), *reason.get("lead_up", ())]:
                 name, event = place["process"], place["event"]
                 line = lines[name][max(place["line"], 1) - 1]  # The state before any event has line 0.
-                right = place["file"] == name + ".jsonl" and (line is logs[name][event - 1] if event else "init" in line)
+                right = place["file"] == name + ".jsonl" and place["line"] >= 0 and (line is logs[name][event - 1] if event else "init" in line)
                 yield "a place is its event's line", right and ("variable" not in place or str(line.get("set", line.get("init"))["x"]) == place["value"]), place
+            for place in reason.get("values", ()):
+                yield "a value is the one at the cut", place["value"] == str(state_at(logs, cut.values())[0][CORE.index(place["process"])]), verdict
+            for place in reason.get("messages", ()):
+                sent = logs[place["process"]][place["event"] - 1].get("send", ())
+                yield "a message is at its send, in the cut", 0 < place["event"] <= cut[place["process"]] and place["to"] in [it["to"] for it in sent], verdict
 
 
 @tries(39)
