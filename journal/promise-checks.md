@@ -48,9 +48,18 @@ Runs 20 and 21 were started by one of the authors. The next had 7 cores, and the
 | 28 | `2772ea2c` | `large --seed 38203 --also` a healthy payments run and one with every bug, both of seed 38202 | 77, 65 | 299 runs, 13 | none broken, in 11 minutes. From upload to last verdict: median 10 s, longest 63 s |
 | 29 | `cc56e903` | `alone --seed 38205 --trials load_test_exits` | 51, 54 | 9 cases | none broken |
 | 30 | `cc56e903` | `run --seed 38204 --ceph --short --kinds kill_gateway kill_ceph pause_osd power_loss_of_all` | 51, 33 | 3,367, 4 | none broken, in 4 minutes. It is the short form, which excuses more: there was no time for every deck on Ceph |
-| 31 | `cc56e903` | `run --seed 38206 --ceph --short --recovery` | 31 at its start | not noted | not ended when this was written: **no pass**. Its rebuild of 444 runs from the bucket had succeeded, in about a minute |
+| 31 | `cc56e903` | `run --seed 38206 --ceph --short --recovery` | 31, 57 | 16,251, 2 | none broken, in the short form. Its rebuild of 444 runs from the bucket took about a minute |
 
-Runs 24 to 27 shared their cores with run 23, and run 29 with run 30.
+Runs 24 to 27 shared their cores with run 23, and run 29 with run 30. Run 32 was started by one of the authors, on 4 cores. Those after it had 7, but the whole CI was running on all of the machine's too.
+
+| | commit | command | load | calls, faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 32 | `64bb35cc` | `race --seed 38110 --only most_keepers_lost catalog_restored` | 108 at its end | 3,184, 2 | none broken. It is run 18, after the fix |
+| 33 | `9fb70473` | `check --seed 38301` | 87, 98; at most 173 | 15,290, 16 | **P85 broken**. By hand, **P60** too |
+| 34 | `9fb70473` | `alone --seed 38302 --trials tipping_events earlier_versions --older` 1.0 and `54240ace`, in their stricter form | 102, 173 | 3,279 cases | **P25**, by the trial's mistake: it did not read `--[no-]certify` as two flags |
+| 35 | `9fb70473` | the same, with that mended | 173, 134 | 3,279 cases | none broken |
+
+Runs 34 and 35 shared their cores with run 33.
 
 ## What they found
 
@@ -81,7 +90,7 @@ Runs 24 to 27 shared their cores with run 23, and run 29 with run 30.
   since what was uploaded after that was never read back, and no other rule. On these cores a drain of two nodes took 205 s, and a backup of 9,723 runs had returned only 198 s into its fault.
 - **Run 25, P44.** `load-test` exited with 3 for a question on which the tool had failed: [load-test-takes-failure-for-incomplete](bugs/load-test-takes-failure-for-incomplete.md). Run 29 is after the fix.
 - **Run 24, P37, and run 25, P25,** were no bugs. One trial compared a reason's values, which are text, with numbers, and wanted a line for the state before any event, which has line 0.
-  The other took 1.0's general help for that of `load-test`, which 1.0 lacks. Both were mended by their author, and nobody else has checked that.
+  The other took 1.0's general help for that of `load-test`, which 1.0 lacks. Both were mended by their author, and [checked by somebody else](#checks-that-were-changed).
 
 Run 6 was also slow in ways that break no rule, and whose cause was not looked for. A rebuild of the healthy cluster took 100 s, and a second had not ended after two minutes. The issues of a suite with one run took up to 7 s.
 
@@ -136,6 +145,13 @@ Somebody else, who wrote the present `overload.py` and none of these, has read h
 
 A third, who wrote neither, has checked the present `overload.py` by reading, and the two new cases of `IssueTrackerTest` by planting their bugs. Each case fails on its bug, and no other does.
 The count is as strict as before or stricter: the first is still made under the whole load, and the hold on clients' queries lasts only for the second, which is an addition. The short audit, which CI runs, has no overload.
+
+A fourth, who wrote neither the product nor these, has checked the two trials of `alone` that were mended after runs 24 and 25, and made both stricter. Nobody else has checked that.
+
+| trial | judgement |
+| --- | --- |
+| `tipping_events` | the mending is right: values are text, and the state before any event has line 0. But any event's own value passed for the deciding one, and any event for a message's send. Both are now held against the cut. Which last event is the culprit, bindings and the places of receives are still not tried |
+| `earlier_versions` | the mending is right, but the trial **was weaker than P25**, before it too. It tried ten commands, without 1.0's `night`. A lost command passed, and so did a lost flag of `check`, since the program names a missing parameter first. It now takes every command from the earlier version's help. A launcher doctored to lack `digest` and `check --junit` passed the old form's tests of flags, and fails the new one's for both. It tries that a flag is known, not what it does |
 
 ## What the races still lack
 
