@@ -11,13 +11,13 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | E1 | a late upload undoes a deletion | fixed; a relative is **open** | [Fixed](bugs/late-upload-undoes-delete.md); tried by every race. A write without `Cutcheck-Sent-At` that the network holds back [is taken for new](bugs/held-back-call-undoes-later-ones.md) |
 | E2 | a rebuild forgets a check or an ad-hoc query | fixed | [They are stored before they are answered](bugs/rebuild-forgets-acknowledged-calls.md). Tried: runs 13 to 15, with no excuse for the last moments |
 | E3 | a rebuild forgets a cancellation, a resumption or a deletion | fixed | The same. A check that is asked for again between a restore and its rebuild [gets 503](bugs/rebuild-cancels-check-asked-again.md). A verdict that had not reached a manifest is computed again, and is `running` meanwhile, which costs time; no run met that |
-| E4 | after a loss or a restore, acknowledged runs are 404 until the rebuild | fixed in part, and **open** | Tried: it was a false pass, since a gate exited 0 without its batch's failed run. [Such runs and batches now get 503](bugs/restored-catalog-passes-without-its-runs.md), and [nodes without runs wait too](bugs/absent-nodes-runs-are-not-missed.md). So do [lost deletions, pins and queries](bugs/restored-catalog-is-read-until-rebuilt.md). Open: [a loss that only absent nodes know of](bugs/loss-is-unknown-until-a-disk-shows-it.md), and [blank nodes that start first](bugs/blank-nodes-pass-for-a-new-cluster.md), which can't be fixed |
+| E4 | after a loss or a restore, acknowledged runs are 404 until the rebuild | fixed in part, and **open** | Tried: it was a false pass, since a gate exited 0 without its batch's failed run. [Such runs and batches now get 503](bugs/restored-catalog-passes-without-its-runs.md), and [nodes without runs wait too](bugs/absent-nodes-runs-are-not-missed.md). So do [lost deletions, pins and queries](bugs/restored-catalog-is-read-until-rebuilt.md). Tried: run 32. Open: [a loss that only absent nodes know of](bugs/loss-is-unknown-until-a-disk-shows-it.md), and [blank nodes that start first](bugs/blank-nodes-pass-for-a-new-cluster.md), which can't be fixed; and [a blank node's moment of readiness](bugs/blank-node-is-ready-before-a-member-has-spoken.md), which may be |
 | E5 | before a rebuild, lost pins expire, set-aside files go, and a name can be reused | fixed | [Nothing expires that its manifests would keep](bugs/rebuild-undoes-pin-and-renewal.md). Files that are set aside stay for the whole retention, and pinned ones for good. Other logs under a lost run's name get 503 once a node that has it is up. If they came before, the rebuild exits with 4 and names the clash. Tried: the older run came back once the newer was deleted |
 | E6 | the one surviving ZooKeeper server's catalog is served, though it lags | as E4 | Tried: it showed in the same way, with no restore by an operator (`most_keepers_lost`) |
 | E7 | a `never_held` may be confirmed only in part, or not at all | can't be fixed, and is no guess | The engine's search has covered every cut, or the verdict is `incomplete`. Only the second opinion is missing, which would be a second search; the contract's section 8 allows that, and `certified` says so. `verify` now [decides such a verdict again](bugs/verify-passes-false-verdict-on-trust.md). `--no-certify` is the user's choice. Tried: the races' long searches say "not confirmed", and are the generator's truth; with `audit alone`, no budget turns a needle into `never_held` |
 | E8 | the checker shares the parser and the trace | narrowed; no wrong answer is known | The trace's indexes are now [audited](bugs/checker-shares-engines-indexes.md). A slip in the reader would still fool a cluster's checker, though not `verify`, and one in the query parser would fool both. Tried: the races and `audit alone` hold verdicts against an evaluator that shares nothing |
 | E9 | builds differ under one engine name | fixed | [The name is 2.1](bugs/upgrade-same-engine-name.md), and `EngineNameTest` fails if reports change under it. What earlier builds of 2.0 wrote can't be relabelled |
-| E10 | a lost report is promised only the same statuses | fixed, or can't be | The same engine computes the same witness. Tried: `lost_reports` in run 12, where all but `stats` is compared. An earlier engine's witness is gone with its last copy, and [the report says so](bugs/upgrade-lost-report-never-returns.md) |
+| E10 | a lost report is promised only the same statuses | fixed, or can't be; a relative is **open** | The same engine computes the same witness. Tried: `lost_reports` in run 12, where all but `stats` is compared. An earlier engine's witness is gone with its last copy, and [the report says so](bugs/upgrade-lost-report-never-returns.md). Open: [a `held` for which this engine finds none](bugs/lost-witness-is-not-found-again.md) comes back as `failed` |
 | E11 | jobs wait while a run's replicas are cut off from each other | fixed | [An outsider finishes them](bugs/replicas-cut-off-stall-jobs.md). Tried: `replicas_cut_from_each_other` shows that such a job ends, but not that it ends before the links are back |
 | E12 | a job that keeps failing stays `running`, and a `failed` question waits | costs only time | Neither is a verdict, and both say why. `failed` exits with 4, and a batch lists what is set aside. No retry can decide what the tool always fails on |
 | E13 | a crash costs a `definitely` search more than one checkpoint | costs only time | The result is that of a fresh search. The checker's own search has no checkpoints either, which made run 10 miss a limit |
@@ -43,7 +43,7 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | a stopped cluster's bucket can be taken, and a copy is not refused | the operator's choice, and E20 | Only `cluster rebuild` takes a bucket, and nothing can tell a stopped cluster from a lost one |
 | "pause" a rolling restart if a machine is lost | costs only time | E18 |
 | "proofs of an earlier build may be refused" | fixed | E9 |
-| `SchedulingRulesTest` got a looser limit, and five seeds | fixed | [The product was mended](bugs/stopping-node-begins-new-checks.md), and it plays 40. So was [a later history that missed another limit](bugs/overloaded-histories-miss-their-limits.md) |
+| `SchedulingRulesTest` got a looser limit, and five seeds | fixed; a relative is **open** | [The product was mended](bugs/stopping-node-begins-new-checks.md), and it plays 40. So was [a later history that missed another limit](bugs/overloaded-histories-miss-their-limits.md). Open: [one history in 900](bugs/slowest-nodes-miss-a-stops-limit.md) still misses one, by a second |
 | `NightWaitsBenchmark` is kept out of the build | still so; costs only time | It missed its 10 s by 2.1 s at worst. Not run again, so that part of P87 is not shown |
 | `BoundedSkewTest`'s floor was halved, and `GeneratorTest` has 12 seeds | still so; neither is about truth | The floor counts how often a skew matters. Every verdict of both is still held against brute force |
 | the scrubber's 120 s, and one checker bug in fifty | undone before `54240ace` | |
@@ -61,6 +61,9 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | a larger budget, or a search after a crash, goes on only if its checkpoint has had room (P69) | costs only time, and follows from any bound | Each of a run's 10,000 queries may leave 32 MiB, and may be asked again, so [keeping all fills the disks](bugs/checkpoints-fill-disks.md). The verdict is that of a fresh search, an open job's checkpoint is never dropped, and `--query-space` buys more room |
 | an acknowledgement may wait for protected work (P72) | costs only time | Where an upload and a check don't both fit, one must wait, and if that is always the check it [never ends](bugs/long-job-restarts-for-ever.md). The upload is passed on first, and gets 503 after 90 s |
 | a full catalog takes no more runs | costs availability | [The other way is to lose its servers](bugs/runs-and-tags-fill-the-catalog.md) |
+| between a restore and its rebuild, what the catalog has lost gets 503 | costs availability | [The other way is a false pass](bugs/restored-catalog-is-read-until-rebuilt.md) |
+
+The README's known issues are exceptions too. [promise-checks.md](promise-checks.md#the-promises) says which promises each breaks.
 
 ## A second reading of the tests that were replaced
 

@@ -91,21 +91,26 @@ Runs 34 and 35 shared their cores with run 33.
 - **Run 25, P44.** `load-test` exited with 3 for a question on which the tool had failed: [load-test-takes-failure-for-incomplete](bugs/load-test-takes-failure-for-incomplete.md). Run 29 is after the fix.
 - **Run 24, P37, and run 25, P25,** were no bugs. One trial compared a reason's values, which are text, with numbers, and wanted a line for the state before any event, which has line 0.
   The other took 1.0's general help for that of `load-test`, which 1.0 lacks. Both were mended by their author, and [checked by somebody else](#checks-that-were-changed).
+- **Run 33, P85.** A rebuild of the healthy cluster exited with 4 twice, after about 100 s each. Its last step removes the bindings of deleted batches, and an upload into a later batch of that name had overtaken it.
+  A fix had caused it: [restore-binds-the-wrong-version](bugs/restore-binds-the-wrong-version.md). By hand, on one node, that step also removed a live binding, which breaks P60: a batch was deleted and filled again,
+  the one run that had used the suite was deleted, and the suite edited. After a rebuild the batch's next run was asked the edit. Without the rebuild it was asked the batch's version.
 
 Run 6 was also slow in ways that break no rule, and whose cause was not looked for. A rebuild of the healthy cluster took 100 s, and a second had not ended after two minutes. The issues of a suite with one run took up to 7 s.
 
 ## The promises
 
-By runs 10 to 19, which were at different commits. "Kept" means that no record showed a breach of the parts that the rules try. For P58 that is the retention's 30 s and one node's flag, for P72 only that a long check ends,
+By runs 10 and later, which were at different commits. "Kept" means that no record showed a breach of the parts that the rules try. For P58 that is the retention's 30 s and one node's flag, for P72 only that a long check ends,
 and for P89 only a replacement. `alone` has a few cases of each of its promises: of P31 no times, of P45 no OTLP, of P46 only Python, and of P97 only the page's policy.
 
 | | promises |
 | --- | --- |
-| broken | P8, P52, P53, P56 and P84, between a restore and its rebuild; P54, by the README's known issue |
+| broken by a known issue, below; kept in all else that was tried | P5, P8, P9, P25, P52 to P56, P58, P74, P79, P80, P84, P87 |
+| broken in runs 13 and 18, between a restore and its rebuild, and kept in run 32 | P8, P52, P53, P56, P84 |
+| broken in run 33 | P60, P85 |
 | broken in run 10, and kept in run 17 | P6, P55, P72, P75 |
-| kept | P1 to P5, P7, P9, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P57 to P67, P69, P73, P74, P76, P78 to P83, P85 to P98 |
+| kept | P1 to P4, P7, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P57, P59, P61 to P67, P69, P73, P76, P78, P81 to P83, P86, P88 to P98 |
 | broken in run 25, and kept in run 29 | P44 |
-| kept in runs 24 to 26 | P25, P37, P39, P47, P68, P70, P71, P77 |
+| kept in runs 24 to 26 | P37, P39, P47, P68, P70, P71, P77 |
 | tried only in part | P10, P48 |
 
 Of P25 it was not tried that `engine` changes whenever results do, nor of P37 the diagnosis's 10 s. P71 was allowed 30 s for its 6. Of P10, run 28 tried the size of a run, but not 20,000 runs or 1,000 machines.
@@ -117,7 +122,20 @@ For P48, run 28's two payments runs were checked once each on one core, at a loa
 | `2772ea2c` | 14.5 | 12.0 | 1.12 |
 | `cc56e903` | 14.3 | 12.7 | 1.12 |
 
-A finding across a lost catalog is counted against P84 alone by the judge. The README's other known issues break promises in ways that no run tried. [exceptions.md](exceptions.md) settles what the documents excused.
+A finding across a lost catalog is counted against P84 alone by the judge. [exceptions.md](exceptions.md) settles what the documents excused.
+The README's known issues break promises in ways that these runs did not try. By reading:
+
+| known issue | breaks |
+| --- | --- |
+| [held-back-call-undoes-later-ones](bugs/held-back-call-undoes-later-ones.md) | P53, P54 and P56; P9, if the late call is a deletion |
+| [loss-is-unknown-until-a-disk-shows-it](bugs/loss-is-unknown-until-a-disk-shows-it.md) | P8, P52, P53, P56, P84 |
+| [blank-nodes-pass-for-a-new-cluster](bugs/blank-nodes-pass-for-a-new-cluster.md), [blank-node-is-ready-before-a-member-has-spoken](bugs/blank-node-is-ready-before-a-member-has-spoken.md) | P8, P52, P80 |
+| [lasting-wrong-listings-hide-a-run](bugs/lasting-wrong-listings-hide-a-run.md) | P52, P84 |
+| [unseen-older-versions-lose-a-run](bugs/unseen-older-versions-lose-a-run.md) | P9, P56, P58, P84 |
+| [lost-witness-is-not-found-again](bugs/lost-witness-is-not-found-again.md) | P5, P25, P79 |
+| [old-node-cannot-read-newer-forms](bugs/old-node-cannot-read-newer-forms.md) | P55, P87 |
+| [unseen-heap-is-not-guarded](bugs/unseen-heap-is-not-guarded.md) | P74 |
+| [slowest-nodes-miss-a-stops-limit](bugs/slowest-nodes-miss-a-stops-limit.md) | P87 |
 
 ## Checks that were changed
 
