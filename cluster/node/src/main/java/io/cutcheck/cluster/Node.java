@@ -234,6 +234,7 @@ public final class Node implements AutoCloseable {
     persist(this::requireOwnAddress);
     persist(store::catchUp);
     persist(() -> jobs.warmUp().start(tasks));
+    reopenIfNeeded(); // A loss may have become known during those steps.
     readiness.open();
     tasks.repeat("reopen", Duration.ofMillis(RETRY_MILLIS), this::reopenIfNeeded);
     LOG.info("{} is ready at {}", peers.self().id(), peers.self().url());

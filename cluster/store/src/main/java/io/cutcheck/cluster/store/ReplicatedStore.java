@@ -123,6 +123,7 @@ public final class ReplicatedStore implements RunStore {
     }
     roster.follow();
     disk.bindTo(catalog);
+    roster.awaitMembers();
     roster.requireNoLoss();
     terms.promise();
     catalog.olderHolders().remove(List.of(peers.self().id()));
@@ -464,7 +465,7 @@ public final class ReplicatedStore implements RunStore {
             throttle,
             terms,
             () -> vacant);
-    return Stream.concat(replicas.all().stream(), comparison.endpoints().stream()).toList();
+    return Stream.of(replicas.all(), comparison.endpoints(), List.of(roster.endpoint())).flatMap(List::stream).toList();
   }
 
   @Override

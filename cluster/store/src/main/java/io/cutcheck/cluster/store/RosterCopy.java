@@ -6,7 +6,9 @@ import io.cutcheck.cluster.catalog.Roster.Loss;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +34,9 @@ final class RosterCopy {
   private static final Logger LOG = LoggerFactory.getLogger(RosterCopy.class);
   private static final Duration LOOK_AGAIN = Duration.ofMinutes(1);
   private static final Duration PAUSE_A_NODE = Duration.ofMillis(10);
+  private static final Duration WAIT_FOR_MEMBERS = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final String UNTOLD_PATH = "/peer/untold";
 
   /** The file. It names its node, since a folder may be given to one of another name. */
   record Saved(String catalog, String node, Roster roster) {}
@@ -47,6 +52,7 @@ final class RosterCopy {
   private final ReentrantLock lock = new ReentrantLock();
   private volatile boolean used;
   private volatile Loss loss;
+  private volatile Long toldInSession;
 
   RosterCopy(Catalog catalog, Peers peers, NodeDisk disk, BackgroundTasks tasks) {
     this.catalog = catalog;
@@ -63,6 +69,59 @@ final class RosterCopy {
     if (!following.getAndSet(true)) {
       peers.onChange(watcher, watcher);
       tasks.repeat("the roster", Duration.ofMillis(20), this::keepCurrent);
+    }
+  }
+
+  /**
+   * A catalog that has never stored a run may have taken a lost one's place, and any member's disk
+   * may be the one that shows it. So each must have enrolled, or else say that it has nothing to
+   * tell.
+   */
+  void awaitMembers() throws IOException {
+    if (used || loss != null || catalog.runs().count() > 0) {
+      return;
+    }
+    long start = tasks.clock().nanoTime();
+    try {
+      while (!unheardMembers().isEmpty() && !tasks.clock().hasElapsed(WAIT_FOR_MEMBERS, start)) {
+        tasks.clock().sleep(POLL);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the node is stopping", e);
+    }
+    for (Member member : unheardMembers()) {
+      if (mayHaveUntoldRuns(member)) {
+        throw new ForeignCatalog(
+            "the catalog has never stored a run, and the member %s has not said yet whether its disk has any. If that lasts, see that node's log, or stop it"
+                .formatted(member.id()));
+      }
+    }
+    follow();
+  }
+
+  PeerEndpoint endpoint() {
+    return PeerEndpoint.post(
+        UNTOLD_PATH,
+        _ ->
+            !Objects.equals(toldInSession, catalog.session())
+                && (disk.runCount() > 0 || saved().filter(RosterCopy::missesRuns).isPresent()));
+  }
+
+  private List<Member> unheardMembers() throws Unavailable {
+    Roster now = catalog.roster().read();
+    return now.used() || isUnmended(now.loss())
+        ? List.of()
+        : peers.all().stream()
+            .filter(node -> !peers.isSelf(node.id()) && !now.nodes().containsKey(node.id()))
+            .toList();
+  }
+
+  private boolean mayHaveUntoldRuns(Member member) {
+    try {
+      return peers.post(member, UNTOLD_PATH, "", Boolean.class, Peers.POLL_TIMEOUT);
+    } catch (IOException e) {
+      return !Transport.ErrorReply.isUnknownCall(e); // An older version will never tell.
     }
   }
 
@@ -150,6 +209,7 @@ final class RosterCopy {
       Roster roster = foreignRuns ? catalog.roster().read() : enrol();
       used = roster.used();
       loss = isUnmended(roster.loss()) ? roster.loss() : null;
+      toldInSession = session;
       // Until the rebuild, the copy stays that of the lost catalog, which may yet come back.
       if (loss == null && !foreignRuns && session == catalog.session()) {
         save(new Saved(id, peers.self().id(), roster));

@@ -105,6 +105,49 @@ class AbsentNodesTest {
   }
 
   @Test
+  void blankNodesWaitForAMemberThatHasNotYetReadItsDisk() {
+    play(
+        history -> {
+          history.upload("run");
+          kill(history, FIRST);
+          history.loseCatalog();
+          history.cluster().start("n2", "", "n2");
+          history.stores().wipe("n0");
+          history.stores().start("n0");
+          history.sleep(3);
+          assertThat(history.stores().isReady(history.cluster().node("n0"))).isFalse();
+          history.sleep(10); // To the others, that member is of an older version.
+          assertThat(history.stores().isReady(history.cluster().node("n0"))).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMemberThatIsStuckHoldsUpBlankNodesOnlyIfItsDiskRemembers(boolean remembers) {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          kill(history, FIRST);
+          history.loseCatalog();
+          if (!remembers) {
+            history.stores().wipe("n2");
+          }
+          history.stores().startWithoutBinding("n2");
+          history.stores().wipe("n0");
+          history.stores().start("n0");
+          history.sleep(300);
+          SimulatedNode blank = history.cluster().node("n0");
+          assertThat(history.stores().isReady(blank)).isEqualTo(!remembers);
+          if (remembers) {
+            start(history, List.of("n2", "n1"));
+            assertThat(history.stores().isReady(blank)).isFalse();
+            history.rebuild();
+            run.assertReadable();
+          }
+        });
+  }
+
+  @Test
   void nodesThatAreGoneForGoodAreGivenUpOnceByForce() {
     play(
         history -> {

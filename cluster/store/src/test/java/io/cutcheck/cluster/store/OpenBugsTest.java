@@ -48,23 +48,6 @@ class OpenBugsTest {
         });
   }
 
-  @Test
-  void blankNodesWaitForAMemberThatHasNotYetReadItsDisk() {
-    expectedToFail(
-        "blank-node-is-ready-before-a-member-has-spoken",
-        Medium.DISKS,
-        history -> {
-          history.upload("run");
-          stopAll(history);
-          history.loseCatalog();
-          history.cluster().start("n2", "", "n2");
-          history.stores().wipe("n0");
-          history.stores().start("n0");
-          history.sleep(3);
-          return !history.stores().isReady(history.cluster().node("n0"));
-        });
-  }
-
   private static void expectedToFail(String bug, Medium medium, Promise promise) {
     var kept = new AtomicBoolean();
     SimulatedCluster.play(

@@ -82,6 +82,14 @@ final class SimulatedStores implements AutoCloseable {
     start(id, zone, machine, settings, bucket, true);
   }
 
+  /** A member that answers its peers, and has not come to hold its disk against the catalog. */
+  void startWithoutBinding(String id) throws IOException, InterruptedException {
+    SimulatedNode node = cluster.start(id, "", id);
+    node.serve(
+        new ReplicatedStore(folders.get(id), settings, node.catalog(), node.peers(), node.tasks())
+            .endpoints());
+  }
+
   private void start(
       String id,
       String zone,
