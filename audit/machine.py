@@ -84,9 +84,12 @@ class Machine:
                 self.start()
             return code
 
-    def stop(self, how=signal.SIGKILL):
+    def expect_exit(self):
         with self._lock:
             self._wanted = False
+
+    def stop(self, how=signal.SIGKILL):
+        self.expect_exit()
         self.process.send_signal(how)
         try:
             self.process.wait(60)

@@ -6,6 +6,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -18,14 +19,14 @@ import record
 from api import Api, Transport
 from faults import stop_at_once
 from history import History
-from machine import Machine
+from machine import Machine, sh
 from record import now
 from recovery_faults import COMPARED_REPORTS, RecoveryFaults
 
 # The first is how the cluster begins, so it can't come later.
 KINDS = """cluster_of_one_among_blank_ones cluster_of_one_among_others disk_may_be_old server_gone_for_good damaged_disk unreadable_disk
 full_disk_of_one full_disks_of_all damaged_disks_mended damaged_disks_moved_away no_sound_copy most_servers_gone other_history
-different_histories replaced_server_returns two_gone_for_good lastingly_unreadable_disk""".split()
+different_histories replaced_server_returns two_gone_for_good lost_thread exhausted_heap lastingly_unreadable_disk""".split()
 
 GIVEN_UP_SECONDS = 5 * 60
 
@@ -291,6 +292,28 @@ class Recipes(RecoveryFaults):
         for flags, wanted in ((), 4), (("--force",), 0), ((), 0):
             code = self.lab.cluster_command(asked, self.lab.urls, "rebuild", *flags, patience_seconds=0)
             self._await(f"exit with {wanted}", asked, lambda: code == wanted, 0)
+
+    def lost_thread(self, machine):
+        self._cannot_go_on(machine, "thread")
+
+    def exhausted_heap(self, _):
+        self._cannot_go_on(self.lab.leader(), "heap")
+
+    def _cannot_go_on(self, machine, affliction):
+        """It must exit with 4 and say why. Then it is started again, as a service manager would."""
+        tools = Path(f"/proc/{machine.process.pid}/exe").resolve().parent
+        folder = Path(tempfile.mkdtemp(dir=self.lab.folder))
+        (folder / "manifest").write_text("Agent-Class: Affliction\n")
+        sh(f"{tools}/javac -d", folder, Path(__file__).with_name("Affliction.java"))
+        sh(f"{tools}/jar cfm", folder / "agent.jar", folder / "manifest", "-C", folder, "Affliction.class")
+        machine.expect_exit()
+        with self._tolerating([machine], "a node could not go on"):
+            load = [tools / "jcmd", str(machine.process.pid), "JVMTI.agent_load", folder / "agent.jar", affliction]
+            subprocess.run(load, capture_output=True)  # The node may end before it has answered.
+            self._await("exit with 4", machine, lambda: machine.process.poll() == 4)
+            self._wait()
+        self._says(machine, "this node can't go on, and exits")
+        machine.start()
 
     def replaced_server_returns(self, gone):
         command = self.lab.command(gone)
