@@ -173,6 +173,70 @@ class LastMomentsTest {
         });
   }
 
+  /** A catalog that passed for behind would begin the second count, and refuse deletions. */
+  @Test
+  void noCrashElectionOrFailingBucketMakesASoundCatalogLookBehind() {
+    play(
+        history -> {
+          var over = new AtomicBoolean();
+          var clients = new ArrayList<Future<?>>();
+          for (int i = 0; i < 6; i++) {
+            String name = "client" + i + "-";
+            clients.add(history.cluster().clients().submit(() -> uploadUntil(over, history, name)));
+          }
+          for (int turn = 0; turn < 20; turn++) {
+            strike(history);
+          }
+          history.bucket().setFaulty(false);
+          history.bucket().setMisleading(false);
+          history.cluster().zooKeeper().loseReplies(0);
+          over.set(true);
+          for (Future<?> client : clients) {
+            client.get();
+          }
+          history.sleep(60);
+          history.stores().awaitReady();
+          assertThat(history.catalog().interimCount().read().begun()).isZero();
+          assertThat(history.catalog().missing().awaitsSurvey()).isFalse();
+          for (SimulatedNode node : history.cluster().nodes()) {
+            history.stores().of(node).requireLastingDeletions();
+          }
+          assertThat(history.bucket().seenBy(history.cluster().node("n0")).list("counts/"))
+              .hasSizeLessThan(55);
+        });
+  }
+
+  private static Void uploadUntil(AtomicBoolean over, Histories history, String name)
+      throws InterruptedException {
+    for (int i = 0; !over.get(); i++) {
+      new RunClient(history.cluster(), history.stores(), name + i).tryUpload();
+      history.cluster().clock().sleep(Duration.ofMillis(history.cluster().random().nextInt(2000)));
+    }
+    return null;
+  }
+
+  private static void strike(Histories history) throws Exception {
+    SimulatedCluster cluster = history.cluster();
+    SimulatedNode node = history.stores().anyNode();
+    Duration time = Duration.ofMillis(cluster.random().nextInt(8000));
+    switch (cluster.random().nextInt(6)) {
+      case 0 -> {
+        node.kill();
+        history.stores().start(node.id());
+      }
+      case 1 -> {
+        node.pause();
+        cluster.clock().sleep(time.multipliedBy(2));
+        node.resume();
+      }
+      case 2 -> cluster.zooKeeper().elect(node.id(), time);
+      case 3 -> cluster.zooKeeper().loseReplies(cluster.random().nextBoolean() ? 0.1 : 0);
+      case 4 -> history.bucket().setFaulty(cluster.random().nextBoolean());
+      default -> history.bucket().setMisleading(cluster.random().nextBoolean());
+    }
+    cluster.clock().sleep(time);
+  }
+
   private static int refusalsOfTen(Histories history, String name) throws InterruptedException {
     int refusals = 0;
     for (int i = 0; i < 10; i++) {

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store.bucket;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.store.DisposalRule;
 import io.cutcheck.cluster.store.RetentionPolicy;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -28,6 +30,8 @@ import java.util.stream.Collectors;
  * <p>As on disks, the catalog's silence is no deletion. A manifest keeps its files until the {@link
  * DisposalRule} lets it go. Manifests are deleted before files, so that no rebuild adopts a file
  * whose deletion is still on its way.
+ *
+ * @param later does a task when another node's deletions have had time to end
  */
 record BucketCollector(
     Catalog catalog,
@@ -35,13 +39,17 @@ record BucketCollector(
     BucketOwnership ownership,
     RetentionPolicy retention,
     DisposalRule rule,
-    SetAsideLogs aside) {
+    SetAsideLogs aside,
+    Consumer<BackgroundTasks.Task> later) {
   /** Returns whether it left files of an acknowledged run that the catalog lacks. */
   boolean collect(String name) throws IOException {
-    return collect(name, true);
+    return collect(name, true, Set.of());
   }
 
-  private boolean collect(String name, boolean mayRepeat) throws IOException {
+  /**
+   * @param unnamedBefore the keys of logs that nothing named a while ago either
+   */
+  private boolean collect(String name, boolean mayRepeat, Set<String> unnamedBefore) throws IOException {
     List<RunObject> listed = layout.objectsOf(name);
     catalog.catchUp(); // For a run that only seems absent, the whole shard would be fenced.
     catalog.runs().raiseOwnFence(name);
@@ -53,7 +61,7 @@ record BucketCollector(
         listed.stream()
             .allMatch(object -> !object.isManifest() || stored.containsKey(object.key()));
     if (!judged && mayRepeat) {
-      return collect(name, false); // Most likely it has just been pruned.
+      return collect(name, false, unnamedBefore); // Most likely it has just been pruned.
     }
     Optional<RunManifest> current = rule.current(name, stored.values());
     current.ifPresent(manifest -> needed.addAll(manifest.files())); // A rebuild may have added it.
@@ -100,10 +108,18 @@ record BucketCollector(
       layout.bucket().delete(key);
     }
     var going = new ArrayList<String>();
+    var unnamed = new HashSet<String>();
     for (RunObject file : files) {
-      if (mayGo(file, stored.values())) {
+      if (needsNoCopy(file, stored.values())) {
+        going.add(file.key());
+      } else if (!unnamedBefore.contains(file.key())) {
+        unnamed.add(file.key()); // Another node may just have deleted the run's manifests.
+      } else if (aside.add(file)) {
         going.add(file.key());
       }
+    }
+    if (!unnamed.isEmpty()) {
+      later.accept(() -> collect(name, true, unnamed));
     }
     if (!going.isEmpty()) {
       ownership.require(); // A successor may have read those manifests while this node was paused.
@@ -115,13 +131,12 @@ record BucketCollector(
   }
 
   /** If the catalog has never lost a run, its silence shows that nobody needs these logs. */
-  private boolean mayGo(RunObject file, Collection<RunManifest> stored) throws IOException {
+  private boolean needsNoCopy(RunObject file, Collection<RunManifest> stored) throws IOException {
     return !file.mayBeLogs()
         || stored.stream()
             .flatMap(manifest -> manifest.files().stream())
             .anyMatch(named -> named.hash().equals(file.content()))
-        || !ownership.mayHaveLostRuns()
-        || aside.add(file);
+        || !ownership.mayHaveLostRuns();
   }
 
   /**

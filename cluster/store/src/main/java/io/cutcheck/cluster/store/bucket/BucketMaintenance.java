@@ -51,6 +51,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private static final int READS_OF_SHARED = 3;
   private static final Duration SURVEY_EVERY = Duration.ofSeconds(15);
   private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
+  private static final Duration TIME_TO_DELETE = Duration.ofSeconds(30);
 
   /** Hints beyond this many are left to the next sweep. */
   private static final int MOST_HINTS = 10_000;
@@ -100,7 +101,8 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
             ownership,
             retention,
             new DisposalRule(catalog),
-            new SetAsideLogs(catalog, layout, reader, retention));
+            new SetAsideLogs(catalog, layout, reader, retention),
+            this::hintLater);
     updater = ManifestUpdater.listening(catalog, this, tasks);
     merger = new SharedRecordsMerger(catalog, retention);
     sweeper = new BucketSweeper(collector);
@@ -180,6 +182,15 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
 
   void collectSoon(String run) {
     hints.offer(() -> collector.collect(run));
+  }
+
+  private void hintLater(BackgroundTasks.Task hint) {
+    tasks.once(
+        "a later clean-up",
+        () -> {
+          tasks.clock().sleep(TIME_TO_DELETE);
+          hints.offer(hint);
+        });
   }
 
   /**

@@ -2,14 +2,18 @@ package io.cutcheck.cluster.store.bucket;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.RecordCodec;
 import io.cutcheck.cluster.store.RetentionPolicy;
 import io.cutcheck.cluster.store.bucket.Bucket.ObjectInfo;
 import io.cutcheck.cluster.store.bucket.BucketLayout.RunObject;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -19,17 +23,14 @@ import java.util.regex.Pattern;
  */
 final class SetAsideLogs {
   private static final String FOLDER = "set-aside/";
-  private static final Pattern KEY = Pattern.compile(FOLDER + "[^/]+/[0-9a-f]{64}");
+  private static final Pattern KEY = Pattern.compile(FOLDER + "([^/]+/[0-9a-f]{64})");
+  private static final String STAMPS = "set-aside-since/";
+  private static final Pattern STAMP = Pattern.compile("(.+/)([0-9]{1,18})");
 
   private final Catalog catalog;
   private final BucketLayout layout;
   private final BucketReader reader;
   private final RetentionPolicy retention;
-
-  /** The cluster's clock when the sweep first saw each, in that session. */
-  private Map<ObjectInfo, Long> since = Map.of();
-
-  private long session;
 
   SetAsideLogs(
       Catalog catalog, BucketLayout layout, BucketReader reader, RetentionPolicy retention) {
@@ -51,20 +52,45 @@ final class SetAsideLogs {
     return copy(keyOf(run, logs), key, logs) || copy(keyOf(run, logs), key, logs);
   }
 
-  /** For the sweep alone. Deletes those that it has watched for a whole retention time. */
+  /**
+   * Deletes those that a sweep first saw a whole retention time ago. That reading of the cluster's
+   * clock is in the key of a stamp, so it outlasts the nodes. A stamp counts for one catalog and
+   * one writing of the logs, and if a listing leaves either out, the wait only begins anew.
+   */
   void expire() throws IOException {
-    long before = catalog.session();
+    long session = catalog.session();
+    String id = catalog.id();
     long now = catalog.clock().now();
-    Map<ObjectInfo, Long> earlier = session == catalog.session() ? since : Map.of();
-    var seen = new HashMap<ObjectInfo, Long>();
-    for (ObjectInfo object : layout.checkedList(FOLDER)) {
-      seen.put(object, earlier.getOrDefault(object, now));
-      if (KEY.matcher(object.key()).matches() && retention.isOver(seen.get(object), now)) {
-        layout.bucket().delete(object.key());
+    if (session != catalog.session()) {
+      throw new Unavailable("this node has lost its ZooKeeper session");
+    }
+    var stamps = new TreeMap<String, List<String>>();
+    for (ObjectInfo object : layout.checkedList(STAMPS)) {
+      Matcher stamp = STAMP.matcher(object.key());
+      if (stamp.matches()) {
+        stamps.computeIfAbsent(stamp.group(1), _ -> new ArrayList<>()).add(stamp.group(2));
       }
     }
-    session = before;
-    since = seen;
+    for (ObjectInfo object : layout.checkedList(FOLDER)) {
+      Matcher logs = KEY.matcher(object.key());
+      if (!logs.matches()) {
+        continue;
+      }
+      String folder =
+          "%s%s/%s/%d/".formatted(STAMPS, id, logs.group(1), object.modified().getEpochSecond());
+      if (!stamps.containsKey(folder)) {
+        layout.bucket().put(folder + now, RecordCodec.encode(now));
+      } else if (stamps.get(folder).stream().allMatch(since -> retention.isOver(Long.parseLong(since), now))) {
+        layout.bucket().delete(object.key());
+      } else {
+        stamps.remove(folder);
+      }
+    }
+    for (var unneeded : stamps.entrySet()) {
+      for (String since : unneeded.getValue()) {
+        layout.bucket().delete(unneeded.getKey() + since);
+      }
+    }
   }
 
   private boolean copy(String from, String to, Blob file) throws IOException {
