@@ -38,3 +38,12 @@ Measured once each, with three real nodes on four cores of a machine that was ov
 | 300 uploads by 60 clients | 5.0 s, none refused | 4.8 s, none refused |
 | numbers begun meanwhile, and left in the bucket | 2 and 10 | 49 and 50 |
 | deleting their batch | 4.2 s | 5.2 s |
+
+## Review
+
+Nothing was broken. A number is begun in the catalog before it is put, so a crash between the two can't make the catalog look behind.
+
+- In simulation, 60 histories of six writers, with kills, pauses, elections, lost replies and a bucket that fails, is slow or misleads: the second count was never begun, no deletion was refused, and fewer than 55 numbers were left
+  (`noCrashElectionOrFailingBucketMakesASoundCatalogLookBehind`).
+- Three real nodes were upgraded from 2.0 one by one under load, each was killed, the count's puts hung for 20 s, half of its requests failed, and all were killed at once. All 496 acknowledged runs that were not deleted were readable,
+  each deletion succeeded, and no node said that its catalog was older. The same was not tried from 1.0.

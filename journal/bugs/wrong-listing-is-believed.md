@@ -37,3 +37,5 @@ Two wrong listings in a row could still do harm, in two ways. Both are mended.
 - They left a lost pin or batch of a known run out of a rebuild. It now reads those manifests twice too (`twoListingsWithoutItsManifestsLeaveNoPinOutOfARebuild`).
 
 To hide a run from a rebuild takes at least five wrong listings, and [that can't be helped](lasting-wrong-listings-hide-a-run.md).
+
+A review of `set-aside/` found that [it could grow for ever, and take the logs of deleted runs](set-aside-logs-stay-in-the-bucket.md). Both are mended.
