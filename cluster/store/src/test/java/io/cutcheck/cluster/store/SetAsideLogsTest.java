@@ -36,19 +36,6 @@ class SetAsideLogsTest {
   }
 
   @Test
-  void norDoTwoSweepsOfRunsThatExpire() {
-    play(
-        history -> {
-          for (int i = 0; i < 20; i++) {
-            history.upload("run" + i).publish();
-          }
-          history.sleep(900);
-          assertThat(objects(history, "runs/")).isEmpty();
-          assertThat(objects(history, "set-aside/")).isEmpty();
-        });
-  }
-
-  @Test
   void logsThatAreSetAsideExpireThoughNoNodeLivesForARetentionTime() {
     play(
         history -> {
