@@ -24,14 +24,19 @@ CI does not run it.
 | `rebuild --force` for machines that are gone for good | two of five, across a restart. It exits with 4, with 0 by force, and then with 0. Uploads paused for the moment of the loss | `two_gone_for_good` |
 | back up, and `rebuild --backup` | with every other rebuild above | |
 | every `keeper` folder lost; an old one restored | `audit run --recovery`, and [with clients, also on a bucket](bugs/restored-catalog-passes-without-its-runs.md#review) | |
-| a node that can't go on exits with 4 | not under load: `VitalsTest` has real processes | |
+| a node that can't go on exits with 4 | an agent ends a thread with an error, or keeps the leader's heap full. The node exits with 4, and is started again | `lost_thread`, `exhausted_heap` |
 
 Seed 2 went through all kinds but `two_gone_for_good`: 27,614 calls, 1,544 runs and 1,802 jobs acknowledged, and all 31 promises that it tries were kept. Seed 3 went through that one and two more, on a later build, with 263 runs. No run or verdict was lost or changed in either.
 Two rebuilds of seed 2 exited with 4, and succeeded when they were repeated, as the document says.
+
+With the fix for blank nodes, seed 7103 (`--pace 3`) went through `cluster_of_one_among_blank_ones`, `most_servers_gone`, `different_histories`, `replaced_server_returns`, `two_gone_for_good` and the two exits: 8,295 calls, 624 runs, and all 31 promises kept.
+Seed 7102 was stopped for time in its tenth kind, on an overloaded machine, so it is no pass: it lacks the last reading, which two promises need. Its 19,277 calls broke none of the other 28. One of its rebuilds exited with 4, since a node was not in the cluster yet, and succeeded when repeated.
 
 ## What failed
 
 - **The recipe for a cluster of one among blank nodes did not work.** It said to move the folder away, but the server reads it only when it starts, so all three waited for good. The blank ones meanwhile say `not among`, which the table explained as a replacement.
   The table and the log now say to stop the node and start it again.
-- In that recipe, with seed 3, [a blank node said 404 for half a second](bugs/blank-node-is-ready-before-a-member-has-spoken.md). That is mended only in part, so the kind can fail.
+- In that recipe, with seed 3, [a blank node said 404 for half a second](bugs/blank-node-is-ready-before-a-member-has-spoken.md). That is mended.
 - Seed 3 also reported a deleted run as back. The audit's operator had deleted a name that a client then uploaded to, so it no longer deletes here.
+  That excuses nothing: it still looks at every run whose deletion was acknowledged, and the checker is as it was. Only deletions that got no answer are not repeated.
+- A first trial of `lost_thread` (seed 7101) asked for an upload within the 0.8 s in which the node exited, before its client had begun. The node now stays down for a session's time.
