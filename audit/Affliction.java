@@ -1,6 +1,8 @@
 import java.util.concurrent.locks.LockSupport;
 
-/** An agent that is loaded into a running node, and ends a thread there or fills its heap for good. */
+/**
+ * An agent that is loaded into a running node, and ends a thread there or fills its heap for good.
+ */
 public final class Affliction {
   private static Object[] hoard;
 

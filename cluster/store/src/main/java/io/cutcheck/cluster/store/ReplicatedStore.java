@@ -465,7 +465,9 @@ public final class ReplicatedStore implements RunStore {
             throttle,
             terms,
             () -> vacant);
-    return Stream.of(replicas.all(), comparison.endpoints(), List.of(roster.endpoint())).flatMap(List::stream).toList();
+    return Stream.of(replicas.all(), comparison.endpoints(), List.of(roster.endpoint()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override

@@ -49,7 +49,8 @@ record BucketCollector(
   /**
    * @param unnamedBefore the keys of logs that nothing named a while ago either
    */
-  private boolean collect(String name, boolean mayRepeat, Set<String> unnamedBefore) throws IOException {
+  private boolean collect(String name, boolean mayRepeat, Set<String> unnamedBefore)
+      throws IOException {
     List<RunObject> listed = layout.objectsOf(name);
     catalog.catchUp(); // For a run that only seems absent, the whole shard would be fenced.
     catalog.runs().raiseOwnFence(name);

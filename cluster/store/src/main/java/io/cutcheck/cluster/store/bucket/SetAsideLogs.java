@@ -80,7 +80,8 @@ final class SetAsideLogs {
           "%s%s/%s/%d/".formatted(STAMPS, id, logs.group(1), object.modified().getEpochSecond());
       if (!stamps.containsKey(folder)) {
         layout.bucket().put(folder + now, RecordCodec.encode(now));
-      } else if (stamps.get(folder).stream().allMatch(since -> retention.isOver(Long.parseLong(since), now))) {
+      } else if (stamps.get(folder).stream()
+          .allMatch(since -> retention.isOver(Long.parseLong(since), now))) {
         layout.bucket().delete(object.key());
       } else {
         stamps.remove(folder);
