@@ -15,7 +15,7 @@ The provisional notes stay, for a deletion that had passed that check when the c
 
 ## Test
 
-`LostCallsTest.aCatalogThatIsBehindItsBucketTakesNoDeletionUntilItIsRebuilt`.
+`LostCallsTest.aCatalogThatIsBehindItsBucketTakesNoDeletionUntilItIsRebuilt`, and `ObjectStoreTest.aCatalogThatIsBehindItsBucketDeletesNothingUntilItIsRebuilt`, which fails without the check in either route.
 
 ## Cost
 

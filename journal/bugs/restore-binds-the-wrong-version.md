@@ -26,3 +26,9 @@ Random calls on a real node, with restores and rebuilds between them, were compa
 
 Such uploads wait for the rebuild, unless they name a version. An upload into a batch that names an edited suite costs one more read; not measured.
 If a later batch of a deleted one's name has bound the same version and has no run of it yet, a rebuild frees that name.
+
+## Review
+
+Six histories were played on a real node, beside one without faults. One showed [a batch without a binding](rebuild-changes-an-unbound-batchs-version.md) change its version.
+In another, a restore lost a batch whose runs had all been deleted, and its next upload bound the name to an edit. That is harmless: no run of the earlier version is left to split the night, and the answer names the version.
+A batch that the backup had, empty or not, kept its binding.

@@ -35,3 +35,12 @@ The two races broke nothing at `64bb35cc`, with the seed of run 18.
 More gets 503 between a restore and its rebuild, and with more than about a thousand lost calls everything does. One or two more reads of `/missing` for most calls.
 In each new session a node reads its notes and its runs' checks. None of that is measured. `/missing` has the new keys `calls` and `unheard`, and there are the calls `/peer/compare` and `/peer/compared`.
 A node that starts while two others are down, and none is ready, is ready 2 s later.
+
+## Review
+
+False alarms were looked for. Reading found [three](sound-cluster-misses-a-call.md), which are mended, and real nodes showed [a false pass](lost-run-mends-a-later-rejection.md).
+None came from four real nodes under five clients' random calls, while nodes were killed, paused and given old disks: for about 200 s each, in upgrades from 1.0 and from 54240ace, and with a `--retention` of 25 s.
+`RecoverySimulationTest.aSoundClusterMissesNothing` compares disks in the middle of calls and faults.
+
+Where two acknowledged runs have one name, as in [returning-keeper-splits-catalog](returning-keeper-splits-catalog.md), that name gets 503 until a rebuild, which is what that reproduction spends 640 s on.
+That stays: either verdict would be of other logs for one of the two clients, and the rebuild is what tells the operator. On real nodes it did, and the name was then answered, also after an election.

@@ -160,6 +160,41 @@ class ObjectStoreTest {
     }
   }
 
+  /** The later catalog may return, and would undo it. */
+  @Test
+  void aCatalogThatIsBehindItsBucketDeletesNothingUntilItIsRebuilt() throws Exception {
+    try (var s3 = startS3();
+        var cluster = TestCluster.up(folder.resolve("cluster"), 1, s3.flags())) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      byte[] logs = Sample.of(folder, "run", 1).bytes();
+      api.put("/v1/runs/run", logs).is(201);
+      api.put("/v1/runs/member?batch=night", logs).is(201);
+      node.kill();
+      Path old = node.copyDisk();
+      node.start();
+      cluster.awaitReady(0);
+      api.persist("PUT", "/v1/runs/lost", logs).is(201);
+      node.kill();
+      Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
+      Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
+      node.start();
+      cluster.awaitReady(0);
+
+      List<String> paths = List.of("/v1/runs/run", "/v1/batches/night");
+      for (String path : paths) {
+        api.persist(path).is(200); // Once the bucket has been surveyed.
+        assertThat(api.send("DELETE", path, BodyPublishers.noBody()).is(503).text())
+            .contains("may be a copy");
+      }
+      assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
+      for (String path : paths) {
+        api.persist("DELETE", path, new byte[0]);
+        api.get(path).is(404);
+      }
+    }
+  }
+
   @Test
   void runsExpireFromTheBucket() throws Exception {
     try (var s3 = startS3();

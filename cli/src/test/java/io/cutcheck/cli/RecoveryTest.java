@@ -56,6 +56,8 @@ class RecoveryTest {
       api.get("/v1/runs/early").is(200);
       api.get("/v1/runs/never").is(404);
       api.put("/v1/runs/late", early.bytes()).is(503);
+      // The run that the rebuild brings back would pass for the upload that mends this one.
+      api.put("/v1/runs/late?batch=night", "no tar").is(503);
       Eventually.holds("clean-up to pass", () -> late.filesIn(node.data()).isEmpty());
 
       assertThat(api.get("/v1/cluster").json().path("set_aside").asInt()).isOne();

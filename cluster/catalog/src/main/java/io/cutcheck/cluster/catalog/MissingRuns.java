@@ -29,7 +29,7 @@ public final class MissingRuns {
       ", as after a restore. Start all nodes and run \"cutcheck cluster rebuild --server URL\"";
 
   /**
-   * @param noted the {@link ClusterClock} then
+   * @param noted the {@link ClusterClock} then, or the run's own reading if that is later
    * @param cancelled true if a check of it was, and otherwise null
    * @param givenUp whether a rebuild has ended without it, and has said so
    */
@@ -133,7 +133,9 @@ public final class MissingRuns {
       Entry entry = entryOf(manifest, now);
       boolean lacking = lacks(manifest.run(), entry, _ -> true);
       List<LostCall> lost = LostCall.in(manifest, catalog);
-      if ((lacking || !lost.isEmpty()) && !catalog.tombstones().contains(manifest)) {
+      if ((lacking || !lost.isEmpty())
+          && !catalog.tombstones().contains(manifest)
+          && !isFurtherBehindThanRecalled(manifest)) {
         calls.addAll(lost);
         if (lacking && !mayHaveBeenDeleted(manifest, rememberedSince)) {
           found.merge(manifest.run() + "," + entry.nonce(), entry, MissingRuns::joined);
@@ -219,7 +221,7 @@ public final class MissingRuns {
         manifest.checks().values().stream().anyMatch(CheckRecord::hasCancelledVerdicts)
             ? true
             : null,
-        now,
+        Math.max(now, record.clock()),
         false);
   }
 
@@ -408,7 +410,10 @@ public final class MissingRuns {
         });
   }
 
-  /** Forgets what is back or deleted, and what was noted before that time, and would expire. */
+  /**
+   * Forgets what is back or deleted, and what was noted before that time, and would expire. What
+   * was given up of a run that is still there stays, or it would be missed anew.
+   */
   public void expire(long before) throws Unavailable {
     Set<String> mended = mended(before);
     Set<LostCall> made = madeAgain(before);
@@ -429,7 +434,7 @@ public final class MissingRuns {
   private Set<LostCall> madeAgain(long notedBefore) throws Unavailable {
     var calls = new HashSet<LostCall>();
     for (NotedCall lost : read().calls()) {
-      if (lost.noted() < notedBefore || !lost.call().isLackingIn(catalog)) {
+      if (lost.noted() < notedBefore && !lost.givenUp() || !lost.call().isLackingIn(catalog)) {
         calls.add(lost.call());
       }
     }
@@ -443,8 +448,11 @@ public final class MissingRuns {
   private Set<String> mended(long notedBefore) throws Unavailable {
     var names = new HashSet<String>();
     for (var run : read().runs().entrySet()) {
-      if (run.getValue().noted() < notedBefore
-          || !lacks(nameIn(run.getKey()), run.getValue(), _ -> true)) {
+      String name = nameIn(run.getKey());
+      Entry entry = run.getValue();
+      if (entry.noted() < notedBefore
+              && !(entry.givenUp() && isOf(entry, catalog.runs().read(name)))
+          || !lacks(name, entry, _ -> true)) {
         names.add(run.getKey());
       }
     }
@@ -537,6 +545,19 @@ public final class MissingRuns {
     return (!run.exists() || run.record().nonce() != manifest.record().nonce())
         && (manifest.record().clock() < rememberedSince
             || catalog.tombstones().nonces(manifest.run()).size() >= TombstoneTable.MOST_NONCES);
+  }
+
+  /** Whether the run has left so many batches since that it no longer knows this copy's. */
+  private boolean isFurtherBehindThanRecalled(RunManifest manifest) throws Unavailable {
+    RunEntry run = catalog.runs().read(manifest.run());
+    return Stream.concat(
+            run.exists() ? Stream.of(run.record()) : Stream.empty(),
+            catalog.tombstones().read(run.name()).indirect().stream().map(IndirectDeletion::seen))
+        .anyMatch(
+            last ->
+                last.nonce() == manifest.record().nonce()
+                    && last.clock() > manifest.record().clock()
+                    && !last.annotations().canRecallMoreBatches());
   }
 
   private static Known with(Known known, SortedMap<String, Entry> found, long now) {

@@ -56,6 +56,24 @@ public record BatchSuites(Catalog catalog) {
   }
 
   /**
+   * Those of them that a bare name may mean. Once a rebuild has lost the timing, one that another
+   * batch has bound is the least likely.
+   */
+  public List<String> likeliest(String batch, String suite) throws Unavailable {
+    var all = new ArrayList<String>();
+    var unclaimed = new ArrayList<String>();
+    for (Found found : find(batch, runsBySuite(batch))) {
+      if (SuiteVersion.ofStoredName(found.stored()).suite().equals(suite)) {
+        all.add(found.stored());
+        if (!isBoundElsewhere(found)) {
+          unclaimed.add(found.stored());
+        }
+      }
+    }
+    return unclaimed.isEmpty() ? all : unclaimed;
+  }
+
+  /**
    * The versions of one suite by which the batch counts as a night, the surest first. One that may
    * well be a later batch's is left out, lest that batch's new failures seem old.
    */

@@ -26,6 +26,8 @@ record BatchRefusals(Catalog catalog) {
   private static final String UNREAD = "logs+unread";
 
   void rejected(String run, String batch, UploadReceipt receipt) throws Unavailable {
+    // A run of that name which a rebuild gives back to the batch would count as having mended it.
+    catalog.missing().requireWholeRun(run);
     ObjectNode first = receipt.problems().get(0).deepCopy();
     first.remove("cycle");
     first.put("message", "%.300s".formatted(first.path("message").asText()));

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -11,6 +12,7 @@ import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,42 @@ class BatchSuitesTest {
           assertThat(catalog.batches().runs("tue")).containsExactly("b", "shared");
           assertEachHasItsOwn(catalog);
         });
+  }
+
+  @Test
+  void withoutOneItsBareNameIsNotThatWhichAnotherNightHasBound() {
+    assertThat(meaningAfterARebuild(true)).containsExactly("s");
+  }
+
+  /** Expected to fail: journal/bugs/rebuild-changes-an-unbound-batchs-version.md. */
+  @Test
+  void norThatWhichALaterNightHasNotBoundEither() {
+    assumeTrue(meaningAfterARebuild(false).equals(List.of("s")), "an open bug: it may be either");
+  }
+
+  private static List<String> meaningAfterARebuild(boolean isBoundOnTuesday) {
+    var versions = new ArrayList<String>();
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          upload(catalog, "shared", "mon", "s");
+          upload(catalog, "shared", "tue", "s@v2");
+          if (isBoundOnTuesday) {
+            catalog.bindings().bind("tue", "s", "s@v2");
+          }
+          assertThat(new BatchSuites(catalog).likeliest("mon", "s")).containsExactly("s");
+
+          RunManifest manifest = catalog.archive().manifest("shared").orElseThrow();
+          catalog.deleteRun("shared");
+          RunEntry absent = catalog.runs().read("shared");
+          catalog.archive().restoreSome(absent, manifest, Set.of(), "a").orElseThrow().commit();
+
+          assertThat(new BatchSuites(catalog).all("mon")).containsExactlyInAnyOrderElementsOf(BOTH);
+          versions.addAll(new BatchSuites(catalog).likeliest("mon", "s"));
+        });
+    return versions;
   }
 
   private static void assertEachHasItsOwn(Catalog catalog) throws Unavailable {

@@ -136,7 +136,8 @@ public final class ReplicatedStore implements RunStore {
     catalog.missing().note(collector.manifestsThatDiffer(), settings.retention());
     recallSuites();
     folders.notes().restoreRejections(catalog, retention);
-    folders.notes().noteLostCalls(catalog); // Last, since one may have cleared those rejections.
+    // Last, since one may have cleared those rejections.
+    folders.notes().noteLostCalls(catalog, retention);
   }
 
   /** Or a bare name would mean the text before an edit that a restore has lost. */

@@ -256,7 +256,7 @@ public record StoredNotes(Shelf shelf) {
   }
 
   /** Notes the deletions and queries that the catalog lacks. */
-  public void noteLostCalls(Catalog catalog) throws IOException {
+  public void noteLostCalls(Catalog catalog, RetentionPolicy retention) throws IOException {
     for (Listed entry : list(prefix(Note.Kind.DELETION_DOUBTED))) {
       if (catalog.runs().read(entry.name()).exists()) {
         Note.Kind kind = Note.Kind.DELETION_DOUBTED;
@@ -265,7 +265,13 @@ public record StoredNotes(Shelf shelf) {
     }
     for (Note.Kind kind :
         List.of(Note.Kind.RUN_DELETED, Note.Kind.BATCH_CLEARED, Note.Kind.QUERY)) {
-      List<Listed> listed = list(prefix(kind));
+      var listed = new ArrayList<>(list(prefix(kind)));
+      if (kind == Note.Kind.BATCH_CLEARED) {
+        // A batch may outlast its deletion, through a later upload, and the tombstone does not.
+        String id = catalog.id();
+        long now = catalog.clock().now();
+        listed.removeIf(entry -> entry.catalog().equals(id) && retention.isOver(entry.clock(), now));
+      }
       for (List<Listed> some : listed.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
         List<Note> notes = ofExistingRuns(kind, some, catalog);
         catalog.missing().noteCalls(notes);

@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogListener;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
@@ -18,6 +20,8 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Until its rebuild, a restored catalog shows nothing that would deny a call which it has lost. */
 @Isolated
@@ -210,6 +215,91 @@ class LostCallsTest {
           history.stores().start("n2");
           history.stores().awaitReady();
           assertNothingRefused(history, List.of("run", "reused"));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatHasMissedMoreBatchesThanARunRecalls(boolean goesWithTheLast) {
+    play(
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          run.uploadAgainTo("first");
+          history.sleep(5);
+          history.cluster().node("n2").leave();
+          history.sleep(130);
+          run.leave("first");
+          for (int i = 0; i < 100; i++) {
+            run.uploadAgainTo("later" + i);
+            run.leave("later" + i);
+          }
+          while (goesWithTheLast && run.entry().exists()) {
+            history.catalog().runs().deleteForClient(run.entry(), List.of());
+          }
+          history.stores().start("n2");
+          history.stores().awaitReady();
+          assertNothingRefused(history, List.of("run"));
+        });
+  }
+
+  /** The note stays for as long as a disk is away, and the catalog forgets the deletion. */
+  @Test
+  void norDoesTheNoteOfADeletionThatAnUploadHasOvertakenLongAgo() {
+    Histories.play(
+        Medium.DISKS,
+        Duration.ofMinutes(1),
+        history -> {
+          Catalog catalog = history.catalog();
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), 0);
+          catalog.batches().rejectAndCopy("night", rejected);
+          InvocationHandler stopping =
+              (_, method, _) -> {
+                if ("noted".equals(method.getName())) {
+                  throw new Unavailable("slow");
+                }
+                return null;
+              };
+          Class<?>[] listener = {CatalogListener.class};
+          catalog.addListener(
+              (CatalogListener)
+                  Proxy.newProxyInstance(getClass().getClassLoader(), listener, stopping));
+          assertThatThrownBy(() -> catalog.deleteBatch("night")).hasMessage("slow");
+          history.upload("run").pin(true);
+          history.cluster().node("n2").leave();
+          history.sleep(100);
+          while (!catalog.tombstones().clearedOf("night").isEmpty()) {
+            catalog.tombstones().expireSome(Long.MAX_VALUE);
+          }
+          history.stores().start("n2");
+          history.stores().awaitReady();
+          assertNothingRefused(history, List.of("run"));
+        });
+  }
+
+  /** The restored clock is behind the manifest's, by as much as the backup was old. */
+  @Test
+  void aRunThatARebuildHasGivenUpIsNotMissedAgainLater() {
+    Duration retention = Duration.ofMinutes(1);
+    Histories.play(
+        Medium.DISKS,
+        retention,
+        history -> {
+          RunClient run = history.upload("run");
+          RunRecord record = run.entry().record();
+          run.pin(true);
+          long later = history.catalog().clock().now() + retention.toMillis();
+          RunManifest asked = RunManifest.of("run", record);
+          asked.checks().put("clashing", CheckRecord.pending(null, null));
+          List<RunManifest> lost =
+              List.of(RunManifest.of("lost", record.renewed(later, null)), asked);
+          history.catalog().missing().note(lost, retention);
+          history.rebuild();
+          for (int i = 0; i < 8; i++) {
+            history.sleep(20);
+            history.catalog().missing().note(lost, retention);
+            assertNothingRefused(history, List.of("lost", "run"));
+          }
         });
   }
 

@@ -113,6 +113,44 @@ class RecoverySimulationTest {
         });
   }
 
+  /** Disks are compared in the middle of calls, and of faults. */
+  @ParameterizedTest
+  @EnumSource
+  void aSoundClusterMissesNothing(Medium medium) {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          int nodes = cluster.random().nextInt(3, 6);
+          try (var stores = new SimulatedStores(cluster, medium, nodes, Histories.FORTNIGHT)) {
+            var history = new Histories(cluster, stores);
+            List<RunClient> runs =
+                IntStream.range(0, 3)
+                    .mapToObj(i -> new RunClient(cluster, stores, "run" + i))
+                    .toList();
+            for (int round = 0; round < ROUNDS; round++) {
+              var work = new ArrayList<>(startClients(cluster, runs));
+              work.add(
+                  cluster
+                      .clients()
+                      .submit(
+                          () -> {
+                            for (int election = 0; election < 20; election++) {
+                              cluster.zooKeeper().replaceTree(history.backUp());
+                              pause(cluster, 3000);
+                            }
+                            return null;
+                          }));
+              StoreSimulationTest.injectFault(cluster, stores, runs, false);
+              for (Future<Void> client : work) {
+                client.get();
+              }
+              stores.awaitReady();
+              assertThat(refused(history, runs)).isEmpty();
+            }
+          }
+        });
+  }
+
   private static List<RunClient> refused(Histories history, List<RunClient> runs)
       throws IOException {
     var refused = new ArrayList<RunClient>();
@@ -164,20 +202,7 @@ class RecoverySimulationTest {
   private static void playRound(Histories history, List<RunClient> runs, List<Long> backups)
       throws Exception {
     SimulatedCluster cluster = history.cluster();
-    var work = new ArrayList<Future<Void>>();
-    for (RunClient run : runs) {
-      work.add(
-          cluster
-              .clients()
-              .submit(
-                  () -> {
-                    for (int i = 0; i < 8; i++) {
-                      anyCall(cluster, run);
-                      pause(cluster, cluster.random().nextBoolean() ? 50 : 8000);
-                    }
-                    return null;
-                  }));
-    }
+    List<Future<Void>> work = startClients(cluster, runs);
     pause(cluster, 5000);
     backups.add(history.backUp());
     StoreSimulationTest.injectFault(cluster, history.stores(), runs, false);
@@ -202,6 +227,24 @@ class RecoverySimulationTest {
       run.computeAgainIfLost();
       run.assertAsAcknowledged();
     }
+  }
+
+  private static List<Future<Void>> startClients(SimulatedCluster cluster, List<RunClient> runs) {
+    var work = new ArrayList<Future<Void>>();
+    for (RunClient run : runs) {
+      work.add(
+          cluster
+              .clients()
+              .submit(
+                  () -> {
+                    for (int i = 0; i < 8; i++) {
+                      anyCall(cluster, run);
+                      pause(cluster, cluster.random().nextBoolean() ? 50 : 8000);
+                    }
+                    return null;
+                  }));
+    }
+    return work;
   }
 
   /** While requests of the former catalog may still land, they may pass for a rival's. */

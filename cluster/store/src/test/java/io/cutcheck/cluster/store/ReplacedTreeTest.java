@@ -2,9 +2,13 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -35,5 +39,23 @@ class ReplacedTreeTest {
           history.rebuild();
           assertThat(history.catalog().runs().read("late").exists()).isTrue();
         });
+  }
+
+  /** Expected to fail: journal/bugs/replaced-tree-is-believed-for-a-moment.md. */
+  @Test
+  void notEvenInTheFirstMoment() {
+    var refusals = new ArrayList<Throwable>();
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("early");
+          long without = history.backUp();
+          history.upload("late");
+          history.sleep(5);
+          history.cluster().zooKeeper().replaceTree(without);
+          refusals.add(catchThrowable(() -> history.catalog().missing().requireWholeBatch("night")));
+        });
+    assumeFalse(refusals.contains(null), "an open bug: the batch is shown without that run");
   }
 }

@@ -315,7 +315,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     surveysWanted.drainPermits();
     if (peers.isCoordinator() && catalog.missing().awaitsSurvey()) {
       noteMissing(layout.runs());
-      notes.noteLostCalls(catalog);
+      notes.noteLostCalls(catalog, retention);
       catalog.missing().endSurvey();
     }
     if (seenConnection != catalog.connection()) {
@@ -357,7 +357,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     noteMissing(sweeper.findings().setAside()); // The count can't show a loss of the last moments.
     if (notesWanted.getAndSet(false)) {
       try {
-        notes.noteLostCalls(catalog);
+        notes.noteLostCalls(catalog, retention);
       } catch (IOException e) {
         notesWanted.set(true);
         throw e;
