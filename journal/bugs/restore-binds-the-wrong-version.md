@@ -16,7 +16,7 @@ Random calls on a real node, with restores and rebuilds between them, were compa
 ## Fix
 
 1. `ResourceLookup.likelySuite`, which every upload passes before it binds anything, refuses the bare name of an edited suite in a batch that lacks records. The 503 names the rebuild. `suiteToCheck` asks for the lost runs again when it binds.
-2. Once all runs are back, `SuiteBindingTable.removeCleared` removes a binding that the deletion's note names, if none of the batch's runs was asked that version. That also takes out one that a stale copy of the shared records has brought back.
+2. Once all runs are back, `SuiteBindingTable.removeCleared` removes a binding that the deletion's note names, if none of the batch's runs was asked that version. That [went too far](rebuild-frees-a-live-binding.md) at first.
 
 ## Test
 
@@ -25,7 +25,7 @@ Random calls on a real node, with restores and rebuilds between them, were compa
 ## Cost
 
 Such uploads wait for the rebuild, unless they name a version. An upload into a batch that names an edited suite costs one more read; not measured.
-If a later batch of a deleted one's name has bound the same version and has no run of it yet, a rebuild frees that name.
+If a later batch of a deleted one's name has bound the same version and has no run of it yet, a restore to before the deletion frees that name.
 
 ## Review
 

@@ -39,7 +39,7 @@ A node that starts while two others are down, and none is ready, is ready 2 s la
 ## Review
 
 False alarms were looked for. Reading found [three](sound-cluster-misses-a-call.md), which are mended, and real nodes showed [a false pass](lost-run-mends-a-later-rejection.md).
-None came from four real nodes under five clients' random calls, while nodes were killed, paused and given old disks: for about 200 s each, in upgrades from 1.0 and from 54240ace, and with a `--retention` of 25 s.
+None came from four real nodes under five clients' random calls, while nodes were killed, paused and given old disks: for about 200 s each, in upgrades from 1.0 and from 54240ace, with a `--retention` of 25 s, and on a bucket.
 `RecoverySimulationTest.aSoundClusterMissesNothing` compares disks in the middle of calls and faults.
 
 Where two acknowledged runs have one name, as in [returning-keeper-splits-catalog](returning-keeper-splits-catalog.md), that name gets 503 until a rebuild, which is what that reproduction spends 640 s on.

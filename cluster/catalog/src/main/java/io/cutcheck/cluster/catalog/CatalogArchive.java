@@ -112,7 +112,9 @@ public final class CatalogArchive {
 
   public void restore(SharedRecords copy) throws Unavailable {
     SharedRecords shared = copy;
-    for (String batch : copy.started().keySet()) {
+    var batches = new TreeSet<>(copy.started().keySet());
+    batches.addAll(copy.batches());
+    for (String batch : batches) {
       shared = shared.withoutCleared(batch, catalog.tombstones().clearedOf(batch));
     }
     restoreSuites(shared.suites());

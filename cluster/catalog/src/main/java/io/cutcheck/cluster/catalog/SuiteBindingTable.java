@@ -178,12 +178,7 @@ public final class SuiteBindingTable {
    * it. A name that was bound before that gets the version which that one's run was asked.
    */
   void replaceCleared(String batch, Set<String> asked, Set<Long> cleared) throws Unavailable {
-    long redated =
-        znodes
-            .read(CatalogPaths.batch(batch))
-            .filter(found -> found.version() > 0)
-            .map(Znode::changed)
-            .orElse(0L);
+    long redated = redatedAt(batch);
     for (String stored : asked) {
       String key = batch + SEPARATOR + bare(stored);
       if (znodes.read(path(key)).orElse(null) instanceof Znode found
@@ -197,28 +192,61 @@ public final class SuiteBindingTable {
     }
   }
 
+  /** The transaction in which a rebuild last gave the batch another start, or 0. */
+  private long redatedAt(String batch) throws Unavailable {
+    return znodes
+        .read(CatalogPaths.batch(batch))
+        .filter(found -> found.version() > 0)
+        .map(Znode::changed)
+        .orElse(0L);
+  }
+
   /**
-   * Frees the names that a deleted batch had bound, and that a restore or a stale copy has given to
-   * a later one. That one may have bound the same version, which its runs show.
+   * Frees the names that a deleted batch had bound, if a rebuild has made a later one of it. That
+   * one may have bound the same version, which its runs show.
    */
   void removeCleared(String batch, Set<Long> cleared, Catalog catalog) throws IOException {
-    for (var binding : of(batch).entrySet()) {
-      String key = binding.getKey();
-      if (cleared.contains(SharedRecords.idOf(key, binding.getValue()))) {
-        // As a deletion of the batch, so that an upload which has read the binding yields to it.
-        catalog.catchUp();
-        CallArrival arrival = catalog.marks().arrival(0);
-        if (read(batch, key.substring(batch.length() + 1)).equals(Optional.of(binding.getValue()))
-            && !wasAskedOfAny(batch, binding.getValue(), catalog)
-            && catalog
-                .marks()
-                .guarded(
-                    arrival,
-                    CallIntent.deleteBatch(batch),
-                    () -> znodes.commit(znodes.delete(path(key), -1)))) {
-          listeners.forEach(CatalogListener::suitesChanged);
+    if (redatedAt(batch) == 0) {
+      return;
+    }
+    for (String key : of(batch).keySet()) {
+      // If uploads keep overtaking this, they may have used the binding, and it stays.
+      for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+        try {
+          removeIfCleared(key, cleared, catalog);
+          break;
+        } catch (IOException e) {
+          if (!MarkTable.isTooLate(e)) {
+            throw e;
+          }
         }
       }
+    }
+  }
+
+  private void removeIfCleared(String key, Set<Long> cleared, Catalog catalog) throws IOException {
+    String batch = batchOf(key);
+    catalog.catchUp();
+    CallArrival arrival = catalog.marks().arrival(0);
+    Znode found = znodes.read(path(key)).orElse(null);
+    if (found == null || found.changed() >= redatedAt(batch)) {
+      return;
+    }
+    Binding binding = found.as(Binding.class);
+    if (!cleared.contains(SharedRecords.idOf(key, binding.stored()))) {
+      return;
+    }
+    if (wasAskedOfAny(batch, binding.stored(), catalog)) {
+      // From now on it is the later batch's own, also once those runs have gone.
+      znodes.commit(znodes.set(path(key), binding, found.version()));
+    } else if (catalog
+        .marks()
+        .guarded(
+            arrival,
+            // So that an upload which has read the binding yields to it.
+            CallIntent.deleteBatch(batch),
+            () -> znodes.commit(znodes.delete(path(key), found.version())))) {
+      listeners.forEach(CatalogListener::suitesChanged);
     }
   }
 

@@ -586,6 +586,36 @@ class CallsAfterLossTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void butALaterBatchKeepsTheSameVersionThatItHasBoundItself(Medium medium) {
+    for (boolean isRestored : List.of(false, true)) {
+      play(
+          medium,
+          history -> {
+            RunClient shared = history.upload("run");
+            history.catalog().bindings().bind("batch", "suite", "suite");
+            shared.uploadAgainTo("batch");
+            long before = history.backUp();
+            shared.leave("batch");
+            history.catalog().deleteBatch("batch");
+            history.sleep(1);
+            history.catalog().bindings().bind("batch", "suite", "suite");
+            reject(history, "broken");
+            var later = new RunClient(history.cluster(), history.stores(), "later");
+            later.uploadInto("batch");
+            if (isRestored) {
+              history.restore(before);
+              history.rebuild();
+            }
+            later.delete();
+            history.rebuild();
+
+            assertThat(history.catalog().bindings().read("batch", "suite")).contains("suite");
+          });
+    }
+  }
+
   @Test
   void norTheStaleManifestOfARunThatHasLeftIt() {
     play(

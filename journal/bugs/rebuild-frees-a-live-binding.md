@@ -1,0 +1,23 @@
+# The rebuild of a sound cluster freed a name that a batch had bound, or failed
+
+## How it showed
+
+In the check of the promises. A batch was deleted, and a later one of its name bound the same version of a suite. That run was deleted, and the suite edited.
+After a rebuild, the batch's next upload was asked the edit. Under load the rebuild also exited with 4, when an upload to such a batch overtook it.
+
+## Cause
+
+The [second fix of restore-binds-the-wrong-version](restore-binds-the-wrong-version.md). A deletion's note names a binding by its name and version, which the later batch's has too.
+
+## Fix
+
+`SuiteBindingTable.removeCleared` looks only at a batch that a rebuild has given another start, and at bindings from before that. One that it keeps is written anew, and so is the later batch's for good.
+If an upload overtakes it, it looks again, and in the end keeps the binding. A copy of the shared records that lacks a batch's start brings back no binding that a deletion has named.
+
+## Test
+
+`CallsAfterLossTest.butALaterBatchKeepsTheSameVersionThatItHasBoundItself`. The upload that overtakes has no test of its own; a batch that was never restored no longer gets that far.
+
+## Cost
+
+None.
