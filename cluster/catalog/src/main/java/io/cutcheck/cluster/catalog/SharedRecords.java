@@ -71,10 +71,12 @@ public record SharedRecords(
 
   /**
    * Without the batch's start and bindings, if those are of one that was deleted. They must not
-   * date a later batch of its name, or choose its questions. Bindings without a start may be of either.
+   * date a later batch of its name, or choose its questions. Bindings without a start may be of
+   * either.
    */
   SharedRecords withoutCleared(String batch, Set<Long> cleared) {
-    if (cleared.isEmpty() || started.containsKey(batch) && !cleared.contains(idOf(batch, started.get(batch)))) {
+    if (cleared.isEmpty()
+        || started.containsKey(batch) && !cleared.contains(idOf(batch, started.get(batch)))) {
       return this;
     }
     var starts = new TreeMap<>(started);

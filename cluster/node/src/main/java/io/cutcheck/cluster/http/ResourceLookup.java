@@ -134,7 +134,9 @@ public record ResourceLookup(
       return storedSuite(bound.get());
     }
     List<String> asked =
-        versions.candidates(name).size() > 1 ? new BatchSuites(catalog).likeliest(batch, name) : List.of();
+        versions.candidates(name).size() > 1
+            ? new BatchSuites(catalog).likeliest(batch, name)
+            : List.of();
     Optional<SuiteVersion> meaning = versions.meaning(name);
     return storedSuite(
         versions

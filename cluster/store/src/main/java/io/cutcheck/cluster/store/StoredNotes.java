@@ -270,7 +270,8 @@ public record StoredNotes(Shelf shelf) {
         // A batch may outlast its deletion, through a later upload, and the tombstone does not.
         String id = catalog.id();
         long now = catalog.clock().now();
-        listed.removeIf(entry -> entry.catalog().equals(id) && retention.isOver(entry.clock(), now));
+        listed.removeIf(
+            entry -> entry.catalog().equals(id) && retention.isOver(entry.clock(), now));
       }
       for (List<Listed> some : listed.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
         List<Note> notes = ofExistingRuns(kind, some, catalog);

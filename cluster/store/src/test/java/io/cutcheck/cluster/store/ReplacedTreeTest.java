@@ -54,7 +54,8 @@ class ReplacedTreeTest {
           history.upload("late");
           history.sleep(5);
           history.cluster().zooKeeper().replaceTree(without);
-          refusals.add(catchThrowable(() -> history.catalog().missing().requireWholeBatch("night")));
+          refusals.add(
+              catchThrowable(() -> history.catalog().missing().requireWholeBatch("night")));
         });
     assumeFalse(refusals.contains(null), "an open bug: the batch is shown without that run");
   }
