@@ -50,7 +50,7 @@ Runs 20 and 21 were started by one of the authors. The next had 7 cores, and the
 | 30 | `cc56e903` | `run --seed 38204 --ceph --short --kinds kill_gateway kill_ceph pause_osd power_loss_of_all` | 51, 33 | 3,367, 4 | none broken, in 4 minutes. It is the short form, which excuses more: there was no time for every deck on Ceph |
 | 31 | `cc56e903` | `run --seed 38206 --ceph --short --recovery` | 31, 57 | 16,251, 2 | none broken, in the short form. Its rebuild of 444 runs from the bucket took about a minute |
 
-Runs 24 to 27 shared their cores with run 23, and run 29 with run 30. Run 32 was started by one of the authors, on 4 cores. Those after it had 7, but the whole CI was running on all of the machine's too.
+Runs 24 to 27 shared their cores with run 23, and run 29 with run 30. Run 32 was started by one of the authors, on 4 cores. Those after it had 7, but during runs 33 to 36 the whole CI was running on all of the machine's too.
 
 | | commit | command | load | calls, faults | result |
 | --- | --- | --- | --- | --- | --- |
@@ -58,8 +58,10 @@ Runs 24 to 27 shared their cores with run 23, and run 29 with run 30. Run 32 was
 | 33 | `9fb70473` | `check --seed 38301` | 87, 98; at most 173 | 15,290, 16 | **P85 broken**. By hand, **P60** too |
 | 34 | `9fb70473` | `alone --seed 38302 --trials tipping_events earlier_versions --older` 1.0 and `54240ace`, in their stricter form | 102, 173 | 3,279 cases | **P25**, by the trial's mistake: it did not read `--[no-]certify` as two flags |
 | 35 | `9fb70473` | the same, with that mended | 173, 134 | 3,279 cases | none broken |
+| 36 | `948cf0f1` | the command of run 22, with seed 4101 | 90, 31 | 20,657, 24 | none broken, in 17 minutes. `no_job_is_lost` held for 3,065 jobs |
+| 37 | `85ce3651` | `race --seed 38303 --only kill healthy_rebuild catalog_lost catalog_lost_with_nodes_absent most_keepers_lost catalog_restored` | 31, 9 | 6,370, 6 | none broken. Its healthy rebuild came early and took 4 s, so it says little of run 33's bug |
 
-Runs 34 and 35 shared their cores with run 33.
+Runs 34 and 35 shared their cores with run 33, and a build and the start of run 37 with the last minute of run 36. There was no time for the long form of `--recovery`, which has **no pass** on disks since the fixes began, nor for `--expiry`, which has none since run 12.
 
 ## What they found
 
@@ -94,6 +96,7 @@ Runs 34 and 35 shared their cores with run 33.
 - **Run 33, P85.** A rebuild of the healthy cluster exited with 4 twice, after about 100 s each. Its last step removes the bindings of deleted batches, and an upload into a later batch of that name had overtaken it.
   A fix had caused it: [restore-binds-the-wrong-version](bugs/restore-binds-the-wrong-version.md). By hand, on one node, that step also removed a live binding, which breaks P60: a batch was deleted and filled again,
   the one run that had used the suite was deleted, and the suite edited. After a rebuild the batch's next run was asked the edit. Without the rebuild it was asked the batch's version.
+  See [rebuild-frees-a-live-binding](bugs/rebuild-frees-a-live-binding.md). At `85ce3651`, after the fix, that case by hand kept the version.
 
 Run 6 was also slow in ways that break no rule, and whose cause was not looked for. A rebuild of the healthy cluster took 100 s, and a second had not ended after two minutes. The issues of a suite with one run took up to 7 s.
 
@@ -104,9 +107,9 @@ and for P89 only a replacement. `alone` has a few cases of each of its promises:
 
 | | promises |
 | --- | --- |
-| broken by a known issue, below; kept in all else that was tried | P5, P8, P9, P25, P52 to P56, P58, P74, P79, P80, P84, P87 |
-| broken in runs 13 and 18, between a restore and its rebuild, and kept in run 32 | P8, P52, P53, P56, P84 |
-| broken in run 33 | P60, P85 |
+| broken by a known issue, below; kept in all else that was tried | P5, P8, P9, P25, P52 to P56, P58, P60, P74, P79, P80, P84, P87 |
+| broken in runs 13 and 18, between a restore and its rebuild, and kept in runs 32 and 37 | P8, P52, P53, P56, P84 |
+| broken in run 33, and kept in run 37 | P60, P85 |
 | broken in run 10, and kept in run 17 | P6, P55, P72, P75 |
 | kept | P1 to P4, P7, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P57, P59, P61 to P67, P69, P73, P76, P78, P81 to P83, P86, P88 to P98 |
 | broken in run 25, and kept in run 29 | P44 |
@@ -128,8 +131,9 @@ The README's known issues break promises in ways that these runs did not try. By
 | known issue | breaks |
 | --- | --- |
 | [held-back-call-undoes-later-ones](bugs/held-back-call-undoes-later-ones.md) | P53, P54 and P56; P9, if the late call is a deletion |
-| [loss-is-unknown-until-a-disk-shows-it](bugs/loss-is-unknown-until-a-disk-shows-it.md) | P8, P52, P53, P56, P84 |
-| [blank-nodes-pass-for-a-new-cluster](bugs/blank-nodes-pass-for-a-new-cluster.md), [blank-node-is-ready-before-a-member-has-spoken](bugs/blank-node-is-ready-before-a-member-has-spoken.md) | P8, P52, P80 |
+| [loss-is-unknown-until-a-disk-shows-it](bugs/loss-is-unknown-until-a-disk-shows-it.md), [replaced-tree-is-believed-for-a-moment](bugs/replaced-tree-is-believed-for-a-moment.md) | P8, P52, P53, P56, P84 |
+| [blank-nodes-pass-for-a-new-cluster](bugs/blank-nodes-pass-for-a-new-cluster.md) | P8, P52, P80 |
+| [rebuild-changes-an-unbound-batchs-version](bugs/rebuild-changes-an-unbound-batchs-version.md) | P60, P84 |
 | [lasting-wrong-listings-hide-a-run](bugs/lasting-wrong-listings-hide-a-run.md) | P52, P84 |
 | [unseen-older-versions-lose-a-run](bugs/unseen-older-versions-lose-a-run.md) | P9, P56, P58, P84 |
 | [lost-witness-is-not-found-again](bugs/lost-witness-is-not-found-again.md) | P5, P25, P79 |
