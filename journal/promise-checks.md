@@ -60,6 +60,7 @@ Runs 24 to 27 shared their cores with run 23, and run 29 with run 30. Run 32 was
 | 35 | `9fb70473` | the same, with that mended | 173, 134 | 3,279 cases | none broken |
 | 36 | `948cf0f1` | the command of run 22, with seed 4101 | 90, 31 | 20,657, 24 | none broken, in 17 minutes. `no_job_is_lost` held for 3,065 jobs |
 | 37 | `85ce3651` | `race --seed 38303 --only kill healthy_rebuild catalog_lost catalog_lost_with_nodes_absent most_keepers_lost catalog_restored` | 31, 9 | 6,370, 6 | none broken. Its healthy rebuild came early and took 4 s, so it says little of run 33's bug |
+| 38 | `85ce3651` | `check --seed 38301` | 7, 28 | 11,120, 16 | none broken. It is run 33, after the fix, but at a much lower load. The healthy rebuild took 26 s, at its first try |
 
 Runs 34 and 35 shared their cores with run 33, and a build and the start of run 37 with the last minute of run 36. There was no time for the long form of `--recovery`, which has **no pass** on disks since the fixes began, nor for `--expiry`, which has none since run 12.
 
@@ -109,7 +110,7 @@ and for P89 only a replacement. `alone` has a few cases of each of its promises:
 | --- | --- |
 | broken by a known issue, below; kept in all else that was tried | P5, P8, P9, P25, P52 to P56, P58, P60, P74, P79, P80, P84, P87 |
 | broken in runs 13 and 18, between a restore and its rebuild, and kept in runs 32 and 37 | P8, P52, P53, P56, P84 |
-| broken in run 33, and kept in run 37 | P60, P85 |
+| broken in run 33, and kept in runs 37 and 38 | P60, P85 |
 | broken in run 10, and kept in run 17 | P6, P55, P72, P75 |
 | kept | P1 to P4, P7, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P57, P59, P61 to P67, P69, P73, P76, P78, P81 to P83, P86, P88 to P98 |
 | broken in run 25, and kept in run 29 | P44 |
