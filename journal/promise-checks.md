@@ -176,6 +176,8 @@ A fourth, who wrote neither the product nor these, has checked the two trials of
 | `tipping_events` | the mending is right: values are text, and the state before any event has line 0. But any event's own value passed for the deciding one, and any event for a message's send. Both are now held against the cut. Which last event is the culprit, bindings and the places of receives are still not tried |
 | `earlier_versions` | the mending is right, but the trial **was weaker than P25**, before it too. It tried ten commands, without 1.0's `night`. A lost command passed, and so did a lost flag of `check`, since the program names a missing parameter first. It now takes every command from the earlier version's help. A launcher doctored to lack `digest` and `check --junit` passed the old form's tests of flags, and fails the new one's for both. It tries that a flag is known, not what it does |
 
+Somebody other than their authors has read two more changes. `FullCatalogTest` stores its suites before the heap is made small, and keeps every assertion. `CallsAfterLossTest` names the four kinds of note that it demanded before there was a fifth.
+
 ## What the races still lack
 
 They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` and `audit large` have some of those, but keep their clients from a lost catalog. No run has had all 31 faults.
@@ -185,3 +187,15 @@ Each loss of the catalog comes once, so a call that is acknowledged in the momen
 
 At `35af0024`, four at a time, at a load of 25 to 80: 118 kept, 4 have only a test, and 2 could not set up. [One](bugs/drain-releases-set-aside-runs.md) waits for a 404 that is now a 503, and its replacement passed.
 [The other](bugs/out-of-memory-wedges-node.md) lost a node too early.
+
+## The engine and the checker
+
+At `d0c66166`, after the last change to either, on new seeds. None of these failed.
+
+| run | compared |
+| --- | --- |
+| `oracle.py fuzz --seed 640001 --rounds 100` | 200,000 |
+| `oracle.py fuzz --extended --seed 650001 --rounds 100` | 200,000 |
+| `midsize.py --seed 660001 --runs 200` | 63,640 |
+
+`scripts/plant-checker-bugs 670001` [added two claims](bugs/checker-tests-miss-planted-bugs.md).
