@@ -28,4 +28,4 @@ An expiry has no note, so a rebuild gives a run that has expired meanwhile anoth
 
 With one node gone for good, any other node's return made tombstones of all the notes that stay for it, which can be years of them. Now a node gets only those from `--retention` before it left onward
 (`DeletionLimitsTest.whatStaysForThatDiskDoesNotFillTheCatalogWhenAnotherNodeRestarts`). The first test waits 1,500 s again.
-By reading, the files stay as above, so a cluster that retires a node every month keeps all its notes of deletions.
+The files stay as above, so a cluster that retires a node every month [keeps all its notes of deletions](retired-nodes-keep-all-notes.md).

@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import static io.cutcheck.cli.Ran.cutcheck;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -8,9 +9,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.testkit.Machine;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -395,6 +399,24 @@ class BatchGateTest {
     api.get("/v1/runs?tag=city=K%F6ln").is(400);
   }
 
+  /** It is expected to fail, and then counts as skipped. */
+  @Test
+  void andOfOneThatReachesNoRouteOrAnotherCall() throws Exception {
+    Path suite = suite("untold", "x");
+    var passed = new ArrayList<String>();
+    List<String> names = List.of("9%", "untold/pin", "untold-2/pin");
+    for (int i = 0; i < names.size(); i++) {
+      String batch = "untold-" + i;
+      submit(suite, batch, run(batch));
+      String status = putVerbatim("/v1/runs/" + names.get(i) + "?batch=" + batch);
+      if (submit(suite, batch).exit() == 0) {
+        passed.add(names.get(i) + " got " + status);
+      }
+    }
+    assumeTrue(
+        passed.isEmpty(), "an open bug: journal/bugs/misread-upload-leaves-no-rejection.md: " + passed);
+  }
+
   @Test
   void alsoIfSubmitIsGivenThatName() throws IOException {
     Path suite = suite("spaced", "x");
@@ -489,6 +511,16 @@ class BatchGateTest {
     assertThat(failing("worded")).containsExactly("x");
 
     assertThat(submit(suite("worded", "x"), "worded-2", run("worded-b", "x"), GATE).exit()).isOne();
+  }
+
+  /** The answer's status line. Java's client would not send every such target. */
+  private static String putVerbatim(String target) throws IOException {
+    String request = "PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: 4\r\n\r\nlogs";
+    try (var socket = new Socket(api.node().getHost(), api.node().getPort())) {
+      socket.setSoTimeout(180_000);
+      socket.getOutputStream().write(request.formatted(target, api.node().getAuthority()).getBytes(UTF_8));
+      return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+    }
   }
 
   private static Path suite(String name, String... questions) throws IOException {

@@ -511,6 +511,38 @@ class DeletionLimitsTest {
         });
   }
 
+  /** It is expected to fail, and then counts as skipped. */
+  @Test
+  void aRetiredNodeKeepsNoNoteOfARunThatWentBeforeItJoined() {
+    var keptForGood = new ArrayList<Boolean>();
+    Duration retention = Duration.ofSeconds(20);
+    Histories.play(
+        Medium.DISKS,
+        retention,
+        history -> {
+          start(history, "n3");
+          history.cluster().node("n3").leave();
+          history.sleep(100);
+          history.upload("run").delete();
+          long deleted = history.catalog().clock().now();
+          history.sleep(100);
+          start(history, "n4");
+          history.cluster().node("n4").leave();
+          history.sleep(1500);
+
+          SimulatedNode node = history.cluster().node("n0");
+          var settings = new StoreSettings(3, retention, Duration.ofSeconds(10), 0);
+          var terms = new ClusterTerms(history.catalog(), node.peers(), settings, node.tasks());
+          var policy = new RetentionPolicy(history.catalog(), terms);
+          // Were it only one of the latest 10,000, later deletions would push it out.
+          keptForGood.add(
+              deleted <= AbsentDisks.review(history.catalog(), node.peers(), policy).allUntil()
+                  && history.stores().diskOf(node).notes().keysByName().containsKey("run"));
+        });
+    assumeFalse(
+        keptForGood.contains(true), "an open bug: journal/bugs/retired-nodes-keep-all-notes.md");
+  }
+
   @ParameterizedTest
   @EnumSource
   void theRejectionsOfABatchThatAnOlderVersionHasDeletedStayOutOfTheNext(Medium medium) {

@@ -1,0 +1,84 @@
+package io.cutcheck.cluster;
+
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Fullness;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.jobs.OwnerSelector;
+import io.cutcheck.cluster.jobs.SuiteVersionTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What the quotas admit to a real ZooKeeper server, against the room that a heap of 64 MiB gives
+ * it. Both tests are expected to fail, and then count as skipped.
+ */
+class SmallCatalogTest {
+  private static final long MIB = 1 << 20;
+  private static final long ROOM = new HeapShares(64 * MIB, 48 * MIB).roomForCatalog();
+  private static final long DEFAULT_QUERY_SPACE = 256 * MIB;
+
+  private LoneStore node;
+  private Catalog catalog;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    node = LoneStore.start(folder);
+    catalog = node.catalog();
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void adHocQueriesAreRefusedBeforeTheyCrowdTheCatalog() throws Exception {
+    var peers = LoneStore.peers(node.coordination());
+    var owners = new OwnerSelector(peers, node.store()::nodesFor, new Random(1));
+    var submitter = new JobSubmitter(catalog, owners, DEFAULT_QUERY_SPACE, Clock.SYSTEM);
+    for (int i = 0; i < 300; i++) {
+      String run = "run-" + i / 50;
+      if (i % 50 == 0) {
+        node.record(catalog.runs().read(run), node.keep(run, "logs"));
+      }
+      try {
+        submitter.ask(run, i + "x".repeat(30_000));
+      } catch (Unavailable refused) {
+        return;
+      }
+      if (Fullness.of(node.coordination().catalogBytes(), ROOM) != Fullness.ROOMY) {
+        abort("an open bug: journal/bugs/queries-crowd-a-small-catalog.md");
+      }
+    }
+  }
+
+  @Test
+  void aLargerNodeStoresNoMoreSuitesThanTheServerHasRoomFor() throws IOException {
+    node.store().bind();
+    var larger = new HeapShares(2457 * MIB, 1842 * MIB);
+    var suites = new SuiteVersionTable(catalog, larger.roomForSuites());
+    String text = "[q]\nquery = 'possibly true'\n#" + "x".repeat(250_000);
+    for (int stored = 1; stored <= 10; stored++) {
+      try {
+        suites.put("s" + stored, text);
+        suites.delete("s" + stored);
+      } catch (Unavailable refused) {
+        return;
+      }
+      // The gauge counts the shared records five times.
+      long needed = node.coordination().catalogBytes() + 4L * stored * text.length();
+      if (Fullness.of(needed, ROOM).compareTo(Fullness.FULL) >= 0) {
+        abort("an open bug: journal/bugs/larger-node-stores-too-many-suites.md");
+      }
+    }
+  }
+}
