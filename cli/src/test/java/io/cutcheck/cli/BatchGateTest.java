@@ -414,7 +414,8 @@ class BatchGateTest {
       }
     }
     assumeTrue(
-        passed.isEmpty(), "an open bug: journal/bugs/misread-upload-leaves-no-rejection.md: " + passed);
+        passed.isEmpty(),
+        "an open bug: journal/bugs/misread-upload-leaves-no-rejection.md: " + passed);
   }
 
   @Test
@@ -518,7 +519,9 @@ class BatchGateTest {
     String request = "PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: 4\r\n\r\nlogs";
     try (var socket = new Socket(api.node().getHost(), api.node().getPort())) {
       socket.setSoTimeout(180_000);
-      socket.getOutputStream().write(request.formatted(target, api.node().getAuthority()).getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(request.formatted(target, api.node().getAuthority()).getBytes(UTF_8));
       return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
     }
   }
