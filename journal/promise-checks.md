@@ -61,7 +61,10 @@ Runs 24 to 27 shared their cores with run 23, and run 29 with run 30. Run 32 was
 | 36 | `948cf0f1` | the command of run 22, with seed 4101 | 90, 31 | 20,657, 24 | none broken, in 17 minutes. `no_job_is_lost` held for 3,065 jobs |
 | 37 | `85ce3651` | `race --seed 38303 --only kill healthy_rebuild catalog_lost catalog_lost_with_nodes_absent most_keepers_lost catalog_restored` | 31, 9 | 6,370, 6 | none broken. Its healthy rebuild came early and took 4 s, so it says little of run 33's bug |
 | 38 | `85ce3651` | `check --seed 38301` | 7, 28 | 11,120, 16 | none broken. It is run 33, after the fix, but at a much lower load. The healthy rebuild took 26 s, at its first try |
+| 39 | `2d63804f` | `check --seed 38301` | 36, 77; at most 134 | 13,504, 16 | none broken. It is run 33 again, after the fix and under load. The healthy rebuild took 80 s, at its first try and a load above 100 |
+| 40 | `2d63804f` | `check --seed 38302` | 36, 46; at most 134 | 13,918, 16 | none broken. Its healthy rebuild came early, and took 23 s |
 
+Runs 39 and 40 ran side by side, on 4 cores each, and were started by somebody who wrote none of the product. Their commit has the same program as `85ce3651`.
 Runs 34 and 35 shared their cores with run 33, and a build and the start of run 37 with the last minute of run 36. There was no time for the long form of `--recovery`, which has **no pass** on disks since the fixes began, nor for `--expiry`, which has none since run 12.
 
 ## What they found
@@ -110,7 +113,7 @@ and for P89 only a replacement. `alone` has a few cases of each of its promises:
 | --- | --- |
 | broken by a known issue, below; kept in all else that was tried | P5, P8, P9, P25, P52 to P56, P58, P60, P74, P79, P80, P84, P87 |
 | broken in runs 13 and 18, between a restore and its rebuild, and kept in runs 32 and 37 | P8, P52, P53, P56, P84 |
-| broken in run 33, and kept in runs 37 and 38 | P60, P85 |
+| broken in run 33, and kept in runs 37 to 40 | P60, P85 |
 | broken in run 10, and kept in run 17 | P6, P55, P72, P75 |
 | kept | P1 to P4, P7, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P57, P59, P61 to P67, P69, P73, P76, P78, P81 to P83, P86, P88 to P98 |
 | broken in run 25, and kept in run 29 | P44 |
