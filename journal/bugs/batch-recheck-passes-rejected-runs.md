@@ -70,4 +70,4 @@ with no token, a reader's and a peer's. All 3,147 calls got 400, 401, 403, 404 o
 
 Of 28 odd uploads, three kinds left their batch untold, so a later gate passed: one with another parameter that is badly encoded, as in `tag=load=100%`; one whose name is encoded but is no UTF-8;
 and one whose name makes the path of a call that takes no PUT, such as `a/logs`. The batch now hears of them (`BatchGateTest.andOfOneWhoseUrlIsBadlyEncodedOrLooksLikeAnotherCall`, which failed first).
-A request line that Jetty can't or won't parse (a bare `%` or `%00` in the path, `%u`, a fragment, `..` above the root, over 8 KiB) reaches no route and shows no token, and `a/pin` and `a/checks/b` are other calls. No node takes those for uploads, which is [an open bug](misread-upload-leaves-no-rejection.md).
+A request line that Jetty can't or won't parse (a bare `%` or `%00` in the path, `%u`, a fragment, `..` above the root, over 8 KiB) reaches no route and shows no token. That is [an open bug](misread-upload-leaves-no-rejection.md), of which `a/pin` and `a/checks/b` were a part that is fixed.

@@ -1,6 +1,6 @@
 # A batch can pass without an upload that was not read as one
 
-Status: open
+Status: open for a request line that can't be parsed
 
 ## How it showed
 
@@ -17,13 +17,13 @@ Jetty refuses the first request line before any route or token is seen. The seco
 
 ## Fix
 
-None was tried. For the first, none is possible behind Jetty's parser: a call that shows no right to write must leave nothing in a batch, or any stranger could fail a night.
-For the second, a pin or a check that names a batch could be refused and noted there. Until then, encode names, and check that the batch has as many runs as were sent.
+For the first, none is possible behind Jetty's parser: a call that shows no right to write must leave nothing in a batch, or any stranger could fail a night.
+Its sender gets a 4xx. The second is fixed: a `PUT` that names a batch, and has a body or a `from`, is an upload whatever its path looks like. Nobody else has tried to break that yet.
 
 ## Test
 
-`BatchGateTest.andOfOneThatReachesNoRouteOrAnotherCall`, which is expected to fail.
+`BatchGateTest.andOfOneWhoseNameMakesItAPinOrACheck` failed without the fix. `andOfOneThatReachesNoRoute` is expected to fail.
 
 ## Cost
 
-None.
+A pin or a check that is sent with both a `batch` and a body, which it has no use for, gets 400 and leaves a rejection.

@@ -399,23 +399,30 @@ class BatchGateTest {
     api.get("/v1/runs?tag=city=K%F6ln").is(400);
   }
 
+  @Test
+  void andOfOneWhoseNameMakesItAPinOrACheck() throws Exception {
+    Path suite = suite("mistaken", "x");
+    List<String> names = List.of("none/pin", "mistaken-1/pin", "mistaken-2/checks/mistaken");
+    for (int i = 0; i < names.size(); i++) {
+      String batch = "mistaken-" + i;
+      assertThat(submit(suite, batch, run(batch)).exit()).isZero();
+      api.put("/v1/runs/" + names.get(i) + "?batch=" + batch, "logs").is(400);
+      assertThat(submit(suite, batch).exit()).as(names.get(i)).isEqualTo(2);
+    }
+    api.put("/v1/runs/mistaken-0/pin?batch=fetched&from=s3://bucket/run", "").is(400);
+    assertThat(api.get("/v1/batches/fetched").is(200).json().path("rejected")).hasSize(1);
+    api.put("/v1/runs/mistaken-0/pin?batch=mistaken-0", "").is(204);
+  }
+
   /** It is expected to fail, and then counts as skipped. */
   @Test
-  void andOfOneThatReachesNoRouteOrAnotherCall() throws Exception {
+  void andOfOneThatReachesNoRoute() throws Exception {
     Path suite = suite("untold", "x");
-    var passed = new ArrayList<String>();
-    List<String> names = List.of("9%", "untold/pin", "untold-2/pin");
-    for (int i = 0; i < names.size(); i++) {
-      String batch = "untold-" + i;
-      submit(suite, batch, run(batch));
-      String status = putVerbatim("/v1/runs/" + names.get(i) + "?batch=" + batch);
-      if (submit(suite, batch).exit() == 0) {
-        passed.add(names.get(i) + " got " + status);
-      }
-    }
+    submit(suite, "untold", run("untold"));
+    String status = putVerbatim("/v1/runs/9%?batch=untold");
     assumeTrue(
-        passed.isEmpty(),
-        "an open bug: journal/bugs/misread-upload-leaves-no-rejection.md: " + passed);
+        submit(suite, "untold").exit() != 0,
+        "an open bug: journal/bugs/misread-upload-leaves-no-rejection.md: " + status);
   }
 
   @Test
@@ -456,7 +463,8 @@ class BatchGateTest {
     Path sound = run("alias-a");
     assertThat(submit(suite, "alias-1", broken).exit()).isEqualTo(2);
     assertThat(submit(suite, "alias-2", sound).exit()).isZero();
-    assertThat(submit(suite, "alias-3", broken).out()).contains("alias-a@alias-3");
+    Ran aliased = submit(suite, "alias-3", broken);
+    assertThat(aliased.out()).as(aliased.err()).contains("alias-a@alias-3");
 
     assertThat(submit(suite, "alias-1", run("other/alias-a", "y"), GATE).exit()).isZero();
     assertThat(submit(suite, "alias-3", sound, GATE).exit()).isZero();

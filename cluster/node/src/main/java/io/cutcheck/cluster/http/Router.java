@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.http.UriCompliance.Violation;
 import org.eclipse.jetty.http.pathmap.MappedResource;
@@ -54,8 +55,10 @@ final class Router {
             .map(Violation::getDescription)
             .findFirst()
             .orElse(null);
-    boolean takesPut = !matches.isEmpty() && matches.getFirst().getResource().containsKey("PUT");
-    if ((!takesPut || violation != null) && isUploadToBatch(request, call)) {
+    Route put = matches.isEmpty() ? null : matches.getFirst().getResource().get("PUT");
+    if ((put != upload || violation != null)
+        && isUploadToBatch(request, call)
+        && (put == null || violation != null || hasLogs(request, call))) {
       // Its route refuses the name, and tells the batch.
       call.bind(Map.of("run", path.substring(UploadRoutes.FOLDER.length())));
       return upload;
@@ -88,5 +91,12 @@ final class Router {
         && path.startsWith(UploadRoutes.FOLDER)
         && !NameRule.isValid(path.substring(UploadRoutes.FOLDER.length()))
         && call.batch().isPresent();
+  }
+
+  /** A pin or a check has no body and no source, so a call with either was meant as an upload. */
+  private static boolean hasLogs(Request request, HttpCall call) {
+    return request.getLength() > 0
+        || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)
+        || call.parameter("from").isPresent();
   }
 }
