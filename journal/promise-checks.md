@@ -144,6 +144,8 @@ The README's known issues break promises in ways that these runs did not try. By
 | [old-node-cannot-read-newer-forms](bugs/old-node-cannot-read-newer-forms.md) | P55, P87 |
 | [unseen-heap-is-not-guarded](bugs/unseen-heap-is-not-guarded.md) | P74 |
 | [slowest-nodes-miss-a-stops-limit](bugs/slowest-nodes-miss-a-stops-limit.md) | P87 |
+| [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
+| [later-batch-loses-an-unasked-binding](bugs/later-batch-loses-an-unasked-binding.md) | P60, P84 |
 
 ## Checks that were changed
 

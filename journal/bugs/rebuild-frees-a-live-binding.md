@@ -16,8 +16,8 @@ If an upload overtakes it, it looks again, and in the end keeps the binding. A c
 
 ## Test
 
-`CallsAfterLossTest.butALaterBatchKeepsTheSameVersionThatItHasBoundItself`. The upload that overtakes has no test of its own; a batch that was never restored no longer gets that far.
+`CallsAfterLossTest.butALaterBatchKeepsTheSameVersionThatItHasBoundItself`. The upload that overtakes is in `aBindingsRemovalLooksAgainIfUploadsOvertakeIt`.
 
 ## Cost
 
-None.
+After a loss of the catalog, [a later batch may lack a binding](later-batch-loses-an-unasked-binding.md) that none of its runs shows.

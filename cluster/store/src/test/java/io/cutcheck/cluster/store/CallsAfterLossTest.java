@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.CallArrival;
+import io.cutcheck.cluster.catalog.CallIntent;
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunAnnotations;
@@ -13,21 +16,28 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.catalog.ZnodeOp;
+import io.cutcheck.cluster.catalog.ZnodeTree;
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deletions, queries, rejections and changes of tags and batches outlive the catalog. */
 @Isolated
@@ -829,6 +839,71 @@ class CallsAfterLossTest {
     while (!history.catalog().change(history.catalog().runs().read("run")).put(older).commit()) {
       history.catalog().catchUp();
     }
+  }
+
+  /** An upload that has just bound the name may be about to use the binding. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, Integer.MAX_VALUE})
+  void aBindingsRemovalLooksAgainIfUploadsOvertakeIt(int uploads) {
+    play(
+        Medium.DISKS,
+        history -> {
+          RunClient shared = history.upload("run");
+          history.catalog().bindings().bind("batch", "other", "other");
+          shared.uploadAgainTo("batch");
+          long before = history.backUp();
+          shared.leave("batch");
+          history.catalog().deleteBatch("batch");
+          history.sleep(1);
+          reject(history, "broken");
+          SharedRecords later = history.catalog().archive().sharedRecords();
+          history.restore(before);
+          history.stores().awaitReady();
+          // The rebuild's steps before the removal.
+          Catalog catalog = history.catalog();
+          Note.Kind kind = Note.Kind.BATCH_CLEARED;
+          for (SimulatedNode node : history.cluster().nodes()) {
+            List<Note> notes = history.stores().diskOf(node).notes().of(kind, "batch");
+            catalog.notes().restore(kind, "batch", notes, null);
+          }
+          catalog.archive().restore(later);
+
+          var overtaken = new AtomicInteger();
+          ZnodeTree tree =
+              beforeEachUnbinding(
+                  history.cluster().node("n0").tree(),
+                  () -> {
+                    if (overtaken.get() < uploads) {
+                      CallArrival arrival = catalog.marks().arrival(overtaken.incrementAndGet());
+                      catalog.marks().announce(arrival, CallIntent.bind("later", "batch"));
+                    }
+                  });
+          new Catalog(tree, history.cluster().clock(), history.cluster().random())
+              .archive()
+              .removeClearedBindings();
+
+          assertThat(overtaken).hasPositiveValue();
+          assertThat(history.catalog().bindings().read("batch", "other").isPresent())
+              .isEqualTo(uploads > 1);
+        });
+  }
+
+  private static ZnodeTree beforeEachUnbinding(ZnodeTree tree, BackgroundTasks.Task step) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if ("commit".equals(method.getName())
+              && ((List<?>) arguments[0])
+                  .stream()
+                      .map(ZnodeOp.class::cast)
+                      .anyMatch(
+                          op -> op.type() == ZnodeOp.Type.DELETE && op.path().endsWith(",other"))) {
+            step.run();
+          }
+          return method.invoke(tree, arguments);
+        };
+    return (ZnodeTree)
+        Proxy.newProxyInstance(
+            ZnodeTree.class.getClassLoader(), new Class<?>[] {ZnodeTree.class}, handler);
   }
 
   private static void play(Medium medium, Histories.Scenario scenario) {

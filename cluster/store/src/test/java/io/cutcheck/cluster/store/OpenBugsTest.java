@@ -1,10 +1,14 @@
 package io.cutcheck.cluster.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cutcheck.cluster.catalog.ZnodeOp;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -45,6 +49,61 @@ class OpenBugsTest {
           }
           history.sleep(60);
           return !history.stores().isReady(history.cluster().node("n0"));
+        });
+  }
+
+  @Test
+  void aLaterBatchKeepsABindingThatNoneOfItsRunsShows() {
+    expectedToFail(
+        "later-batch-loses-an-unasked-binding",
+        Medium.DISKS,
+        history -> {
+          RunClient shared = history.upload("run");
+          history.catalog().bindings().bind("batch", "other", "other");
+          shared.uploadAgainTo("batch");
+          shared.leave("batch");
+          history.catalog().deleteBatch("batch");
+          history.sleep(1);
+          history.catalog().bindings().bind("batch", "other", "other");
+          new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+          history.loseCatalog();
+          history.rebuild();
+          return history.catalog().bindings().read("batch", "other").isPresent();
+        });
+  }
+
+  @Test
+  void nodesThatAreRenamedAsTheyAreUpgradedDoNotWaitForThemselves() {
+    expectedToFail(
+        "renamed-nodes-wait-for-themselves",
+        Medium.DISKS,
+        history -> {
+          history.upload("run");
+          history.sleep(10);
+          List<SimulatedNode> former = history.cluster().nodes();
+          stopAll(history);
+          // Older versions have neither of these znodes, and no copy of the roster.
+          SimulatedNode older = history.cluster().start("older", "");
+          for (String path : List.of("/deleting", "/roster")) {
+            var deletion = new ZnodeOp(ZnodeOp.Type.DELETE, path, null, -1);
+            assertThat(older.tree().commit(List.of(deletion))).isTrue();
+          }
+          older.leave();
+          for (SimulatedNode node : former) {
+            Files.delete(history.stores().diskOf(node).sharedRecords().resolveSibling("roster"));
+            history.stores().moveDisk(node.id(), "new-" + node.id());
+            history.stores().start("new-" + node.id());
+          }
+          history.stores().awaitReady();
+          history.sleep(700);
+          SimulatedNode node = history.cluster().node("new-n0");
+          try {
+            history.stores().of(node).prepareDeletion(node.catalog().runs().read("run"));
+            return true;
+          } catch (Unavailable refused) {
+            assertThat(refused).hasMessageContaining("n0, n1, n2 may be of an older version");
+            return false;
+          }
         });
   }
 
