@@ -25,3 +25,8 @@ The last look, in `Node.catchUp`, has no test of its own. Only the recipe passes
 ## Cost
 
 The nodes of a new cluster wait for each other's enrolment (not measured), and 5 s for a member that is stuck or older. New is the call `/peer/untold`.
+
+## Review
+
+In simulation, two nodes of a new cluster started beside a member that never enrolled. That was paused or killed within their first 6 s, or was of an older version, 20 histories each.
+Both were ready at most 8 s later. By reading, nodes enrol before they wait, so they can't wait for each other. `AbsentNodesTest` passed on eight other seeds.

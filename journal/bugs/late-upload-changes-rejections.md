@@ -34,3 +34,5 @@ Two more orders were tried, and both tests failed first:
   to which such a refusal yields (`logsThatWereStoredUnderAnotherNameSinceAreNotListedAgain`).
 
 Each upload to a batch reads one more mark, and has one more condition in its transaction; not measured. A sound upload that races a rejected one of its name may get one 503. Older nodes neither leave nor heed these marks.
+
+The two marks were then read once more, for a lasting 503 and for a refusal that is dropped. A call yields only to marks from after its arrival, and gets 503 then, so its repeat goes through. Nothing was run or found.

@@ -20,3 +20,7 @@ A rejection counts as mended while its batch has a run of that name. The name se
 ## Cost
 
 That 503, and one read of `/missing` for each rejection; not measured. Without a batch the answer is still 422, which is true of those logs, and stores nothing.
+
+## Review
+
+Only read. Each rejection that goes by a run's name passes the new check, and what a rebuild has given up does not trip it. Nothing was found.

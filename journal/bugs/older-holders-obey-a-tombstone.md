@@ -26,3 +26,8 @@ Once on the real nodes, both deletions got 503, and after the rebuild the run wa
 
 A new znode, `/older-holders`. The first upgraded node reads every record once. During an upgrade a batch's deletion asks the older nodes about each run, and not only its replicas.
 If older nodes of two machines are switched off without a drain, expiry can be late by `--retention`. One more read for each expiry and each move. Nothing is measured.
+
+## Review
+
+A real cluster of one was upgraded from 1.0 and from 54240ace, and deleted its batches at once. Three simulated nodes, started one by one on a catalog laid out as an older one, left the list empty.
+`DeletionLimitsTest` passed on eight other seeds. Found, and open: [a node whose name changes with the upgrade waits for itself](renamed-nodes-wait-for-themselves.md). No real cluster of several nodes was upgraded.

@@ -21,3 +21,8 @@ If an upload overtakes it, it looks again, and in the end keeps the binding. A c
 ## Cost
 
 After a loss of the catalog, [a later batch may lack a binding](later-batch-loses-an-unasked-binding.md) that none of its runs shows.
+
+## Review
+
+The test of overtaking uploads was added. It fails if their refusal is not caught, and passes on 100 other seeds.
+A later batch's binding was then held against a lost catalog and two restores, in both stores. If none of its runs was asked that version, [it can be lost](later-batch-loses-an-unasked-binding.md), which is open.

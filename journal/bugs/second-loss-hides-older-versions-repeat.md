@@ -25,3 +25,8 @@ Once on the real nodes, the run was gone without the fix and stayed with it.
 ## Cost
 
 A new kind of note. A deleted run whose logs were not cleaned up yet returns after such a history. A node that sees an older version reads its notes of deletions once for each connection to the catalog (not measured).
+
+## Review
+
+Read for a doubt that a sound cluster would store, or that would spare a run from a later deletion. None was found: a doubt needs the deleted record to be back in the catalog.
+`DeletionLimitsTest` passed on eight other seeds. No new history was played.

@@ -23,3 +23,8 @@ A deletion that stops halfway for longer still leaves the logs for a retention t
 ## Cost
 
 New is `set-aside-since/`, and each sweep lists it. An abandoned upload lies in its place for 30 s more.
+
+## Review
+
+Read for logs that would expire early: after a restore, under another catalog, or when they are set aside twice. Each only makes the wait longer.
+`SetAsideLogsTest` passed on eight other seeds. No new history was played.

@@ -27,3 +27,8 @@ In `LostCallsTest`: `norDoesOneThatHasMissedMoreBatchesThanARunRecalls`, `norDoe
 ## Cost
 
 Two more reads for a manifest that seems to know more than the catalog; not measured.
+
+## Review
+
+Read for a real loss that the three exceptions would hide, and for a lasting 503 from entries that now stay. Those are given up, and refuse no call. Nothing was found to mend.
+`LostCallsTest` passed on eight other seeds. No new history was played.

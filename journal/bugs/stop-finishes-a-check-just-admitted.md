@@ -15,3 +15,7 @@ No stop took too long on seeds 0 to 899 of the first history. One [failed otherw
 
 ## Cost
 One more write to the catalog in that case.
+
+## Review
+
+Only read. The withdrawn job keeps its claim and is no longer under way, so the stop's next round gives it away. Nothing was found.

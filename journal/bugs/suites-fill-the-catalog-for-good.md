@@ -15,3 +15,7 @@ A node stores no new text once all would take half of the catalog's share of its
 
 ## Cost
 120 MiB of texts on a machine of 4 GiB. Those stored already stay. A node with a much larger heap than a ZooKeeper server's can still [store too many for it](larger-node-stores-too-many-suites.md), and the cure is then more heap.
+
+## Review
+
+Only read. The smallest heap still leaves 400 KiB for texts, and neither a stored text, a suite's deletion nor a rebuild needs room. Nothing was found.
