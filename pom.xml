@@ -353,6 +353,9 @@
 
   <profiles>
     <profile>
+      <!-- Gains long fuzzing, planted bugs, the browser and the tests that kill real nodes (not measured as a gain).
+           Off because they are slow and fill the machine. Turn it on before a change lands, as .ci/run does.
+           See journal/build-time.md. -->
       <id>long</id>
       <properties>
         <excludedGroups/>

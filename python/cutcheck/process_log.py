@@ -42,6 +42,10 @@ class ProcessLog:
     `clock` gives each event's ts; the default is milliseconds since 1970.
     """
 
+    # resume gains one log across a process's restarts (not measured). It is off so that the log of
+    # an earlier run is refused, and not continued. Turn it on in a process that was restarted
+    # within its run. No journal entry covers it; journal/logging-libraries.md has the design of the
+    # logs.
     def __init__(self, folder, name, state=None, *, resume=False, durable=(), clock=None):
         folder = Path(folder).absolute()
         if not (isinstance(name, str) and _NAME.fullmatch(name)):

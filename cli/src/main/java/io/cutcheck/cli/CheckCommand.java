@@ -44,9 +44,14 @@ final class CheckCommand implements Callable<Integer> {
   @Mixin private SuiteOptions questions;
   @Mixin private ResultOptions output;
 
+  // Gains a report that `verify` replays without the engine. Off because it is large and slow: 16 s
+  // on a full-size run. Turn it on to keep or hand over the evidence. See journal/proofs.md.
   @Option(names = "--proofs", description = "Add each verdict's full evidence to the JSON.")
   private boolean proofs;
 
+  // Gains a lead to each failure's cause (not measured). Off with --json, whose readers mostly want
+  // only verdicts, as it is more work for each failure. Turn it on if they show failures to people.
+  // No journal entry covers it.
   @Option(
       names = "--diagnose",
       negatable = true,
@@ -55,6 +60,9 @@ final class CheckCommand implements Callable<Integer> {
               + " (default: unless --json).")
   private Boolean diagnose;
 
+  // Gains a way to rule out a `held` that good clocks forbid (not measured). Off because it takes
+  // about ten more checks, with no time limit. Turn it on when a `held` may rest on clock skew. See
+  // journal/bounded-skew.md.
   @Option(
       names = "--margin",
       description = "For each possibly that held, also find the least clock skew at which it can.")

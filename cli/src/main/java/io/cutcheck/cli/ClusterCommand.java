@@ -70,6 +70,9 @@ final class ClusterCommand {
         description = "Node i serves HTTP on P+i (default: 7700, or as before).")
     private Integer port;
 
+    // Gains TLS and tokens (not measured). Off because this cluster is on loopback, and each client
+    // would need the credentials. Turn it on where others share the machine, or to rehearse a real
+    // cluster. journal/one-core.md has what the ciphers cost.
     @Option(
         names = "--secure",
         description = "Make DIR/credentials, and demand them on every port.")

@@ -37,6 +37,8 @@ final class DemoCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
+  // Saves starting a cluster (not measured). Off because the demo is there to show one. Turn it on
+  // where ports or memory are short. No journal entry covers it.
   @Option(names = "--local", description = "Check in this process, with no cluster.")
   private boolean local;
 

@@ -61,6 +61,9 @@ final class GenerateCommand implements Callable<Integer> {
       description = "About how many cuts a hot run has; the exact number is printed.")
   private Long cuts;
 
+  // Gains a test that a search misses no cut (not measured). Off because a search may then stop
+  // early, so it no longer times the whole space. Turn it on to test coverage. See
+  // journal/planted-truth.md.
   @Option(names = "--needle", description = "Make a hot run's queries hold, at one cut.")
   private boolean needle;
 

@@ -69,6 +69,9 @@ final class LoadTestCommand implements Callable<Integer> {
           "payments (the default), or sharded, whose suite is about keys, history and time.")
   private Shape shape = Shape.PAYMENTS;
 
+  // Gains the heaviest night (not measured as a gain). Off because the usual night has one
+  // full-size run in 16. Turn it on to size a cluster for the worst case. See journal/scale.md for
+  // the nights that were run.
   @Option(names = "--full-size", description = "Make every run full size, not one in 16.")
   private boolean fullSize;
 
@@ -93,6 +96,9 @@ final class LoadTestCommand implements Callable<Integer> {
   @Option(names = "--prepare", description = "Only generate the runs, into --dir.")
   private boolean prepareOnly;
 
+  // Saves the disk for a whole night's runs (not measured). Off because generating then slows the
+  // night that is being timed. Turn it on if they don't fit. journal/scale.md chose to generate
+  // ahead.
   @Option(
       names = "--stream",
       description =
@@ -119,6 +125,8 @@ final class LoadTestCommand implements Callable<Integer> {
               + " --rate.")
   private int parallel;
 
+  // Gains a test of one hot node. Off because the usual night spreads its uploads. Give it to see
+  // what one address in every client costs. journal/hot-node.md has the measurements.
   @Option(
       names = "--skew",
       paramLabel = "PART",

@@ -8,6 +8,9 @@ import picocli.CommandLine.Option;
 
 /** The options that make a build fail only on the issues that are news. */
 final class NewFailureOptions {
+  // Gains a night that fails only for news. Off because it lets known failures pass, and needs
+  // earlier batches. Turn it on for a nightly job that lives with known issues. journal/issues.md
+  // has the false alarms that were counted.
   @Option(
       names = "--fail-on-new",
       description = "Exit 1 only for an issue that is new, back after it was fixed, or escalating.")

@@ -115,6 +115,9 @@ final class NodeCommand implements Callable<Integer> {
               + DEFAULT)
   private long querySpaceMib = 256;
 
+  // Gains a bound on how long one query holds a core (not measured). Off because no limit suits
+  // every suite. Give it if clients ask endless queries. See
+  // journal/bugs/protected-query-holds-off-uploads.md.
   @Option(
       names = "--max-budget",
       paramLabel = "STEPS",
@@ -122,6 +125,9 @@ final class NodeCommand implements Callable<Integer> {
       description = "Refuse suites and queries with a larger budget (default: no limit).")
   private long maxBudget = Long.MAX_VALUE;
 
+  // Lets a node without credentials be reached under another name (not measured). Off because a web
+  // page under such a name could then call the node. Give it for a proxy or an alias of your own.
+  // See journal/bugs/page-on-another-port-passes.md.
   @Option(
       names = "--allow-host",
       split = ",",
@@ -148,13 +154,17 @@ final class NodeCommand implements Callable<Integer> {
       description = "How much of a long search a crash may cost" + DEFAULT)
   private Duration checkpointEvery;
 
+  // Gains a check of what clients can't see: it caught a planted early acknowledgement in five
+  // uploads, where 306 had looked right from outside. Off because the log and its memory only grow.
+  // Give it in tests, to every node. See journal/real-systems.md.
   @Option(
       names = "--protocol-log",
       paramLabel = "DIR",
       description = "For tests: log the node's protocol here, to be checked by cutcheck itself.")
   private Optional<Path> protocolLog = Optional.empty();
 
-  /** For fault tests. */
+  // Gains faults at chosen units of a search (not measured). Off because it breaks the node on
+  // purpose. Give it only in fault tests. See journal/spreading-a-search.md for what those test.
   @Option(names = "--unit-traps", hidden = true)
   private Optional<Path> failpoints = Optional.empty();
 
@@ -222,6 +232,8 @@ final class NodeCommand implements Callable<Integer> {
     // handshake.
     System.getProperties().putIfAbsent("http.keepAlive.time.server", "25");
     try {
+      // These gain a crash at an exact step, and a question that fails (not measured). Off because
+      // they break the node on purpose. Set them only in fault tests. See journal/faults.md.
       Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
       Optional.ofNullable(System.getenv("CUTCHECK_FAIL_QUESTION")).ifPresent(InjectedFailure::arm);
       CoordinationOptions place = coordination.resolve(data, port);

@@ -32,6 +32,9 @@ final class RebuildCommand implements Callable<Integer> {
       description = "Also restore from this file of `cutcheck cluster backup`.")
   private Optional<Path> backup = Optional.empty();
 
+  // Gains an open cluster after a loss for good (not measured). Off because it gives up runs that
+  // may still come back, and batches are then shown without them. Turn it on only once those disks
+  // are known to be gone. See journal/catalog-recovery.md.
   @Option(
       names = "--force",
       description =

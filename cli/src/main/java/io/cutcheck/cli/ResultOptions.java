@@ -18,6 +18,9 @@ final class ResultOptions {
   @Option(names = "--json", description = "Print one JSON report a line.")
   private boolean json;
 
+  // Gains a failure for a pass that may be empty, such as that of a wrong glob (not measured). Off
+  // because a warning can be a false alarm on a healthy run. Turn it on in CI, once the suite has
+  // no warnings. See journal/query-front-end.md and journal/suites-as-code.md.
   @Option(names = "--strict", description = "Exit 2 on any warning.")
   private boolean strict;
 

@@ -9,12 +9,18 @@ import picocli.CommandLine.Option;
 
 /** The flags with which a node uses S3. Credentials come from where AWS's own tools find them. */
 final class S3Options {
+  // Gains nodes that may all leave, and saves them 4 to 6% of their CPU and two fifths of their
+  // traffic. Off because it needs an object store. Give it if machines come only for the night. See
+  // journal/object-store.md.
   @Option(
       names = "--store",
       paramLabel = "s3://BUCKET[/PREFIX]",
       description = "Keep the runs there, and not on the nodes' disks. The same on every node.")
   private Optional<String> store = Optional.empty();
 
+  // Saves clients the download and upload of logs that are in a bucket (not measured). Off because
+  // clients then read that bucket with the nodes' rights. Give it for buckets that hold only logs.
+  // See journal/bugs/source-bucket-is-believed.md.
   @Option(
       names = "--source-bucket",
       split = ",",

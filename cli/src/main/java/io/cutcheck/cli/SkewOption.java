@@ -6,6 +6,9 @@ import picocli.CommandLine.Option;
 
 /** The option {@code --skew}. */
 final class SkewOption {
+  // Gains verdicts on systems that go by the clock, where otherwise every healthy run shows two
+  // lease holders. Off because a bound that the clocks did not keep hides real cuts. Give it when
+  // the bound is known. See journal/bounded-skew.md.
   @Option(
       names = "--skew",
       paramLabel = "BOUND",

@@ -92,6 +92,9 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Mixin private TagOption tags;
 
+  // Gains the verdicts and their exit code (not measured). Off so that an uploader can leave once
+  // its runs are safe; exit 0 then says only that. Turn it on wherever the exit code gates
+  // something. No journal entry covers it.
   @Option(names = "--wait", description = "Wait for the verdicts, and exit as check does.")
   private boolean await;
 
@@ -99,6 +102,8 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Mixin private ResultOptions output;
 
+  // Gains a report that `verify` replays without the engine. Off because it is large and slow: 16 s
+  // on a full-size run. Turn it on to keep or hand over the evidence. See journal/proofs.md.
   @Option(names = "--proofs", description = "Add each verdict's full evidence to the JSON.")
   private boolean proofs;
 

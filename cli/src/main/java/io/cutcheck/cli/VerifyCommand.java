@@ -57,6 +57,9 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Mixin private SuiteOverrideOptions suiteOptions;
 
+  // Gains an exit 0 that means that everything was confirmed (not measured). Off because the
+  // checker is slower than the engine, and may not finish a true verdict. Turn it on for a report
+  // that you don't trust. See journal/proofs.md.
   @Option(names = "--strict", description = "Exit 3 unless every verdict is confirmed in full.")
   private boolean strict;
 

@@ -38,6 +38,9 @@ public final class CoordinationFlags {
       description = "The node's lasting name (default: HOST:PORT).")
   private String id;
 
+  // Gains runs that outlast a whole rack or zone (not measured). Off because a node can't find out
+  // its zone. Give it when machines fail together, as virtual machines of one host do. See
+  // journal/bugs/copies-share-one-machine.md.
   @Option(
       names = "--zone",
       paramLabel = "NAME",
@@ -65,22 +68,33 @@ public final class CoordinationFlags {
       description = "Become a ZooKeeper server of the running cluster, in place of this one.")
   private String replacedServer;
 
+  // Gains an ensemble that outlasts more losses (not measured). Off because every server adds to
+  // each write. Turn it on for the two nodes that take a cluster from three servers to five. See
+  // journal/zookeeper.md.
   @Option(
       names = "--add-keeper",
       description = "Become one more ZooKeeper server of the running cluster.")
   private boolean addServer;
 
+  // Lets several nodes share a ZooKeeper server's machine (not measured). Off because a node that
+  // finds its machine in --keepers is normally that server. Turn it on for the machine's other
+  // nodes. No journal entry covers it.
   @Option(
       names = "--no-keeper",
       description = "Not a ZooKeeper server, though one is on this machine.")
   private boolean noServer;
 
+  // Saves the embedded servers (not measured). Off because no node can guard that ensemble's disks
+  // or heap. Give it if you already run and watch one. See journal/zookeeper.md and
+  // journal/bugs/unseen-heap-is-not-guarded.md.
   @Option(
       names = "--zookeeper",
       paramLabel = "CONNECT",
       description = "Use this existing ensemble, and embed no server.")
   private String zookeeper;
 
+  // Gains TLS to an external ensemble (not measured). Off because that ensemble must first trust
+  // the cluster's authority. Turn it on once it does. No journal entry covers it.
   @Option(names = "--zookeeper-tls", description = "Show that ensemble the cluster's certificate.")
   private boolean zookeeperTls;
 
@@ -90,12 +104,18 @@ public final class CoordinationFlags {
       description = "How long a silent node counts as alive (default: ${DEFAULT-VALUE}).")
   private double sessionSeconds = 6;
 
+  // Gains TLS and tokens (not measured). Off because somebody must make the folder first; until
+  // then a node stays on loopback. Give it to every node that others can reach. journal/one-core.md
+  // has what the ciphers cost.
   @Option(
       names = "--credentials",
       paramLabel = "DIR",
       description = "The folder from `cutcheck cluster credentials`: TLS and tokens on every port.")
   private Path credentials;
 
+  // Saves making credentials, and the ciphers' work: 0.9 of the nodes' CPU seconds for 18 runs
+  // (journal/one-core.md). Off because anybody who reaches the node can read and delete all. Turn
+  // it on only in a closed test network.
   @Option(names = "--insecure", description = "Listen beyond loopback, open to anybody.")
   private boolean insecure;
 
