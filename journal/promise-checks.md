@@ -174,7 +174,7 @@ Somebody else, who wrote the present `overload.py` and none of these, has read h
 A third, who wrote neither, has checked the present `overload.py` by reading, and the two new cases of `IssueTrackerTest` by planting their bugs. Each case fails on its bug, and no other does.
 The count is as strict as before or stricter: the first is still made under the whole load, and the hold on clients' queries lasts only for the second, which is an addition. The short audit, which CI runs, has no overload.
 
-A fourth, who wrote neither the product nor these, has checked the two trials of `alone` that were mended after runs 24 and 25, and made both stricter. Nobody else has checked that.
+A fourth, who wrote neither the product nor these, has checked the two trials of `alone` that were mended after runs 24 and 25, and made both stricter.
 
 | trial | judgement |
 | --- | --- |
@@ -182,6 +182,17 @@ A fourth, who wrote neither the product nor these, has checked the two trials of
 | `earlier_versions` | the mending is right, but the trial **was weaker than P25**, before it too. It tried ten commands, without 1.0's `night`. A lost command passed, and so did a lost flag of `check`, since the program names a missing parameter first. It now takes every command from the earlier version's help. A launcher doctored to lack `digest` and `check --junit` passed the old form's tests of flags, and fails the new one's for both. It tries that a flag is known, not what it does |
 
 Somebody other than their authors has read two more changes. `FullCatalogTest` stores its suites before the heap is made small, and keeps every assertion. `CallsAfterLossTest` names the four kinds of note that it demanded before there was a fifth.
+
+Another, who wrote none of them, has read these as they changed between `2772ea2c` and `025cb68a`. None is weaker.
+
+| check | judgement |
+| --- | --- |
+| `.ci/run`, `SyncTest` | unchanged in that range. Since `54240ace` the first has gained two steps, whose failures fail it, and the second has another comment |
+| `audit/__main__.py` | new commands and options only. `alone` without `--trials` runs every trial, but says nothing of one that tries nothing, as `earlier_versions` does without `--older`. It does not count that as kept |
+| `audit/test_checker.py`, `python/tests/test_logging.py` | only new cases; no line is gone |
+| `SimulatedNight` | a test may name slow nodes. The old constructor names none, and makes the same draws from its seed |
+| `tipping_events` | new in that range. Its last change keeps every condition, and adds three. It judges only `held`, so a wrong `never_held` is left to other checks. All 3,143 were kept on seed 44170 |
+| `earlier_versions` | new too. Its last change takes in the ten commands, demands that each is there and has flags, and no longer lets a missing parameter hide a lost flag. All 53 were kept against 1.0 |
 
 ## What the races still lack
 

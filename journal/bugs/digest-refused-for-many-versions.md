@@ -20,3 +20,7 @@ Smaller suites reach that with more nights, and a digest reads up to 200.
 ## Cost
 
 Suites are parsed within a digest's turn. The bound of about 100 MB is as it was. Speed was not measured.
+
+## Review
+
+On a real node with a heap of 400 MB, 26 nights with a version of 200 KB each got their digest and their issues. One night with many versions was not tried. Nothing was found.

@@ -19,3 +19,7 @@ The TOML parser refuses a surrogate pair if its buffer ends between the two halv
 ## Cost
 
 A node of an earlier version still can't read such a suite.
+
+## Review
+
+A real node stored twelve suites with thousands of emoji in comments, queries and last lines, at four offsets each. Nothing was found. The code was not read.

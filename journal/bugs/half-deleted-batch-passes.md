@@ -23,3 +23,10 @@ gave only 503 and then 404, after about 5 s. The batch was uploaded again before
 ## Cost
 
 Two more transactions for a deletion, three more reads for a call on a batch, and a listing every 3 s on two nodes (not measured). One more znode. A batch can't be read while it is being deleted.
+
+## Review
+
+A real node was killed while it deleted 100 runs. After its restart the batch gave 503, and then 404. `WholeBatchDeletionTest` fails without the record.
+
+**The fix did not outlive the catalog.** If that was also lost (two tries) or restored (one), the rebuild repeated the deletions of the runs that had gone, and nobody did the rest. The batch was shown with 78 to 84 runs, without its one failure, and its gate exited with 0.
+The decision was only a znode, where each run's deletion has a note.

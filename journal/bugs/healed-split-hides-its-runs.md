@@ -22,3 +22,8 @@ That also covers a session that outlasts the replacement of most servers. The no
 ## Cost
 
 After each election, every node reads its manifests and notes in the background, or the bucket is listed. Not measured.
+
+## Review
+
+Run once with real nodes, as a replacement of the servers and not as a split. All three went back to a state without a batch's failing run, while its only holder stayed up and connected again in its session.
+Asked about every 50 ms, all four nodes gave 503 from their first answer on, and the rebuild brought the run back. Nothing was found. `ReplacedTreeTest` fails if a new connection is ignored. No bucket was tried.

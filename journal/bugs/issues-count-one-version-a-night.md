@@ -25,3 +25,8 @@ For the same reason, a question's first failure is alarming even if a stored iss
 
 `GET …/issues` lists the checks of every run of every night, and a night with several versions is read once for each. That was not timed.
 A failure that a draft had may be ongoing in the list, and still new in a digest.
+
+## Review
+
+The case was run again on three real nodes: `cutcheck issues` named both questions' failures, in one run. `NightVersions` and `BatchHistory` were read. Nothing was found.
+If the list takes only the preferred wording, `aDraftsWordingOfAQuestion…` fails. The other two tests were not tried without their fixes.

@@ -23,3 +23,8 @@ an `incomplete` that depended on the machine would be a verdict that another mac
 ## Cost
 
 Such an aggregate sorts up to twice as many intervals. Not timed.
+
+## Review
+
+`LocalIntervals.merged` was read. 5,670 verdicts on sums, minima and maxima over maps, with conditions, negative values and removed keys, agreed with an enumeration of all cuts. The 30 runs had more keys than states, so that intervals are merged; that was not traced.
+The query above, on another run of 120,000 events, was decided in 500 MB. Without the merging, the test runs out of memory. Nothing was found.

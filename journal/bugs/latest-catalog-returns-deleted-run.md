@@ -20,3 +20,8 @@ The provisional notes stay, for a deletion that had passed that check when the c
 ## Cost
 
 With a bucket, nothing can be deleted between a restore and its rebuild. That freed no space before either.
+
+## Review
+
+A real node with a bucket was restored. Deleting a run or a batch, known or not, and unpinning, all got 503 until the rebuild. With the latest catalog back, every run was there.
+Deletions after the rebuild outlived a loss of the catalog. Nothing was found. With the check out of both routes `ObjectStoreTest`'s case fails; that of `LostCallsTest` does not go through them.

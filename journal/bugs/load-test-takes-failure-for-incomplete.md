@@ -19,3 +19,7 @@ Such a run has no final report. Its wrong verdicts are still named.
 ## Cost
 
 None.
+
+## Review
+
+`RunScore` was read, and `audit alone --trials load_test_exits` kept all nine cases. `NightScoreTest`'s case fails if the two are counted together again. Nothing was found.

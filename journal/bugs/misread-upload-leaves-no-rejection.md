@@ -18,7 +18,7 @@ Jetty refuses the first request line before any route or token is seen. The seco
 ## Fix
 
 For the first, none is possible behind Jetty's parser: a call that shows no right to write must leave nothing in a batch, or any stranger could fail a night.
-Its sender gets a 4xx. The second is fixed: a `PUT` that names a batch, and has a body or a `from`, is an upload whatever its path looks like. Nobody else has tried to break that yet.
+Its sender gets a 4xx. The second is fixed: a `PUT` that names a batch, and has a body or a `from`, is an upload whatever its path looks like.
 
 ## Test
 
@@ -27,3 +27,10 @@ Its sender gets a 4xx. The second is fixed: a `PUT` that names a batch, and has 
 ## Cost
 
 A pin or a check that is sent with both a `batch` and a body, which it has no use for, gets 400 and leaves a rejection.
+
+## Review
+
+The fixed part, on three real nodes: 14 names, each sent in nine ways (chunked, with `Expect`, as HTTP/1.0, with `from`, with a bad tag). Every call with a body got 400 and left one rejection, which the same logs under a legal name mended.
+Pins and checks with a body and no batch, or a batch and no body, still work. The test fails without the fix.
+
+One gap was found. An upload to `a/pin` or `a/checks/b` that has a `from`, and also a badly encoded parameter, got 400 and left its batch untold: `Router.hasLogs` failed on the parameters first. An empty body without `from` is still a pin or a check.

@@ -22,3 +22,8 @@ was removed, and no note or copy brings it back. That also covers one that an ol
 ## Cost
 
 One more write for each rejection, and up to eight znodes for a batch that has any, for `--retention`. Not measured. If the catalog is lost, the older version's deletion is lost with it.
+
+## Review
+
+With two real nodes of this version and one of 54240ace, which deleted two batches that had rejections. Both were begun anew, and the old rejections stayed away through a restart of each node and a rebuild.
+A rejection that came again stayed, and so did one in a third batch. On one node, the new record hid no rejection after a restore or a loss of the catalog, with `--backup`. Nothing was found. The test fails without the record.

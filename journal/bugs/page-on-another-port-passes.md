@@ -20,3 +20,7 @@ A page at the allowed name's usual port that calls the node by its address, with
 ## Cost
 
 A proxy on another port than 80 or 443 that rewrites `Host` must be named as `--allow-host NAME:PORT`.
+
+## Review
+
+Fourteen posts to a real node with `--allow-host`, with and without `Sec-Fetch-Site`. The twelve from another port, another scheme or the origin `null` got 403, and the node's own passed. No browser or proxy was used, and the code was not read.

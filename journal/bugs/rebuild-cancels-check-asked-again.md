@@ -19,3 +19,8 @@ The lost cancellation is [noted before a node serves](restored-catalog-is-read-u
 ## Cost
 
 Those 503s, and a read of `/missing` for each such call (not measured).
+
+## Review
+
+On a real node, a long search was cancelled and the catalog restored. Eight calls that ask for it or cancel it got 503: by the run, the version's name, the batch, and uploads into the same batch, another or none.
+After the rebuild it was cancelled. Asked again, it ran on through a second rebuild. Nothing was found. `JobSubmitterTest`'s case fails without the check.

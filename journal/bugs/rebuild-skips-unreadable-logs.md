@@ -21,3 +21,9 @@ So those batches do not pass until it is uploaded again. A manifest is enough fo
 ## Cost
 
 If no other copy is left, such a file needs `--force` for its first hour. A rebuild reads each manifest on disks once more (not measured).
+
+## Review
+
+On one real node that had lost its catalog, a run whose files were removed was listed as `lost`, the rebuild exited with 4, and an upload mended it. Read errors were not tried.
+
+**Logs that were overwritten with as many other bytes were not noticed**, in three tries: the rebuild goes by their size, which the test's damage changes. The run came back with its true verdict, its batch could pass, and its logs got 503 until they were uploaded again.

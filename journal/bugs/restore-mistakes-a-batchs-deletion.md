@@ -24,3 +24,10 @@ In the comparison of [restore-binds-the-wrong-version](restore-binds-the-wrong-v
 ## Cost
 
 While runs are missing, a batch's deletion reads each of its runs once more; not measured.
+
+## Review
+
+Both cases were run on a real node, on its disk and with a bucket. The deleted batch got 503, and 404 after the rebuild. On the disk, deleting a stand-in's batch got 503, whether or not the lost run had had a batch; with a bucket the upload itself did.
+Deletions after the rebuild outlived a loss of the catalog. Nothing was found.
+
+The second case is now guarded twice: its test fails only if `MissingRuns.batchesOf` also leaves out the stand-in's batches. The first test was not tried without its fix.

@@ -24,3 +24,7 @@ and `oneSilentReplicaHoldsUpNoBatchsDeletionButTwoDo`. The first was seen to fai
 
 On disks, one or two calls to peers for each run. With one of three nodes paused, 149 runs took 4 s in place of 2 s (one try each, on a loaded machine). While two of a run's replicas are members and silent, its batch's deletion gets 503 and is finished later.
 Replicas that are down are not waited for, but [the tombstone spares their copies](batch-deletion-misses-absent-pin.md).
+
+## Review
+
+`PinAndDeleteService` was read, and the case was run again on one real node, on its disk. The run with the lost pin and the one with the lost batch were readable after the rebuild, and the third was gone. Nothing was found.

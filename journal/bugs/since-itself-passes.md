@@ -19,3 +19,8 @@ The route answers 400. `digest` and `submit` refuse it themselves, for the sake 
 ## Cost
 
 A job that always names one fixed batch now exits 2 on the night that makes that batch.
+
+## Review
+
+On three real nodes. The batch's own name got 400 from `digest` and `digest.md`, also encoded, with `recent`, and before another `since`. `digest`, `submit`, and the `digest` of 1.0 and of 54240ace exited with 2, and under the earlier night `digest` exited with 1.
+Nothing was found. The test fails without the route's check.

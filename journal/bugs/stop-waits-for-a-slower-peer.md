@@ -14,3 +14,8 @@ It waits 10 s for those, or as long as it has work of its own. Then their client
 
 ## Cost
 Such a client sends its upload again, and what the peer has read of it is lost.
+
+## Review
+
+`Handover` was read, and the test fails with 22 s in place of 10 s. A real node was stopped three times during 24 uploads, while a peer was paused. It left within 3 s, no acknowledged run was lost, and all verdicts were right.
+But no upload waited long for the peer, so real nodes did not try the 10 s.
