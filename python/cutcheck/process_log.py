@@ -93,7 +93,7 @@ class ProcessLog:
         receive: the id of a message, or several. A second delivery is logged as a duplicate.
         set: variables' values. Only what has changed is written, so it may be the whole state.
         put: keys of maps, as {"txn": {"t1": "open", "t0": None}}. None removes a key.
-        add: amounts to add to integer variables, atomically.
+        add: amounts to add to integer variables, atomically, and after `set`.
         send: messages, each (to, fields), or (to, fields, id) if your protocol has unique ids.
         """
         ids = dict.fromkeys([receive] if isinstance(receive, str) else receive)
@@ -102,7 +102,8 @@ class ProcessLog:
         with self._lock:
             self._catch_up()
             seq = self._events + 1
-            sums = {name: self._state.values.get(name, 0) + by for name, by in (add or {}).items()}
+            before = {**self._state.values, **(set or {})} if add else {}
+            sums = {name: before.get(name, 0) + by for name, by in (add or {}).items()}
             changes = self._state.changes({**(set or {}), **sums}, put or {})
             messages = [_message(f"{self.name}#{seq}.{n}", *one) for n, one in enumerate(send)]
             parts = {
@@ -145,6 +146,10 @@ class ProcessLog:
         self._reset("crash", durable)
 
     def _reset(self, label, durable):
+        durable = [durable] if isinstance(durable, str) else list(durable)
+        for name in durable:
+            if not isinstance(name, str):
+                raise TypeError(f"{self.name}: {name!r} is no variable's name")
         with self._lock:
             self._catch_up()
             values = {**self._state.zeros(), **self._initial}

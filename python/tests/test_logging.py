@@ -194,3 +194,23 @@ def test_a_flag_without_a_name_does_not_remove_its_key(tmp_path):
     with RunLog(tmp_path) as run:
         run.process("a").set(rights={"key": enum.Flag("Rights", "READ")(0)})
     check(run.folder, "possibly any(len(p.rights) == 1 for p in procs)", expect="held")
+
+
+def test_an_event_adds_to_what_it_sets(tmp_path):
+    with RunLog(tmp_path) as run:
+        run.process("a", credit=1).event(set={"credit": 100}, add={"credit": 5})
+    check(run.folder, "possibly any(p.credit == 105 for p in procs)", expect="held")
+
+
+@pytest.mark.parametrize("durable", ["log_term", iter(["log_term"])])
+def test_durable_names_are_whole_names_however_they_are_given(tmp_path, durable):
+    state = {"term": 0, "log_term": 0}
+    with ProcessLog(tmp_path, "a", state) as log:
+        log.set(term=2, log_term=1)
+    ProcessLog(tmp_path, "a", state, resume=True, durable=durable).close()
+    check(tmp_path, "possibly any(p.term == 0 and p.log_term == 1 for p in procs)", expect="held", strict=False)
+
+
+def test_a_crash_refuses_what_is_no_name(tmp_path):
+    with pytest.raises(TypeError, match="no variable's name"):
+        ProcessLog(tmp_path, "a", {"term": 0}).crash(("term",))

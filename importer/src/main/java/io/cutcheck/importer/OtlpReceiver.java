@@ -4,11 +4,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
-import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.component.LifeCycle;
 
@@ -17,17 +14,14 @@ public final class OtlpReceiver implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final Server server = new Server();
-  private final ServerConnector connector;
+  private final OtlpConnector connector;
   private final OtlpImporter importer;
   private final OtlpExportHandler exports;
 
   /** Starts to add whatever arrives at the address to the importer. Port 0 means any free one. */
   public OtlpReceiver(InetSocketAddress address, OtlpImporter importer) throws IOException {
     this.importer = importer;
-    HttpConfiguration http = new HttpConfiguration();
-    connector =
-        new ServerConnector(
-            server, new HttpConnectionFactory(http), new HTTP2CServerConnectionFactory(http));
+    connector = new OtlpConnector(server, new HttpConfiguration());
     connector.setHost(address.getHostString());
     connector.setPort(address.getPort());
     connector.open();
@@ -62,9 +56,10 @@ public final class OtlpReceiver implements AutoCloseable {
   @Override
   public void close() {
     try {
-      exports.awaitIdle(STOP_TIMEOUT);
+      if (!awaitArrivals()) {
+        importer.recordLoss("an export was still arriving at the end");
+      }
       LifeCycle.stop(server);
-      // An export that is cut off counts itself as refused.
       if (!exports.awaitIdle(STOP_TIMEOUT)) {
         importer.recordLoss("an export was still under way at the end");
       }
@@ -74,6 +69,16 @@ public final class OtlpReceiver implements AutoCloseable {
       Thread.currentThread().interrupt();
     } catch (RuntimeException e) {
       importer.recordLoss("the listener did not stop cleanly: " + e);
+    }
+  }
+
+  private boolean awaitArrivals() throws InterruptedException {
+    long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    try {
+      return connector.awaitQuiet(deadline)
+          && exports.awaitIdle(Duration.ofNanos(deadline - System.nanoTime()));
+    } catch (IOException _) {
+      return false;
     }
   }
 }

@@ -180,13 +180,14 @@ public final class ShiVizImporter {
     for (Object value : entry.variables().values()) {
       Matcher clock = LIKE_A_CLOCK.matcher(value.toString());
       if (clock.find()) {
-        Set<String> words = new HashSet<>(List.of(clock.replaceAll(" ").split("\\s+")));
+        // Where the first writer's line break is missing, the name is only the end of a word.
+        List<String> words = List.of(clock.replaceAll(" ").split("\\s+"));
         if (COUNT
             .matcher(value.toString())
             .results()
             .anyMatch(
                 count ->
-                    words.contains(count.group(1))
+                    words.stream().anyMatch(word -> word.endsWith(count.group(1)))
                         && count
                             .group(2)
                             .equals(Integer.toString(all.countOf(count.group(1)) + 1)))) {

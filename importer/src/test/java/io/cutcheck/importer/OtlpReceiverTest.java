@@ -213,6 +213,34 @@ class OtlpReceiverTest {
     assertOneSpanIsKeptAndOneExportLost();
   }
 
+  @Test
+  void anExportWhoseHeaderIsNotWholeAtTheEndLeavesTheRunUnsealed() throws Exception {
+    try (var socket = new Socket();
+        OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer)) {
+      assertThat(post(receiver, "/v1/traces", "application/json", ONE_SPAN)).isEqualTo(200);
+      socket.connect(new InetSocketAddress("127.0.0.1", receiver.endpoint().getPort()));
+      socket.getOutputStream().write("POST /v1/traces HTTP/1.1\r\nHo".getBytes(UTF_8));
+    }
+    assertThat(importer.finish(List.of()).warnings())
+        .anyMatch(text -> text.contains("still arriving"));
+  }
+
+  @Test
+  void exportsThatWereSentBeforeTheEndAreKeptThoughNobodyAwaitsTheAnswers() throws Exception {
+    int exports = 40;
+    try (OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer)) {
+      for (int i = 1; i <= exports; i++) {
+        String body = ONE_SPAN.replace("\"1\"", "\"" + i + "\"");
+        String head = "POST /v1/traces HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n";
+        String export = head.formatted(body.length()) + "Content-Type: application/json\r\n\r\n";
+        try (var socket = new Socket("127.0.0.1", receiver.endpoint().getPort())) {
+          socket.getOutputStream().write((export + body).getBytes(UTF_8));
+        }
+      }
+    }
+    assertThat(importer.finish(List.of()).runs().getFirst().events()).isEqualTo(2 * exports);
+  }
+
   private void assertOneSpanIsKeptAndOneExportLost() throws Exception {
     ImportResult imported = importer.finish(List.of());
     assertThat(imported.runs().getFirst().events()).isEqualTo(2);

@@ -129,7 +129,11 @@ public final class PendingEvent {
 
   private void requireUnlogged() {
     if (logged) {
-      throw new IllegalStateException(log.name() + ": this event has been logged already");
+      // The caller meant another event, which the log now lacks.
+      log.checked(
+          () -> {
+            throw new IllegalStateException(log.name() + ": this event has been logged already");
+          });
     }
   }
 }

@@ -196,6 +196,16 @@ class ProcessLogTest {
   }
 
   @Test
+  void anEventThatIsUsedAgainStopsTheSeal() throws Exception {
+    ProcessLog a = ProcessLog.open(folder, "a", Map.of());
+    PendingEvent event = a.event().add("grants", 1);
+    event.log();
+    assertThatThrownBy(() -> event.add("grants", 1)).hasMessageContaining("logged already");
+
+    assertThatThrownBy(() -> RunLog.seal(folder)).hasMessageContaining("a.jsonl.lacks-an-event");
+  }
+
+  @Test
   void aProgramThatExitsWithAnEventUnendedStopsTheSealWithoutClosingItsLog() throws Exception {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");

@@ -9,6 +9,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import io.cutcheck.trace.ValueType;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,5 +189,27 @@ class FitStatesAndMapsTest {
     assertThat(fit(imported, query.replace("procs", "procs(\"a\")"), "inf").warnings()).isEmpty();
     assertThat(fit(imported, query.replace("procs", "events"), "inf").warnings()).isEmpty();
     assertThat(fit(read(late, late), query, "inf").warnings()).isEmpty();
+  }
+
+  @Test
+  void andOfOneThatAProcessNeverSets() {
+    String marker = "{\"init\":{\"" + Trace.INFERRED_MESSAGES + "\":true%s}}\n";
+    String all = ",\"token\":true,\"state\":\"on\",\"n\":1";
+    Trace imported = read(marker.formatted(all), marker.formatted(""));
+    for (String query :
+        List.of(
+            "count(p.token for p in procs) >= 2",
+            "all(p.state == \"on\" for p in procs)",
+            "sum(p.n for p in procs) >= 1",
+            "all(p.n == 1 for p in procs)")) {
+      assertThat(fit(imported, query, "inf").warnings())
+          .as(query)
+          .filteredOn(warning -> warning.contains("reads as"))
+          .singleElement()
+          .asString()
+          .contains(" b");
+      assertThat(fit(imported, query.replace("procs", "procs(\"a\")"), "inf").warnings())
+          .noneMatch(warning -> warning.contains("reads as"));
+    }
   }
 }

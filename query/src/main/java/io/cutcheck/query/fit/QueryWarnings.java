@@ -292,8 +292,9 @@ final class QueryWarnings {
   private void checkIsSet(Expr.VariableOf read, Position place) {
     String name = read.variable();
     ValueType type = schema.variableType(name);
+    boolean isComparedNumber = place.compared() && type == ValueType.INTEGER;
     Reached never =
-        place.compared() && type == ValueType.INTEGER
+        isComparedNumber
             ? unsetReads.neverSet(read, place.scope(), () -> guardsAt(place))
             : Reached.surely(new BitSet());
     warnOfUnset(
@@ -310,7 +311,7 @@ final class QueryWarnings {
     if (imported) {
       String zero = type == ValueType.STRING ? "\"\"" : type == ValueType.INTEGER ? "0" : "false";
       warnOfUnset(
-          unsetReads.setLate(read, place.scope(), () -> guardsAt(place)),
+          unsetReads.setLate(read, !isComparedNumber, place.scope(), () -> guardsAt(place)),
           read,
           place,
           where ->

@@ -37,8 +37,16 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
     return readAmong(p -> variable.first(p) == variable.first(p + 1), read, scope, guards);
   }
 
-  /** The processes that set the variable, but may be read before they first do. */
-  Reached setLate(Expr.VariableOf read, ScopedName scope, Supplier<Optional<List<Guard>>> guards) {
+  /**
+   * The processes that may be read before they first set the variable.
+   *
+   * @param orNever whether to include those that never do
+   */
+  Reached setLate(
+      Expr.VariableOf read,
+      boolean orNever,
+      ScopedName scope,
+      Supplier<Optional<List<Guard>>> guards) {
     Variable variable = trace.variables().get(read.variable());
     int earliest =
         switch (read.state()) {
@@ -49,8 +57,9 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
         };
     return readAmong(
         p ->
-            variable.first(p) < variable.first(p + 1)
-                && variable.state(variable.first(p)) > earliest,
+            variable.first(p) == variable.first(p + 1)
+                ? orNever
+                : variable.state(variable.first(p)) > earliest,
         read,
         scope,
         guards);
