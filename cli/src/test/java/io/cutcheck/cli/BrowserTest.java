@@ -217,6 +217,34 @@ class BrowserTest {
   }
 
   @Test
+  void theHomePageShowsEverySuiteOfABatch() throws IOException {
+    Path run = run("twice", "{\"set\":{\"x\":true}}\n", "{}\n");
+    String suite = "[q]\nquery = 'possibly any(p.x for p in procs)'\n";
+    submit(
+        "both", Files.writeString(folder.resolve("live.toml"), suite + "expect = 'held'"), 0, run);
+    submit("both", Files.writeString(folder.resolve("safe.toml"), suite), 1, run);
+    open("");
+    String row = "tr:has(a[href='#/batches/both'])";
+    browser.awaitText(row + " .results", "1 ");
+    assertThat(browser.texts(row)).singleElement().asString().contains("1 failed", "live", "safe");
+  }
+
+  @Test
+  void aPeakIsNotRounded() throws IOException {
+    Path run = run("nanos", "{\"init\":{\"t\":1799020800123456790}}\n", "{\"init\":{\"t\":0}}\n");
+    String query = "[q]\nquery = 'highest max(p.t for p in procs)'\n";
+    Path suite = Files.writeString(folder.resolve("peak.toml"), query);
+    Path file = folder.resolve("peak.html");
+    Ran ran = cutcheck("check", run, "--suite", suite, "--html", file);
+    assertThat(ran.exit()).as(ran.err()).isZero();
+    browser.open(file.toUri());
+    browser.awaitText("main", "1,799,020,800,123,456,790");
+    submit("peaks", suite, 0, run);
+    open("batches/peaks");
+    browser.awaitText(".spread", "median 1,799,020,800,123,456,790");
+  }
+
+  @Test
   void aReadingTokenSeesTheClusterAndCannotAskABatch() throws IOException {
     try {
       signIn(Role.READ);
@@ -309,16 +337,20 @@ class BrowserTest {
   }
 
   private static void submit(String batch, Path... runs) throws IOException {
+    submit(batch, SUITE, 1, runs);
+  }
+
+  private static void submit(String batch, Path suite, int exit, Path... runs) throws IOException {
     List<Object> words =
         List.of(
             "submit",
             "--wait",
             "--server=" + cluster.servers(),
-            "--suite=" + SUITE,
+            "--suite=" + suite,
             "--batch=" + batch,
             "--cacert=" + cluster.credentials().authorityFile(),
             "--token-file=" + cluster.credentials().tokenFile(Role.WRITE));
     Ran ran = cutcheck(Stream.concat(words.stream(), Stream.of(runs)).toArray());
-    assertThat(ran.exit()).as(ran.err()).isEqualTo(1);
+    assertThat(ran.exit()).as(ran.err()).isEqualTo(exit);
   }
 }

@@ -1,7 +1,25 @@
 // Calls to the node that served the page. A saved page has its answers inside it instead.
 
+/** A whole number that a double would round. It is plotted as that double, and printed exactly. */
+class LargeInteger extends Number {
+  constructor(digits) {
+    super(digits);
+    this.exact = BigInt(digits);
+  }
+
+  toString = () => `${this.exact}`;
+  toLocaleString = (locale) => this.exact.toLocaleString(locale);
+}
+
+const OF_PEAKS = new Set(['value', 'min', 'median', 'max']);
+
+const keepPeaks = (key, value, context) =>
+  (OF_PEAKS.has(key) && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source) ? new LargeInteger(context.source) : value);
+
+const parse = (text) => JSON.parse(text, /\d{16}/.test(text) ? keepPeaks : undefined);
+
 const savedText = document.getElementById('saved')?.textContent;
-export const saved = savedText && JSON.parse(savedText);
+export const saved = savedText && parse(savedText);
 
 const RETRIES = 5;
 
@@ -39,7 +57,7 @@ export async function request(method, url, { body, signal } = {}) {
 
 /** The JSON at a URL, or what a saved page has under the key. */
 export async function load(url, { key, signal } = {}) {
-  if (!saved) return (await request('GET', url, { signal })).json();
+  if (!saved) return parse(await (await request('GET', url, { signal })).text());
   if (Object.hasOwn(saved, key)) return saved[key];
   const message = 'This saved page has the diagrams and reports of only some failures, to stay small.'
     + ' "cutcheck view" shows all of a run.';

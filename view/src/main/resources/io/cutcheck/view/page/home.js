@@ -1,7 +1,7 @@
 // The first screen: each batch's results, newest first; each query's trend; and a way to any run.
 import { load, poll } from 'page/api.js';
 import { errorNote, html, link, number, path, plural, refill, table } from 'page/dom.js';
-import { firstSuite } from 'page/query-box.js';
+import { ownSuites } from 'page/query-box.js';
 import { badge, bar } from 'page/status.js';
 
 /** Counting a batch reads a record for each of its runs, so older ones are only listed. */
@@ -19,32 +19,41 @@ export const runFinder = () => html('input', {
   },
 });
 
+/** Of every suite, since any may have failed. */
 async function resultsOf(batch, signal) {
-  const suite = firstSuite((await load(`${path('v1', 'batches', batch)}?limit=1`, { signal })).suites);
-  return suite && load(path('v1', 'batches', batch, 'checks', suite, 'results'), { signal });
+  const { suites } = await load(`${path('v1', 'batches', batch)}?limit=1`, { signal });
+  const all = [];
+  for (const suite of ownSuites(suites)) {
+    all.push(await load(path('v1', 'batches', batch, 'checks', suite, 'results'), { signal }));
+  }
+  return all;
 }
 
-const resultsCell = ({ failed, doubtful, running, passed, queries }) => html('div.results',
+const isOpen = ({ results }) => results.some(({ running }) => running);
+
+const resultsCell = ({ suite, failed, doubtful, running, passed, queries }, _, all) => html('div.results',
   bar([['failed', failed], ['warned', doubtful], ['running', running], ['passed', passed]]),
   [['failed', failed, 'failed'], ['failed', queries.filter(({ unreached }) => unreached).length, 'never reached'],
     ['warned', doubtful, 'in doubt'], ['running', running, 'running'], ['passed', passed, 'passed']]
-    .map(([kind, count, words]) => count > 0 && badge(kind, `${number(count)} ${words}`)));
+    .map(([kind, count, words]) => count > 0 && badge(kind, `${number(count)} ${words}`)),
+  all.length > 1 && html('span.quiet', suite));
 
 /** Fills each row as its counts come, newest first, and then draws the trends. */
 async function count(rows, trends, signal) {
   let drawn;
   await poll(signal, async () => {
-    for (const row of rows.filter(({ results }) => !results || results.running)) {
+    for (const row of rows.filter((one) => !one.results?.length || isOpen(one))) {
       row.results = await resultsOf(row.name, signal).catch((error) => {
         if (error.status !== 404) throw error;
+        return [];
       });
-      refill(row.cell, row.results ? resultsCell(row.results) : html('span.quiet', 'not checked'));
+      refill(row.cell, row.results.length ? row.results.map(resultsCell) : html('span.quiet', 'not checked'));
     }
-    const counted = rows.map((row) => row.results).filter(Boolean).reverse();
+    const counted = rows.flatMap((row) => row.results).reverse();
     if (counted.length > 1 && drawn !== (drawn = JSON.stringify(counted))) {
       (await import('page/trends.js')).drawTrends(trends, counted, signal);
     }
-    return counted.some((results) => results.running) && 5;
+    return rows.some(isOpen) && 5;
   });
 }
 

@@ -8,7 +8,10 @@ const TYPING_MILLIS = 400;
 /** Suites that the page has made of one query each. */
 const isAsked = (suite) => suite.startsWith('asked-');
 
-export const firstSuite = (suites) => suites.find((suite) => !isAsked(suite)) ?? suites[0];
+/** A batch's own suites. Those that the page has made count only if there is no other. */
+export const ownSuites = (suites) => (suites.every(isAsked) ? suites : suites.filter((suite) => !isAsked(suite)));
+
+export const firstSuite = (suites) => ownSuites(suites)[0];
 
 const vocabularies = new Map();
 const NO_WORDS = { variables: [], maps: [], fields: [], kinds: [], labels: [], processes: [] };

@@ -55,7 +55,7 @@ function plotCard(name, measure, batches, plots) {
         values: (_, ticks) => ticks.map(measure.tick),
       }],
       hooks: { setCursor: [({ cursor }) => (caption.textContent = words(cursor.idx ?? latest))] },
-    }, [batches.map((_, at) => at), ...measure.values.map((value) => points.map(value))], area);
+    }, [batches.map((_, at) => at), ...measure.values.map((value) => points.map((point) => value(point)?.valueOf() ?? null))], area);
     plot.over.addEventListener('click', () => (location.hash = link('batches', batches[plot.cursor.idx ?? latest].batch)));
     return plot;
   });
