@@ -15,12 +15,15 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
   private static final double CHANCE_OF_SURGE = 0.001;
 
   Issue describe(KnownIssue known, List<Issue.Merged> merged, boolean hasFirstFailure) {
-    List<Issue.Night> counts =
+    List<NightFailures> asked =
         nights.stream()
             .filter(
                 night ->
                     night == tonight()
                         || prints.stream().anyMatch(it -> night.asked.contains(it.question())))
+            .toList();
+    List<Issue.Night> counts =
+        asked.stream()
             .map(
                 night ->
                     new Issue.Night(night.batch, night.runsOf(prints).cardinality(), night.runs))
@@ -29,6 +32,7 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
     int[] seen = IntStream.rangeClosed(0, last).filter(at -> counts.get(at).failed() > 0).toArray();
     int runs = counts.getLast().failed();
     int previous = seen.length > 1 ? seen[seen.length - 2] : -1;
+    boolean regressed = runs > 0 && nightOfRegression(asked, counts, seen) == last;
     String state;
     if (runs == 0) {
       // It is not gone while a verdict that may show it is missing.
@@ -37,12 +41,8 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
               ? "ongoing"
               : "gone";
     } else {
-      state = previous < 0 ? "new" : previous == last - 1 ? "ongoing" : "back";
+      state = previous < 0 ? "new" : previous == last - 1 && !regressed ? "ongoing" : "back";
     }
-    boolean regressed =
-        state.equals("back")
-            && !tonight().isRare(runs)
-            && wasFixed(counts.subList(seen[0], previous + 1), counts.subList(previous + 1, last));
     boolean escalating = prints.stream().anyMatch(this::surges);
     return new Issue(
         known.id(),
@@ -63,6 +63,52 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
         merged);
   }
 
+  /**
+   * The first night since its last absence that showed it to be back after a fix, or -1. A return
+   * in a few runs may not tell, and is judged again on each night that goes on to have it.
+   *
+   * @param seen the nights that have it, among them the last
+   */
+  private static int nightOfRegression(
+      List<NightFailures> asked, List<Issue.Night> counts, int... seen) {
+    int back = startOfStreak(seen.length - 1, seen);
+    if (back == 0) {
+      return -1;
+    }
+    List<Issue.Night> absent = counts.subList(seen[back - 1] + 1, seen[back]);
+    boolean wasFixed = wasFixed(counts.subList(seen[0], seen[back - 1] + 1), absent);
+    // Before that it may have been fixed once already, which would make it look rare.
+    int lastTime = seen[startOfStreak(back - 1, seen)];
+    return IntStream.range(seen[back], counts.size())
+        .filter(
+            at ->
+                wasFixed && !asked.get(at).isRare(counts.get(at).failed())
+                    || isTooLong(absent, counts.subList(lastTime, at + 1)))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Where in {@code seen} the nights in a row begin that lead up to this one. */
+  private static int startOfStreak(int end, int... seen) {
+    int start = end;
+    while (start > 0 && seen[start - 1] == seen[start] - 1) {
+      start--;
+    }
+    return start;
+  }
+
+  /**
+   * Whether failures that fell evenly on all these nights would seldom have missed the absent ones.
+   * Two of them say nothing, since the nights were chosen to begin and end with one.
+   */
+  private static boolean isTooLong(List<Issue.Night> absent, List<Issue.Night> all) {
+    double share =
+        (double) absent.stream().mapToInt(Issue.Night::runs).sum()
+            / all.stream().mapToInt(Issue.Night::runs).sum();
+    return Math.pow(1 - share, all.stream().mapToInt(Issue.Night::failed).sum() - 2)
+        < CHANCE_OF_ABSENCE;
+  }
+
   /** Whether it was absent for longer than its earlier rate explains. */
   private static boolean wasFixed(List<Issue.Night> present, List<Issue.Night> absent) {
     double rate =
@@ -74,7 +120,8 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
 
   /**
    * Whether a fingerprint is over twice as common as on any earlier night, and not by chance. That
-   * is how a new bug shows if it fails a question in a way that an old one sometimes does.
+   * is how a new bug shows if it fails a question in a way that an old one sometimes does. A much
+   * smaller night may be only the failed runs that were pinned, so it counts just towards the sum.
    */
   private boolean surges(Fingerprint print) {
     NightFailures tonight = tonight();
@@ -84,12 +131,13 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
             .toList();
     int now = tonight.count(print);
     int before = earlier.stream().mapToInt(night -> night.count(print)).sum();
-    double share =
-        (double) tonight.runs
-            / (tonight.runs + earlier.stream().mapToInt(night -> night.runs).sum());
+    int earlierRuns = earlier.stream().mapToInt(night -> night.runs).sum();
+    double share = (double) tonight.runs / (tonight.runs + earlierRuns);
     return before > 0
         && !tonight.isRare(now)
+        && (long) now * earlierRuns > 2L * before * tonight.runs
         && earlier.stream()
+            .filter(night -> 2 * night.runs >= tonight.runs)
             .allMatch(night -> (long) now * night.runs > 2L * night.count(print) * tonight.runs)
         && Binomial.tail(now, now + before, share) < CHANCE_OF_SURGE;
   }

@@ -68,6 +68,51 @@ class IssueTrackerTest {
   }
 
   @Test
+  void anIssueThatHadSurelyLeftIsBackThoughOnlyTwoRunsHaveIt() {
+    night(VOTES);
+    IntStream.range(0, 7).forEach(_ -> night());
+    assertThat(alarms(2, 10, 30)).containsExactly("back!", "ongoing", "ongoing!");
+  }
+
+  @Test
+  void aReturnThatWasTooRareToTellIsJudgedAgainUntilItRaisesAnAlarm() {
+    night(VOTES);
+    night();
+    assertThat(alarms(1, 1, 10, 10)).containsExactly("back", "ongoing", "back!", "ongoing");
+  }
+
+  @Test
+  void theNightsOfAnEarlierFixDoNotMakeAnIssueRare() {
+    for (int fixedFor : List.of(100, 2)) {
+      alarms(30);
+      IntStream.range(0, fixedFor).forEach(_ -> night());
+    }
+    assertThat(alarms(30)).containsExactly("back!");
+  }
+
+  @Test
+  void whatIsLeftOfAnExpiredNightDoesNotExcuseASurge() {
+    Failing twoRuns = new Failing("vote_once", "second vote", 0, 2, 1);
+    var pinned = new NightFailures("pinned", "s", Set.of("vote_once"));
+    pinned.add("r0", List.of(failure(twoRuns)));
+    nights.add(pinned);
+    night(twoRuns);
+    night(twoRuns);
+    assertThat(alarms(2, 30)).containsExactly("ongoing", "ongoing!");
+  }
+
+  /** The one issue's state on further nights, on which so many runs have it. */
+  private List<String> alarms(int... failed) {
+    List<String> states = new ArrayList<>();
+    for (int runs : failed) {
+      night(new Failing("vote_once", "second vote", 0, runs, 1));
+      Issue issue = issues().getFirst();
+      states.add(issue.state() + (issue.alarming() ? "!" : ""));
+    }
+    return states;
+  }
+
+  @Test
   void aRareVariantIsNotNewButABugThatReplacesAnotherIs() {
     night(VOTES, new Failing("two_leaders", "after a pause", 0, 1, 1));
     night(
