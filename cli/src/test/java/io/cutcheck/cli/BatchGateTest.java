@@ -20,6 +20,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,6 +59,33 @@ class BatchGateTest {
     assertThat(submit(suite, "again-2", known, run("again-d"), GATE).exit()).isZero();
 
     assertThat(submit(suite, "again-2", known, run("again-d", "y"), GATE).exit()).isEqualTo(2);
+  }
+
+  @Test
+  void noListShowsHalfOfABatchThatIsBeingDeleted() throws Exception {
+    int runs = 80;
+    var all = new ArrayList<Object>();
+    for (int i = 0; i < runs; i++) {
+      all.add(run("halved-" + i, "x"));
+    }
+    submit(suite("halved", "x"), "halved", all.toArray());
+    var deletion =
+        new FutureTask<>(
+            () -> api.send("DELETE", "/v1/batches/halved", BodyPublishers.noBody()).is(200));
+    Thread.ofPlatform().start(deletion);
+    var counts = new TreeSet<Integer>();
+    Map<String, String> places =
+        Map.of(
+            "/v1/runs?batch=halved", "/count",
+            "/v1/batches?prefix=halved", "/batches/0/runs",
+            "/v1/suites/halved/issues", "/issues/0/runs");
+    while (!deletion.isDone()) {
+      for (var place : places.entrySet()) {
+        counts.add(api.get(place.getKey()).json().at(place.getValue()).asInt());
+      }
+    }
+    deletion.get();
+    assertThat(counts).isSubsetOf(0, runs);
   }
 
   @Test
@@ -411,6 +441,9 @@ class BatchGateTest {
     }
     api.put("/v1/runs/mistaken-0/pin?batch=fetched&from=s3://bucket/run", "").is(400);
     assertThat(api.get("/v1/batches/fetched").is(200).json().path("rejected")).hasSize(1);
+    assertThat(putVerbatim("/v1/runs/a/pin?batch=garbled&from=s3://bucket/100%", ""))
+        .contains("400");
+    assertThat(api.get("/v1/batches/garbled").is(200).json().path("rejected")).hasSize(1);
     api.put("/v1/runs/mistaken-0/pin?batch=mistaken-0", "").is(204);
   }
 
@@ -524,7 +557,12 @@ class BatchGateTest {
 
   /** The answer's status line. Java's client would not send every such target. */
   private static String putVerbatim(String target) throws IOException {
-    String request = "PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: 4\r\n\r\nlogs";
+    return putVerbatim(target, "logs");
+  }
+
+  private static String putVerbatim(String target, String body) throws IOException {
+    String request =
+        "PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
     try (var socket = new Socket(api.node().getHost(), api.node().getPort())) {
       socket.setSoTimeout(180_000);
       socket

@@ -71,7 +71,7 @@ public final class BatchDeletionTable {
   }
 
   /** Each transaction of a deletion leaves this mark. */
-  private long lastStep(String batch) throws Unavailable {
+  public long lastStep(String batch) throws Unavailable {
     return znodes
         .read(CatalogPaths.mark(CallIntent.deletionOfBatch(batch)))
         .map(Znode::changed)

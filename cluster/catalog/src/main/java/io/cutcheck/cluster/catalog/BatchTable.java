@@ -88,6 +88,14 @@ public final class BatchTable {
     }
   }
 
+  /**
+   * A batch's runs, sorted, with the rejected uploads that those don't mend.
+   *
+   * @param warnings for each of the runs that came again with warnings, those
+   */
+  public record Contents(
+      List<String> runs, List<Rejected> rejected, Map<String, List<String>> warnings) {}
+
   private final Znodes znodes;
   private final TombstoneTable tombstones;
   private final List<CatalogListener> listeners;
@@ -264,6 +272,20 @@ public final class BatchTable {
     throw Catalog.contended(batch);
   }
 
+  /**
+   * An upload joins the batch, and then removes the rejection that it mends. So the rejections are
+   * read before the runs too, or both could be missed.
+   */
+  public Contents contents(String batch) throws Unavailable {
+    List<Rejected> earlier = rejected(batch, List.of());
+    List<String> runs = runs(batch);
+    var rejected = new TreeMap<String, Rejected>();
+    earlier.forEach(one -> rejected.put(one.run(), one));
+    rejected.keySet().removeIf(isMended(runs));
+    rejected(batch, runs).forEach(one -> rejected.put(one.run(), one));
+    return new Contents(runs, List.copyOf(rejected.values()), warnings(batch, runs));
+  }
+
   /** The rejected uploads, without those that were mended and are among these members. */
   public List<Rejected> rejected(String batch, List<String> members) throws Unavailable {
     return entries(batch, isMended(members).negate()).stream()
@@ -419,10 +441,17 @@ public final class BatchTable {
     }
   }
 
-  /** Forgets the rejections from before that time, and then the batch if nothing is left of it. */
+  /**
+   * Forgets the rejections from before that time, and then the batch if nothing is left of it. What
+   * keeps a batch from passing stays for as long as it has runs that could.
+   */
   public void expire(String batch, long clock) throws Unavailable {
-    for (Rejected rejected : entries(batch)) {
-      if (rejected.clock() < clock) {
+    List<Rejected> old = entries(batch).stream().filter(it -> it.clock() < clock).toList();
+    List<String> runs = old.isEmpty() ? List.of() : runs(batch);
+    Predicate<String> isMember = isMended(runs);
+    for (Rejected rejected : old) {
+      boolean isShown = rejected.warnings().isEmpty() != isMember.test(rejected.run());
+      if (runs.isEmpty() || !isShown) {
         znodes.commit(znodes.delete(CatalogPaths.rejected(batch) + "/" + rejected.run(), -1));
       }
     }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
+import io.cutcheck.cluster.catalog.BatchTable.Contents;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
@@ -15,10 +16,12 @@ import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** {@code /v1/batches}. */
 public record BatchRoutes(
@@ -42,8 +45,13 @@ public record BatchRoutes(
     int limit = call.limit(Integer.MAX_VALUE);
     lookup.catalog().catchUp();
     lookup.catalog().missing().requireWholeBatches();
+    // Those that are being deleted would be shown with a part of their runs.
+    var going = new HashSet<>(lookup.catalog().batchDeletions().batches());
+    List<Batch> all = batches().list();
+    going.addAll(lookup.catalog().batchDeletions().batches());
     List<Batch> found =
-        batches().list().stream()
+        all.stream()
+            .filter(batch -> !going.contains(batch.name()))
             .filter(batch -> batch.name().startsWith(prefix))
             .filter(batch -> !Instant.parse(batch.created()).isBefore(since))
             .filter(batch -> Instant.parse(batch.created()).isBefore(before))
@@ -63,9 +71,11 @@ public record BatchRoutes(
 
   private void describe(HttpCall call) throws IOException {
     Batch batch = lookup.batch(call);
-    List<String> runs = batches().runs(batch.name());
+    Contents contents = batches().contents(batch.name());
     int limit = call.limit(Integer.MAX_VALUE);
-    List<String> named = runs.stream().limit(limit).toList();
+    List<String> named = contents.runs().stream().limit(limit).toList();
+    var warnings = new TreeMap<>(contents.warnings());
+    warnings.keySet().retainAll(Set.copyOf(named));
     var suites = new ArrayList<String>();
     for (String stored : new BatchSuites(lookup.catalog()).all(batch.name())) {
       suites.add(lookup.versions().displayName(stored));
@@ -78,9 +88,8 @@ public record BatchRoutes(
             .put("created", batch.created())
             .putPOJO("suites", suites)
             .putPOJO("runs", named)
-            .putPOJO("warnings", batches().warnings(batch.name(), named))
-            .putPOJO(
-                "rejected", batches().rejected(batch.name(), runs).stream().limit(limit).toList()));
+            .putPOJO("warnings", warnings)
+            .putPOJO("rejected", contents.rejected().stream().limit(limit).toList()));
   }
 
   private void delete(HttpCall call) throws IOException {

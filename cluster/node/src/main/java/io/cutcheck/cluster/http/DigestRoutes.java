@@ -67,6 +67,7 @@ public record DigestRoutes(
     // What is new depends on the earlier nights too.
     if (since.isPresent()) {
       lookup.catalog().missing().requireWholeBatch(since.get());
+      lookup.requireNoDeletion(call, since.get());
     } else {
       lookup.catalog().missing().requireWholeBatches();
     }

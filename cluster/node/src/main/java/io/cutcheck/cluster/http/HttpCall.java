@@ -111,6 +111,11 @@ public final class HttpCall implements PeerEndpoint.Request {
         .map(value -> checked("batch", value));
   }
 
+  boolean isBadlyEncoded() {
+    wellEncodedParameters();
+    return isBadlyEncoded;
+  }
+
   private Fields parameters() {
     Fields read = wellEncodedParameters();
     if (isBadlyEncoded) {
@@ -367,9 +372,14 @@ public final class HttpCall implements PeerEndpoint.Request {
     return heldBack ? openedAtNanos : request.getBeginNanoTime();
   }
 
-  /** The answer is given only if this still holds when it is ready. */
-  void answerOnlyIf(Condition condition) {
-    this.condition = condition;
+  /** The answer is given only if each of these still holds when it is ready. */
+  void answerOnlyIf(Condition further) {
+    Condition earlier = condition;
+    condition =
+        () -> {
+          earlier.require();
+          further.require();
+        };
   }
 
   /** Makes this a writing call. */

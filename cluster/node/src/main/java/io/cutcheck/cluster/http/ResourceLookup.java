@@ -45,10 +45,14 @@ public record ResourceLookup(
     String name = call.name("batch");
     catalog.catchUp();
     catalog.missing().requireWholeBatch(name);
-    // What is left of it might pass, without the runs that failed.
-    long lastDeletion = catalog.batchDeletions().requireNone(name);
-    call.answerOnlyIf(() -> catalog.batchDeletions().requireNoneSince(name, lastDeletion));
+    requireNoDeletion(call, name);
     return catalog.batches().read(name).orElseThrow(() -> HttpProblem.notFound("batch " + name));
+  }
+
+  /** Until the call is answered. What is left of a batch might pass, without its failed runs. */
+  void requireNoDeletion(HttpCall call, String batch) throws Unavailable {
+    long lastDeletion = catalog.batchDeletions().requireNone(batch);
+    call.answerOnlyIf(() -> catalog.batchDeletions().requireNoneSince(batch, lastDeletion));
   }
 
   /** The version that new checks of this name use: the last edit, unless the name says which. */

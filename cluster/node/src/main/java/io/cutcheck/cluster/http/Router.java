@@ -93,10 +93,14 @@ final class Router {
         && call.batch().isPresent();
   }
 
-  /** A pin or a check has no body and no source, so a call with either was meant as an upload. */
+  /**
+   * A pin or a check has no body and no source, so a call with either was meant as an upload. A
+   * parameter that can't be read may be a source.
+   */
   private static boolean hasLogs(Request request, HttpCall call) {
     return request.getLength() > 0
         || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)
+        || call.isBadlyEncoded()
         || call.parameter("from").isPresent();
   }
 }

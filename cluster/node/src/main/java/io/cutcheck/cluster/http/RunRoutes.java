@@ -76,6 +76,9 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
     Catalog catalog = lookup.catalog();
     catalog.catchUp();
     catalog.missing().requireAllRuns();
+    if (batch.isPresent()) {
+      lookup.requireNoDeletion(call, batch.get());
+    }
     List<String> all =
         batch.isPresent() ? catalog.batches().runs(batch.get()) : catalog.runs().names();
     Stream<String> named = all.stream().filter(name -> name.startsWith(prefix));

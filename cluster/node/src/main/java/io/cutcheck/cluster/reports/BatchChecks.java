@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.reports;
 
+import io.cutcheck.cluster.catalog.BatchTable.Contents;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
@@ -23,13 +24,9 @@ record BatchChecks(
     Map<String, List<String>> warnings) {
   /** Of the whole batch. */
   static BatchChecks read(Catalog catalog, String batch, NamedSuite suite) throws Unavailable {
-    List<String> runs = catalog.batches().runs(batch);
-    return new BatchChecks(
-        suite,
-        runs,
-        read(catalog, suite, runs).checks(),
-        catalog.batches().rejected(batch, runs),
-        catalog.batches().warnings(batch, runs));
+    Contents all = catalog.batches().contents(batch);
+    List<Optional<CheckEntry>> checks = read(catalog, suite, all.runs()).checks();
+    return new BatchChecks(suite, all.runs(), checks, all.rejected(), all.warnings());
   }
 
   /** Without what the batch knows of their uploads. */

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.reports;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
+import io.cutcheck.cluster.catalog.BatchTable.Contents;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
@@ -136,7 +137,8 @@ public final class BatchHistory {
       OpenChecks open)
       throws Unavailable {
     long start = clock.nanoTime();
-    List<String> runs = catalog.batches().runs(batch);
+    Contents contents = catalog.batches().contents(batch);
+    List<String> runs = contents.runs();
     var joined = new NightVersions();
     for (NightVersion version : versions) {
       SuiteLoans.briefly(
@@ -153,7 +155,7 @@ public final class BatchHistory {
     }
 
     NightFailures night = joined.join(batch, wordings);
-    if (night.runs() < runs.size() || !catalog.batches().rejected(batch, runs).isEmpty()) {
+    if (night.runs() < runs.size() || !contents.rejected().isEmpty()) {
       night.leaveAllOpen();
     }
     return night;

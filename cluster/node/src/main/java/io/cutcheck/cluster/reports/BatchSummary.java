@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.reports;
 
+import io.cutcheck.cluster.catalog.BatchTable.Contents;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
@@ -66,12 +67,12 @@ public record BatchSummary(
   /** Names at most {@code limit} runs for each query and status. The counts are always whole. */
   public static BatchSummary of(Catalog catalog, String batch, NamedSuite suite, int limit)
       throws Unavailable {
-    List<String> runs = catalog.batches().runs(batch);
+    Contents contents = catalog.batches().contents(batch);
+    List<String> runs = contents.runs();
     List<Optional<CheckEntry>> checks =
         catalog
             .checks()
             .readAll(runs.stream().map(run -> new CheckId(run, suite.storedName())).toList());
-    Map<String, List<String>> repeated = catalog.batches().warnings(batch, runs);
     SequencedMap<String, CheckRecord> checked = new LinkedHashMap<>();
     var unchecked = new ArrayList<String>();
     var setAside = new ArrayList<String>();
@@ -89,11 +90,11 @@ public record BatchSummary(
       if (RetryPolicy.isSetAside(record.claim())) {
         setAside.add(run);
       }
-      if (record.warned() || repeated.containsKey(run)) {
+      if (record.warned() || contents.warnings().containsKey(run)) {
         warned.add(run);
       }
     }
-    List<Rejected> rejected = catalog.batches().rejected(batch, runs);
+    List<Rejected> rejected = contents.rejected();
     // A rejected run is undecided: it may have reached what is expected sometimes.
     int allRuns = runs.size() + rejected.size();
     var queries = new ArrayList<QuerySummary>();

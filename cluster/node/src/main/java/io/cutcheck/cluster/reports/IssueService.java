@@ -61,8 +61,15 @@ public record IssueService(
       if (nights.size() == MOST_NIGHTS) {
         break;
       }
-      night(batch, preferredFirst, wordings, () -> patience.minus(clock.since(start)))
-          .ifPresent(nights::addFirst);
+      // One that is being deleted counts as gone: what is left of it never was a night.
+      long lastDeletion = catalog.batchDeletions().lastStep(batch.name());
+      Optional<NightFailures> night =
+          night(batch, preferredFirst, wordings, () -> patience.minus(clock.since(start)));
+      if (night.isPresent()
+          && catalog.batchDeletions().read(batch.name()).isEmpty()
+          && catalog.batchDeletions().lastStep(batch.name()) <= lastDeletion) {
+        nights.addFirst(night.get());
+      }
     }
     return nights;
   }

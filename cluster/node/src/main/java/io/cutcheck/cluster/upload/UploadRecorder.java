@@ -29,7 +29,9 @@ import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Makes uploads durable. A first upload and a repeated one keep the same order: read the run's
@@ -119,6 +121,7 @@ public record UploadRecorder(
       throws RejectedRun, IOException, InterruptedException {
     Blob sameLogs = tar.blob();
     List<String> warnings = List.of();
+    var tags = new TreeMap<>(upload.tags());
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       catalog.catchUp();
       RunEntry run = catalog.runs().read(upload.run());
@@ -131,13 +134,14 @@ public record UploadRecorder(
           return UploadReceipt.of(Kind.CONFLICT);
         }
         warnings = validator.validateRepeat(logs, run);
+        RunTags.of(RunSource.of(tar.file()), TraceLoader.ADMITTED).forEach(tags::putIfAbsent);
         sameLogs = run.record().trace();
       }
       RunRecord confirmed = store.confirmTrace(run, tar);
       if (upload.found() != null) {
         upload.found().requireNoDeletionSince(catalog, upload.run());
       }
-      if (renew(run, confirmed, upload)) {
+      if (renew(run, confirmed, upload, tags)) {
         ProtocolLog.acknowledged(upload.run(), run.record().trace());
         Kind kind = run.record().nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME;
         return new UploadReceipt(kind, null, warnings);
@@ -146,10 +150,10 @@ public record UploadRecorder(
     throw Catalog.contended(upload.run());
   }
 
-  private boolean renew(RunEntry run, RunRecord confirmed, UploadRequest upload)
+  private boolean renew(
+      RunEntry run, RunRecord confirmed, UploadRequest upload, Map<String, String> tags)
       throws IOException {
-    RunRecord record =
-        confirmed.uploadedAgain(catalog.clock().now(), upload.batch(), upload.tags());
+    RunRecord record = confirmed.uploadedAgain(catalog.clock().now(), upload.batch(), tags);
     if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {
       throw new Unavailable(run.name() + " has " + MOST_TAGS_A_RUN + " tags already");
     }

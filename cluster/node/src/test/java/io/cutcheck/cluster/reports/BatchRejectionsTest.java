@@ -1,0 +1,104 @@
+package io.cutcheck.cluster.reports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.ZnodeTree;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.query.Suite;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A batch is never shown with neither a refused upload nor the run that mends it. */
+class BatchRejectionsTest {
+  private static final String REFUSED = "logs+0123";
+
+  private LoneStore node;
+  private Catalog catalog;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    node = LoneStore.start(folder);
+    catalog = node.catalog();
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void whicheverOfAReadersStepsTheMendingUploadComesBefore() throws Exception {
+    var suite = new NamedSuite("s", "s", Suite.parse("[q]\nquery = 'possibly true'"));
+    for (int reads = 0; reads < 8; reads++) {
+      String one = "summary" + reads;
+      BatchSummary summary = BatchSummary.of(mendedAfter(reads, one), one, suite, 10);
+      assertThat(summary.runs() + summary.rejected().size()).as(one).isGreaterThan(1);
+
+      String other = "digest" + reads;
+      BatchChecks checks = BatchChecks.read(mendedAfter(reads, other), other, suite);
+      assertThat(checks.runs().size() + checks.rejected().size()).as(other).isGreaterThan(1);
+    }
+  }
+
+  @Test
+  void norDoesARejectionOrAWarningExpireBeforeTheBatchsRuns() throws IOException {
+    fill("batch");
+    catalog.batches().reject("batch", Rejected.ofWarnings("batch-a", List.of("unsealed"), 0));
+    catalog.batches().reject("empty", new Rejected(REFUSED, TextNode.valueOf("why"), 0));
+
+    catalog.batches().expire("batch", Long.MAX_VALUE);
+    catalog.batches().expire("empty", Long.MAX_VALUE);
+
+    assertThat(catalog.batches().rejected("batch", List.of("batch-a"))).hasSize(1);
+    assertThat(catalog.batches().warnings("batch", List.of("batch-a"))).hasSize(1);
+    assertThat(catalog.batches().names()).containsExactly("batch");
+  }
+
+  /** A catalog in which the batch has a run and a rejection, until so many calls have been made. */
+  private Catalog mendedAfter(int calls, String batch) throws IOException {
+    fill(batch);
+    var left = new AtomicInteger(-1);
+    ZnodeTree tree = node.coordination().tree();
+    InvocationHandler mending =
+        (_, method, arguments) -> {
+          if (left.getAndDecrement() == 0) {
+            store(batch + "-b", batch);
+            var versions = catalog.batches().rejectionVersions(batch, List.of(REFUSED));
+            catalog.batches().forgetRejections(batch, versions);
+          }
+          return method.invoke(tree, arguments);
+        };
+    Class<?>[] types = {ZnodeTree.class};
+    var own =
+        new Catalog(
+            (ZnodeTree) Proxy.newProxyInstance(getClass().getClassLoader(), types, mending),
+            Clock.SYSTEM);
+    left.set(calls);
+    return own;
+  }
+
+  private void fill(String batch) throws IOException {
+    store(batch + "-a", batch);
+    catalog.batches().reject(batch, new Rejected(REFUSED, TextNode.valueOf("why"), 0));
+  }
+
+  private void store(String name, String batch) throws IOException {
+    var record =
+        new RunRecord(Sha256.of(new byte[1]), List.of(), List.of(batch), 1, 1, 1, true, "", 0, 1);
+    assertThat(catalog.change(catalog.runs().read(name)).put(record).commit()).isTrue();
+  }
+}

@@ -1,0 +1,21 @@
+# A summary missed both a rejection and the run that mended it
+
+## How it showed
+
+A tester of the core found it, on the real programs. An upload got 409, and its failing logs were then stored under another name. A summary or a digest that overlapped that had neither, and passed.
+
+## Cause
+
+Readers listed a batch's runs first and its rejections last. The upload joins the batch, and then removes the rejection.
+
+## Fix
+
+All readers go through `BatchTable.contents`, which reads the rejections before the runs too, and shows those of both reads.
+
+## Test
+
+`BatchRejectionsTest.whicheverOfAReadersStepsTheMendingUploadComesBefore`. That fails without the fix. The tester's case no longer shows the bug.
+
+## Cost
+
+A batch's rejections are read twice; not measured.
