@@ -555,6 +555,25 @@ class BatchGateTest {
     assertThat(submit(suite("worded", "x"), "worded-2", run("worded-b", "x"), GATE).exit()).isOne();
   }
 
+  @Test
+  void norDoesAnExperimentBesideAnotherDraft() throws Exception {
+    Path suite = suite("tried", "y");
+    submit(suite, "tried-0", run("tried-0"));
+    String real = "[x]\nquery = 'possibly any(p.x for p in procs)'\n";
+    assertThat(submit(Files.writeString(suite, real), "tried-1", run("tried-1")).exit()).isZero();
+    for (int i = 2; i < 8; i++) {
+      String lower = "[x]\nquery = 'possibly count(p.w for p in procs) > -%d'\n".formatted(i);
+      assertThat(submit(Files.writeString(suite, lower), "tried-1").exit()).isOne();
+    }
+    Files.writeString(suite, real + "description = 'the same'\n");
+    submit(suite, "tried-2", run("tried-2", "x"));
+    assertThat(digest("tried-2", GATE).exit()).isOne();
+
+    // With no such wording among the earlier night's, a failure is old only if all have it.
+    Files.writeString(suite, "[x]\nquery = 'possibly count(p.w for p in procs) > -9'\n");
+    assertThat(submit(suite, "tried-3", run("tried-3"), GATE, "--since=tried-1").exit()).isOne();
+  }
+
   /** The answer's status line. Java's client would not send every such target. */
   private static String putVerbatim(String target) throws IOException {
     return putVerbatim(target, "logs");

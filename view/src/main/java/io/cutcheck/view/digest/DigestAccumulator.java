@@ -207,7 +207,8 @@ public final class DigestAccumulator {
             .filter(index -> decidedOf(index) < runs)
             .mapToObj(index -> questions.get(index).name())
             .collect(Collectors.toSet());
-    Set<String> asked = questions.stream().map(Question::name).collect(Collectors.toSet());
+    Map<String, String> asked =
+        questions.stream().collect(Collectors.toMap(Question::name, NightVersions.Wordings::id));
     return new NightVersions.Part(suite, asked, open, failures);
   }
 

@@ -1,5 +1,9 @@
 package io.cutcheck.view.digest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Suite;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures;
 import io.cutcheck.view.issues.NightFailures.Failure;
@@ -10,28 +14,61 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * Joins the failures that a night's runs have under several versions of one suite. Each run counts
  * once, and so does a failure that several versions find in it.
  */
 public final class NightVersions {
-  /** Which count, where several of a run's versions have a question of one name. */
-  public enum Wordings {
+  /**
+   * Which count, where several of a run's versions have a question of one name.
+   *
+   * @param preferred null if all do
+   */
+  public record Wordings(SortedSet<String> preferred) {
     /** For a list, from which no failure may be missing. */
-    ALL,
-    /** For telling what is new: an experiment's failure must not make the real one old. */
-    PREFERRED
+    public static final Wordings ALL = new Wordings(null);
+
+    /**
+     * For telling what is new in this suite: an experiment's failure must not make the real one
+     * old. Versions count that word a question as it does, or else a failure that all have.
+     */
+    public static Wordings of(Suite suite) {
+      return new Wordings(new TreeSet<>(suite.questions().stream().map(Wordings::id).toList()));
+    }
+
+    static String id(Question question) {
+      String all =
+          List.of(
+                  question.name(),
+                  question.expect().word(),
+                  question.skew(),
+                  question.query().text())
+              .toString();
+      return UUID.nameUUIDFromBytes(all.getBytes(UTF_8)).toString();
+    }
+
+    public boolean areAll() {
+      return preferred == null;
+    }
   }
 
   /**
    * What one version found.
    *
+   * @param asked each question's wording, by its name
    * @param open the questions that one of its runs has not decided
    * @param failures for each of its runs
    */
   record Part(
-      String suite, Set<String> asked, Set<String> open, Map<String, List<Failure>> failures) {}
+      String suite,
+      Map<String, String> asked,
+      Set<String> open,
+      Map<String, List<Failure>> failures) {}
 
   private final List<Part> parts = new ArrayList<>();
 
@@ -44,7 +81,7 @@ public final class NightVersions {
     Set<String> asked = new HashSet<>();
     Set<String> runs = new LinkedHashSet<>();
     for (Part part : parts) {
-      asked.addAll(part.asked());
+      asked.addAll(part.asked().keySet());
       runs.addAll(part.failures().keySet());
     }
 
@@ -54,20 +91,36 @@ public final class NightVersions {
       Set<String> unasked = new HashSet<>(asked);
       Map<Fingerprint, Failure> found = new LinkedHashMap<>();
       Map<Fingerprint, String> versions = new LinkedHashMap<>();
-      for (Part part : parts) {
-        if (part.failures().containsKey(run)) {
-          for (Failure failure : part.failures().get(run)) {
-            if (wordings == Wordings.ALL || unasked.contains(failure.fingerprint().question())) {
-              found.putIfAbsent(failure.fingerprint(), failure);
-              versions.putIfAbsent(failure.fingerprint(), part.suite());
-            }
+      List<Part> ofRun = parts.stream().filter(part -> part.failures().containsKey(run)).toList();
+      for (Part part : ofRun) {
+        for (Failure failure : part.failures().get(run)) {
+          if (wordings.areAll() || counts(failure.fingerprint(), run, ofRun, wordings)) {
+            found.putIfAbsent(failure.fingerprint(), failure);
+            versions.putIfAbsent(failure.fingerprint(), part.suite());
           }
-          unasked.removeAll(part.asked());
         }
+        unasked.removeAll(part.asked().keySet());
       }
       night.add(run, List.copyOf(found.values()), versions);
       unasked.forEach(night::addOpen);
     }
     return night;
+  }
+
+  private static boolean counts(
+      Fingerprint print, String run, List<Part> ofRun, Wordings wordings) {
+    // A report that is not read yet keeps the night from being judged, so it always counts.
+    if (print.key() == null) {
+      return true;
+    }
+    Predicate<Part> hasIt =
+        part -> part.failures().get(run).stream().anyMatch(it -> it.fingerprint().equals(print));
+    List<Part> asking =
+        ofRun.stream().filter(part -> part.asked().containsKey(print.question())).toList();
+    List<Part> alike =
+        asking.stream()
+            .filter(part -> wordings.preferred().contains(part.asked().get(print.question())))
+            .toList();
+    return alike.isEmpty() ? asking.stream().allMatch(hasIt) : alike.stream().anyMatch(hasIt);
   }
 }

@@ -3,13 +3,17 @@ package io.cutcheck.view.issues;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * One issue's fingerprints over the nights, and what their counts say of the last night. Seeds
  * differ from night to night, so a change counts only if chance would seldom bring it about.
+ *
+ * @param awakened fingerprints that no earlier night has, and that yet founded no issue
  */
-record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
+record IssueHistory(
+    List<Fingerprint> prints, List<NightFailures> nights, Set<Fingerprint> awakened) {
   private static final int MOST_SYMPTOMS = 24;
   private static final double CHANCE_OF_ABSENCE = 0.01;
   private static final double CHANCE_OF_SURGE = 0.001;
@@ -133,7 +137,7 @@ record IssueHistory(List<Fingerprint> prints, List<NightFailures> nights) {
     int before = earlier.stream().mapToInt(night -> night.count(print)).sum();
     int earlierRuns = earlier.stream().mapToInt(night -> night.runs).sum();
     double share = (double) tonight.runs / (tonight.runs + earlierRuns);
-    return before > 0
+    return (before > 0 || awakened.contains(print))
         && !tonight.isRare(now)
         && (long) now * earlierRuns > 2L * before * tonight.runs
         && earlier.stream()

@@ -39,6 +39,9 @@ public final class IssueTracker {
   /** Those that only the last of them has failed. */
   private Set<String> firstFailed = Set.of();
 
+  /** Those that only the last has, and that their stored issue, which an earlier has, lists. */
+  private final Set<Fingerprint> awakened = new HashSet<>();
+
   /** The nights are the oldest first. */
   public IssueTracker(List<KnownIssue> stored, List<NightFailures> nights) {
     this.nights = nights;
@@ -46,10 +49,15 @@ public final class IssueTracker {
     Set<Fingerprint> seen = new HashSet<>();
     for (NightFailures night : nights) {
       List<Fingerprint> unassigned = new ArrayList<>();
+      Set<String> earlierIssues =
+          night == nights.getLast() ? Set.copyOf(members.keySet()) : Set.of();
       for (Fingerprint print : night.failures.keySet()) {
         if (seen.add(print)) {
           String issue = issueIds.get(print.id());
           (issue == null ? unassigned : membersOf(issue)).add(print);
+          if (issue != null && earlierIssues.contains(issue)) {
+            awakened.add(print);
+          }
         }
       }
       assign(unassigned, night);
@@ -122,7 +130,7 @@ public final class IssueTracker {
     return shown.entrySet().stream()
         .map(
             it ->
-                new IssueHistory(it.getValue(), nights)
+                new IssueHistory(it.getValue(), nights, awakened)
                     .describe(
                         known.get(it.getKey()),
                         mergedInto(it.getKey()),

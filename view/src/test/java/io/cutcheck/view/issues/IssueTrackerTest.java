@@ -82,6 +82,20 @@ class IssueTrackerTest {
   }
 
   @Test
+  void aFingerprintEscalatesThoughOnlyItsStoredIssueRemembersIt() {
+    Failing usual = new Failing("vote_once", "second vote", 0, 3, 1);
+    night(usual, new Failing("vote_once", "after a restart", 3, 4, 1));
+    night(usual);
+    night(usual);
+    night(usual, new Failing("vote_once", "after a restart", 3, 30, 1));
+    List<KnownIssue> stored = tracker(List.of()).founded();
+    assertThat(tracker(stored).issues()).singleElement().matches(Issue::escalating);
+
+    nights.removeFirst();
+    assertThat(tracker(stored).issues()).singleElement().matches(Issue::escalating);
+  }
+
+  @Test
   void theNightsOfAnEarlierFixDoNotMakeAnIssueRare() {
     for (int fixedFor : List.of(100, 2)) {
       alarms(30);

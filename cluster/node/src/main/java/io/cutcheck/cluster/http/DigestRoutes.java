@@ -83,7 +83,8 @@ public record DigestRoutes(
     String stored = suite.storedName();
     List<Batch> earlier = since.isPresent() ? List.of(named(since.get())) : before(batch);
     DigestAccumulator tonight = digests.accumulate(batch.name(), suite, names, patience);
-    var nights = new ArrayList<>(issues.nights(earlier, stored, Wordings.PREFERRED, patience));
+    var nights =
+        new ArrayList<>(issues.nights(earlier, stored, Wordings.of(suite.suite()), patience));
     if (since.isPresent() && nights.isEmpty()) {
       throw HttpProblem.notFound("check of " + since.get() + " against " + suite.displayName());
     }

@@ -84,7 +84,7 @@ public record IssueService(
     var asked = new BatchSuites(catalog);
     Map<String, Long> bound = asked.bound(batch.name(), preferredFirst);
     List<String> first = preferredFirst.stream().filter(bound::containsKey).toList();
-    if (wordings == Wordings.ALL) {
+    if (wordings.areAll()) {
       List<String> all = asked.ofNight(batch.name(), preferredFirst);
       return failures(batch, all, bound, wordings, patience.get());
     }
