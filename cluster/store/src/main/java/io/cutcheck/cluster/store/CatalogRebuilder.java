@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -209,7 +210,25 @@ public final class CatalogRebuilder {
             source.runs().stream(),
             step == Step.LOGS_ALONE ? 1 : RUNS_AT_ONCE,
             run -> attempt(run, () -> importRun(run, step)));
-    return step == Step.MANIFESTS_SET_ASIDE ? report.plus(restoreShared()) : report;
+    return step == Step.MANIFESTS_SET_ASIDE
+        ? report.plus(importIndexed()).plus(restoreShared())
+        : report;
+  }
+
+  private RebuildReport importIndexed() throws IOException {
+    var report = new AtomicReference<>(RebuildReport.NOTHING);
+    source.forEachIndexed(
+        keys ->
+            report.accumulateAndGet(
+                all(keys.stream(), RUNS_AT_ONCE, key -> attempt(key, () -> importOverlooked(key))),
+                RebuildReport::plus));
+    return report.get();
+  }
+
+  private RebuildReport importOverlooked(String key) throws IOException, InterruptedException {
+    return source.overlooked(key).orElse(null) instanceof RunManifest manifest
+        ? importer.fromManifest(manifest).plus(importer.listIfLost(manifest))
+        : RebuildReport.NOTHING;
   }
 
   private RebuildReport restoreShared() {

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.SharedRecords;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** What a store can tell about its own contents without a catalog. */
 public interface RebuildSource {
@@ -36,6 +37,18 @@ public interface RebuildSource {
 
   /** The manifests of the files that are in use, or else of those that were set aside. */
   List<RunManifest> manifests(String run, boolean setAside) throws IOException;
+
+  /** Passes on the keys of manifests, as far as the store knows them without a listing. */
+  default void forEachIndexed(Consumer<List<String>> visitor) throws IOException {}
+
+  /**
+   * The manifest with that key, if it is there and the catalog lacks something of it.
+   *
+   * @throws IOException if listings deny that it is there
+   */
+  default Optional<RunManifest> overlooked(String key) throws IOException {
+    return Optional.empty();
+  }
 
   /**
    * Looks for a trace among the run's files that no manifest describes, and makes a manifest for

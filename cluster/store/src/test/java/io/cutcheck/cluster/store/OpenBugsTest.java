@@ -22,19 +22,6 @@ class OpenBugsTest {
   }
 
   @Test
-  void aRebuildDoesNotSucceedWithoutARunThatEveryListingLeavesOut() {
-    expectedToFail(
-        "lasting-wrong-listings-hide-a-run",
-        Medium.BUCKET,
-        history -> {
-          RunClient run = history.upload("run");
-          history.loseCatalog();
-          history.bucket().mixUpListings(prefix -> prefix.replace("runs/", "nothing/"));
-          return history.stores().rebuild().failures() > 0 || run.entry().exists();
-        });
-  }
-
-  @Test
   void blankNodesWaitForTheDiskThatRemembers() {
     expectedToFail(
         "blank-nodes-pass-for-a-new-cluster",

@@ -116,7 +116,7 @@ class WrongBucketTest {
           String logs = run.entry().record().trace().hash();
           history.loseCatalog();
           history.bucket().mixUpListings(withoutManifests(logs));
-          history.rebuild();
+          rebuildWithoutIt(history);
           for (int i = 0; i < 3; i++) {
             history.bucket().mixUpListings(withoutManifests(logs));
             history.sleep(600);
@@ -136,7 +136,7 @@ class WrongBucketTest {
           String logs = run.entry().record().trace().hash();
           history.loseCatalog();
           history.bucket().mixUpListings(withoutManifests(logs));
-          history.rebuild();
+          rebuildWithoutIt(history);
           history.sleep(700);
           assertThat(history.bucket().contentsOf("run")).containsOnly("manifest");
           history.bucket().mixUpListings(prefix -> prefix);
@@ -579,6 +579,12 @@ class WrongBucketTest {
                 .isFalse();
           }
         });
+  }
+
+  private static void rebuildWithoutIt(Histories history) throws Exception {
+    SimulatedNode node = history.stores().anyNode();
+    assertThat(history.stores().rebuild(node, Optional.empty(), true).failures()).isPositive();
+    history.stores().awaitReady();
   }
 
   private static void play(Histories.Scenario scenario) {

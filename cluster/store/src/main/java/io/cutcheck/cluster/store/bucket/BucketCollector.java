@@ -36,6 +36,7 @@ import java.util.stream.Collectors;
 record BucketCollector(
     Catalog catalog,
     BucketLayout layout,
+    ManifestIndex index,
     BucketOwnership ownership,
     RetentionPolicy retention,
     DisposalRule rule,
@@ -90,7 +91,7 @@ record BucketCollector(
     if (current.isPresent()) {
       // Those that it replaces were listed before it was written, so no two nodes delete each
       // other's.
-      layout.putManifest(current.get());
+      index.put(current.get());
     }
     Set<String> hashes = needed.stream().map(Blob::hash).collect(Collectors.toSet());
     List<RunObject> files =

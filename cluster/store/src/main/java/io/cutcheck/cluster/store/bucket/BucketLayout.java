@@ -28,6 +28,7 @@ import java.util.regex.Pattern;
  * runs/RUN/manifest-TIME-RANDOM   a copy of the run's records
  * set-aside/RUN/HASH              logs that nothing was seen to name
  * set-aside-since/CATALOG/…       the cluster's clock when a sweep first saw those
+ * index/…                         the keys of those, for a rebuild that listings mislead
  * shared-records                  suites and rejected uploads
  * issues/HASH                     one version of a suite, or one change to an issue
  * notes/KIND/NAME/…               a deletion, an ad-hoc query or a rejected upload

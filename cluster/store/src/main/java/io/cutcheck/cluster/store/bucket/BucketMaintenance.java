@@ -60,6 +60,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private final Peers peers;
   private final BucketLayout layout;
   private final BucketReader reader;
+  private final ManifestIndex index;
   private final BucketOwnership ownership;
   private final ClusterTerms terms;
   private final BackgroundTasks tasks;
@@ -94,10 +95,12 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     this.terms = terms;
     this.tasks = layout.tasks();
     retention = new RetentionPolicy(catalog, terms);
+    index = new ManifestIndex(catalog, peers, layout);
     collector =
         new BucketCollector(
             catalog,
             layout,
+            index,
             ownership,
             retention,
             new DisposalRule(catalog),
@@ -112,6 +115,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
 
   void start() {
     updater.start();
+    index.start(ownership);
     new DrainWatcher(catalog, peers, _ -> {}).start(tasks);
     retention.startClock(peers, tasks);
     ownership.startCounting(terms::retention, sweepsWanted::release, surveysWanted::release);
@@ -134,6 +138,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     return new BucketRebuildSource(
         catalog,
         layout,
+        index,
         ownership,
         collector.aside(),
         () -> peers.coordinators().forEach(node -> peers.tell(node, SWEEP_PATH)));
@@ -215,7 +220,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   public void write(RunManifest manifest) throws IOException {
     long session = catalog.session();
     ownership.requireLastKnown();
-    layout.putManifest(manifest);
+    index.put(manifest);
     ownership.requireAfterWriting(session);
     pruneSoon(manifest);
   }
@@ -223,7 +228,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   @Override
   public void update(RunManifest manifest) throws IOException {
     ownership.requireLastKnown();
-    layout.putManifest(manifest);
+    index.put(manifest);
     ownership.requireAfterUpdating();
     pruneSoon(manifest);
   }
@@ -367,6 +372,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
       new BucketNotes(layout, ownership::isBehind).settle(catalog);
       notes.sweep(catalog, retention);
       collector.aside().expire();
+      index.sweep();
     }
   }
 }

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.DisposalRule;
 import io.cutcheck.cluster.store.RebuildSource;
 import io.cutcheck.cluster.store.RunImporter;
 import io.cutcheck.cluster.store.StoredNotes;
@@ -12,11 +13,13 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The bucket as a source for a rebuild. Every acknowledged run there has a manifest. */
 record BucketRebuildSource(
     Catalog catalog,
     BucketLayout layout,
+    ManifestIndex index,
     BucketOwnership ownership,
     SetAsideLogs aside,
     Runnable whenDone)
@@ -43,6 +46,27 @@ record BucketRebuildSource(
   @Override
   public List<RunManifest> manifests(String run, boolean setAside) throws IOException {
     return List.copyOf(layout.allManifestsOf(run).values());
+  }
+
+  @Override
+  public void forEachIndexed(Consumer<List<String>> visitor) throws IOException {
+    index.forEach(visitor::accept);
+  }
+
+  /** One that is not listed is not taken either: the note of its deletion may be hidden too. */
+  @Override
+  public Optional<RunManifest> overlooked(String key) throws IOException {
+    if (!(layout.read(key, RunManifest.class).orElse(null) instanceof RunManifest stored)
+        || new DisposalRule(catalog).isObsolete(stored, catalog.archive().manifest(stored.run()))) {
+      return Optional.empty();
+    }
+    if (layout.allManifestsOf(stored.run()).containsKey(key)) {
+      return Optional.of(stored);
+    }
+    if (layout.read(key, RunManifest.class).isPresent()) {
+      throw new Unavailable(layout.bucket().location() + " has it, and its listings leave it out");
+    }
+    return Optional.empty();
   }
 
   /** Files without a manifest were never acknowledged. Two listings may have missed one, though. */
@@ -78,7 +102,7 @@ record BucketRebuildSource(
   public void renewManifest(String run) throws IOException {
     if (catalog.archive().manifest(run).orElse(null) instanceof RunManifest current
         && layout.manifestsOf(run).values().stream().noneMatch(current::isSupersededBy)) {
-      layout.putManifest(current);
+      index.put(current);
     }
   }
 

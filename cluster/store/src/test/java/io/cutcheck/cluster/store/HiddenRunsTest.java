@@ -1,0 +1,158 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.bucket.Bucket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No rebuild succeeds without a run that the bucket has, however wrong its listings are. */
+@Isolated
+class HiddenRunsTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"at once", "checked", "restored", "nodes destroyed", "older version"})
+  void aRebuildDoesNotSucceedWithoutARunThatEveryListingLeavesOut(String how) {
+    play(
+        history -> {
+          long before = "restored".equals(how) ? history.backUp() : 0;
+          if ("older version".equals(how)) {
+            history.bucket().setGateway((_, _, _) -> history.bucket().lose("index/"));
+          }
+          RunClient run = history.upload("run");
+          switch (how) {
+            case "checked" -> {
+              run.publish();
+              history.sleep(700);
+            }
+            case "nodes destroyed" -> replaceNodes(history);
+            case "older version" -> {
+              replaceNodes(history);
+              history.bucket().setGateway((_, _, _) -> {});
+              history.sleep(700);
+            }
+            default -> {}
+          }
+          hideRuns(history);
+          history.restore(before);
+          assertThat(history.stores().rebuild().problems())
+              .anyMatch(problem -> problem.contains("runs/run/manifest"));
+
+          history.bucket().mixUpListings(prefix -> prefix);
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void aRunThatOnlyTheListingOfAllLeavesOutIsFound() {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          history.loseCatalog();
+          history.bucket().mixUpListings(prefix -> "runs/".equals(prefix) ? "nothing/" : prefix);
+          history.rebuild();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void runsThatWereDeletedOrHaveExpiredNeitherReturnNorHoldItUpAndNorDoesDamage() {
+    Histories.play(
+        Medium.BUCKET,
+        Duration.ofMinutes(2),
+        history -> {
+          history.upload("expired").publish();
+          history.sleep(400);
+          history.upload("deleted").delete();
+          history.loseCatalog();
+          history.rebuild();
+          assertThat(history.catalog().runs().names()).isEmpty();
+
+          for (Bucket.ObjectInfo object : bucket(history).list("index/")) {
+            bucket(history).put(object.key(), new byte[] {1});
+          }
+          history.loseCatalog();
+          history.rebuild();
+          history.upload("later").assertReadable();
+        });
+  }
+
+  @Test
+  void aRunWhoseDeletionIsHiddenTooDoesNotReturn() {
+    play(
+        history -> {
+          history.sleep(10);
+          RunClient run = history.upload("run");
+          history.catalog().deleteRun("run");
+          history.catalog().notes().awaitDeletions();
+          history.loseCatalog();
+          history.bucket().mixUpListings(prefix -> prefix.replaceFirst("^(runs|notes)/", "no/"));
+          history.stores().rebuild(history.cluster().node("n0"), Optional.empty(), true);
+          assertThat(run.entry().exists()).isFalse();
+        });
+  }
+
+  @Test
+  void theIndexKeepsEachRunOfManyAndForgetsTheRest() {
+    play(
+        history -> {
+          var uploads = new ArrayList<Future<RunClient>>();
+          for (int i = 0; i < 30; i++) {
+            String name = "run" + i;
+            uploads.add(history.cluster().clients().submit(() -> history.upload(name)));
+          }
+          for (Future<RunClient> upload : uploads) {
+            upload.get();
+          }
+          for (int i = 0; i < 600; i++) {
+            history.upload("brief" + i).delete();
+          }
+          history.sleep(130);
+          assertThat(bucket(history).list("index/pages/")).hasSizeLessThan(4); // Of five or six.
+          replaceNodes(history);
+          history.cluster().node("n1").leave();
+          history.cluster().node("n2").leave();
+          history.sleep(4500);
+          assertThat(bucket(history).list("index/heads/")).hasSize(1);
+
+          hideRuns(history);
+          history.loseCatalog();
+          SimulatedNode last = history.cluster().node("n0");
+          List<String> problems =
+              history.stores().rebuild(last, Optional.empty(), false).problems();
+          for (int i = 0; i < uploads.size(); i++) {
+            assertThat(String.join("\n", problems)).contains("runs/run" + i + "/manifest");
+          }
+        });
+  }
+
+  private static void replaceNodes(Histories history) throws Exception {
+    for (SimulatedNode node : history.cluster().nodes()) {
+      node.kill();
+      history.stores().wipe(node.id());
+      history.stores().start(node.id());
+    }
+    history.stores().awaitReady();
+  }
+
+  private static void hideRuns(Histories history) {
+    history.bucket().mixUpListings(prefix -> prefix.replace("runs/", "nothing/"));
+  }
+
+  private static Bucket bucket(Histories history) {
+    return history.bucket().seenBy(history.cluster().node("n0"));
+  }
+
+  private static void play(Histories.Scenario scenario) {
+    Histories.play(Medium.BUCKET, Histories.FORTNIGHT, scenario);
+  }
+}
