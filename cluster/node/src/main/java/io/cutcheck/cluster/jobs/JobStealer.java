@@ -14,6 +14,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobExecutor.Activity;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Transport;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import java.io.IOException;
 import java.time.Duration;
@@ -166,7 +167,7 @@ public final class JobStealer {
     }
     List<CheckId> ids = catalog.queues().of(owner.id()).stream().limit(1).map(Queued::id).toList();
     for (Candidate job : movableAmong(ids, owner.id())) {
-      if (hasRoomFor(job, false) && activities(owner, ids).contains(Activity.IN_LINE)) {
+      if (hasRoomFor(job, false) && isInLine(owner, job)) {
         if (!job.check().equals(before)) {
           loneJob = job.check();
         } else if (claim(job, job.claim()).change().commit()) {
@@ -175,6 +176,12 @@ public final class JobStealer {
         }
       }
     }
+  }
+
+  /** Version 1.0 does not say, and never starts a job whose suite it can't read. */
+  private boolean isInLine(Member owner, Candidate job) {
+    List<Activity> ifUntold = job.claim().waits() ? List.of(Activity.IN_LINE) : List.of();
+    return activities(owner, List.of(job.check().id()), ifUntold).contains(Activity.IN_LINE);
   }
 
   private Optional<String> withOneJob(List<String> nodes) throws Unavailable {
@@ -240,7 +247,7 @@ public final class JobStealer {
       return List.of();
     }
     List<CheckId> ids = candidates.stream().map(job -> job.check().id()).toList();
-    List<Activity> activities = activities(owner.get(), ids);
+    List<Activity> activities = activities(owner.get(), ids, List.of());
     int inLine = activities.indexOf(Activity.IN_LINE);
     int paused = activities.indexOf(Activity.PAUSED);
     if (inLine >= 0) {
@@ -260,13 +267,13 @@ public final class JobStealer {
         && (!mayBeLong || hasRoom.test(WorkClass.LONG, memory));
   }
 
-  /** None if the owner does not say, as one of an older version does not. */
-  private List<Activity> activities(Member owner, List<CheckId> ids) {
+  /** None if the owner does not answer. */
+  private List<Activity> activities(Member owner, List<CheckId> ids, List<Activity> ifUntold) {
     try {
       return List.of(peers.post(owner, ACTIVITY_PATH, ids, Activity[].class, ASK_TIMEOUT));
     } catch (IOException e) {
       LOG.debug("{} does not say what its jobs are doing: {}", owner.id(), e.getMessage());
-      return List.of();
+      return Transport.ErrorReply.isUnknownCall(e) ? ifUntold : List.of();
     }
   }
 

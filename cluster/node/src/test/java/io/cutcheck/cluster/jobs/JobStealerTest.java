@@ -172,6 +172,38 @@ class JobStealerTest {
         });
   }
 
+  /** It does not say what its jobs are doing, and never starts one whose suite it can't read. */
+  @Test
+  void theLastJobThatANodeOfTheFirstVersionHasNotStartedIsTakenToo() {
+    SimulatedCluster.playMany(
+        20,
+        cluster -> {
+          Catalog catalog = cluster.start("old", "").catalog();
+          catalog.open();
+          cluster.start("busy", "");
+          addJob(catalog, "running", new JobClaim("busy", JobOrigin.UPLOAD, 1, null), "idle");
+          for (String run : List.of("a", "b", "c")) {
+            addJob(catalog, run, new JobClaim("old", JobOrigin.BACKGROUND, 0, null), "idle");
+          }
+          SimulatedNode idle = cluster.start("idle", "");
+          new JobStealer(
+                  idle.catalog(),
+                  idle.peers(),
+                  idle.tasks(),
+                  () -> true,
+                  (_, _) -> true,
+                  run -> run.record().replicas(),
+                  1)
+              .start();
+
+          cluster.clock().sleep(Duration.ofMinutes(2));
+          catalog.catchUp();
+          assertThat(catalog.queues().of("idle"))
+              .extracting(job -> job.id().run())
+              .containsExactly("a", "b", "c");
+        });
+  }
+
   private static void addJob(Catalog catalog, String name, JobClaim claim, String replica)
       throws Unavailable {
     var run =
