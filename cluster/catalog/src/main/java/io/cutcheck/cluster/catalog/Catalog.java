@@ -69,7 +69,7 @@ public final class Catalog {
       znodes.commit(operations);
     }
     if (znodes.read(CatalogPaths.DELETING).isEmpty() && runs.count() > 0) {
-      new OlderVersions(znodes).see(random.nextLong());
+      olderVersions().see(random.nextLong());
       olderHolders().listIfNobodyHas();
     }
     // These came later, so a catalog may have all the rest without them.
@@ -95,6 +95,10 @@ public final class Catalog {
       var paths = Stream.concat(Stream.of(parent), children.stream());
       znodes.commit(paths.map(path -> znodes.create(path, null)).toList());
     }
+  }
+
+  public OlderVersions olderVersions() {
+    return new OlderVersions(znodes);
   }
 
   public BatchDeletionTable batchDeletions() {

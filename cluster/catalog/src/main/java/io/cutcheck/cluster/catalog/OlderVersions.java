@@ -8,9 +8,15 @@ import java.util.Optional;
  * can acknowledge a run again and leave no trace in its record. A deletion's note has the mark, so
  * a catalog with another one may have done that after a restore.
  */
-record OlderVersions(Znodes znodes) {
+public final class OlderVersions {
+  private final Znodes znodes;
+
+  OlderVersions(Znodes znodes) {
+    this.znodes = znodes;
+  }
+
   /** Null if none was ever seen. */
-  Long mark() throws Unavailable {
+  public Long mark() throws Unavailable {
     return parse(znodes.read(CatalogPaths.OLDER_VERSIONS));
   }
 
@@ -19,7 +25,15 @@ record OlderVersions(Znodes znodes) {
     return mark() instanceof Long mark && !mark.equals(deletion.olderVersions());
   }
 
-  void see(long random) throws Unavailable {
+  /** Takes over a lost catalog's mark. If the stores differ on that, no deletion has the result. */
+  public void recall(long mark, long random) throws Unavailable {
+    if (!znodes.commit(znodes.create(CatalogPaths.OLDER_VERSIONS, mark))
+        && !Long.valueOf(mark).equals(mark())) {
+      see(random);
+    }
+  }
+
+  public void see(long random) throws Unavailable {
     // If that fails, another node has just changed it.
     znodes.commit(
         mark() == null

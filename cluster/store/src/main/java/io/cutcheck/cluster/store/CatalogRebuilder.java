@@ -175,6 +175,9 @@ public final class CatalogRebuilder {
 
   private RebuildReport importNotes(Note.Kind kind) throws IOException {
     catalog.catchUp();
+    if (kind == Note.Kind.DELETION_DOUBTED) {
+      source.recallOlderVersions();
+    }
     StoredNotes notes = source.notes();
     return all(
         notes.names(kind).stream(),

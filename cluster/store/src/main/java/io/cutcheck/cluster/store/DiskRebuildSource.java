@@ -39,6 +39,11 @@ record DiskRebuildSource(
   }
 
   @Override
+  public void recallOlderVersions() throws IOException {
+    roster.recallOlderVersions();
+  }
+
+  @Override
   public void joinRebuild() throws IOException {
     roster.contribute();
   }

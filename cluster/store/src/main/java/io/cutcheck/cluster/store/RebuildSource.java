@@ -20,6 +20,9 @@ public interface RebuildSource {
    */
   void beginRebuild(boolean force) throws IOException, InterruptedException;
 
+  /** Tells the catalog what older versions had to do with a lost one. Comes before any note. */
+  default void recallOlderVersions() throws IOException {}
+
   /** Tells the catalog which nodes this one knows of. Called on each, before its first step. */
   default void joinRebuild() throws IOException {}
 

@@ -38,8 +38,12 @@ final class RosterCopy {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final String UNTOLD_PATH = "/peer/untold";
 
-  /** The file. It names its node, since a folder may be given to one of another name. */
-  record Saved(String catalog, String node, Roster roster) {}
+  /**
+   * The file. It names its node, since a folder may be given to one of another name.
+   *
+   * @param olderVersions the catalog's mark of those, or null
+   */
+  record Saved(String catalog, String node, Roster roster, Long olderVersions) {}
 
   private final Catalog catalog;
   private final Peers peers;
@@ -160,6 +164,18 @@ final class RosterCopy {
     exchange(true);
   }
 
+  /** Tells a new catalog whether an older version may have had the lost one after a deletion. */
+  void recallOlderVersions() throws IOException {
+    if (disk.runCount() == 0 || !disk.isForeignTo(catalog)) {
+      return;
+    }
+    if (!(saved().orElse(null) instanceof Saved copy)) {
+      catalog.olderVersions().see(tasks.random().nextLong()); // Such a version had it to the end.
+    } else if (copy.olderVersions() != null) {
+      catalog.olderVersions().recall(copy.olderVersions(), tasks.random().nextLong());
+    }
+  }
+
   /** Declares that the catalog has got back what the lost one had. */
   void finishRebuild() throws IOException {
     if (saved().filter(copy -> copy.roster().used()).orElse(null) instanceof Saved copy) {
@@ -210,9 +226,10 @@ final class RosterCopy {
       used = roster.used();
       loss = isUnmended(roster.loss()) ? roster.loss() : null;
       toldInSession = session;
+      Long olderVersions = catalog.olderVersions().mark();
       // Until the rebuild, the copy stays that of the lost catalog, which may yet come back.
       if (loss == null && !foreignRuns && session == catalog.session()) {
-        save(new Saved(id, peers.self().id(), roster));
+        save(new Saved(id, peers.self().id(), roster, olderVersions));
       }
     } finally {
       lock.unlock();

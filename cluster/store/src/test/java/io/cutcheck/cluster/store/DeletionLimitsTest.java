@@ -17,6 +17,7 @@ import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -403,6 +404,96 @@ class DeletionLimitsTest {
           history.loseCatalog();
           history.stores().rebuild(history.cluster().node("n0"), Optional.empty(), true);
           assertThat(run.entry().exists()).isTrue();
+        });
+  }
+
+  /** The nodes with the note are down meanwhile. */
+  @ParameterizedTest
+  @ValueSource(strings = {"before the loss", "after the loss"})
+  void alsoIfOnlyTheDisksOfThatVersionKnowOfItWhenTheyAreUpgraded(String when) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          uploadAgainAsOlderVersion(history);
+          history.sleep(1);
+          start(history, "n3");
+          long before = history.backUp();
+          SimulatedNode older = history.cluster().node("n2");
+          older.kill();
+          history.catalog().deleteRun("run");
+          history.catalog().notes().awaitDeletions();
+          for (SimulatedNode node : history.cluster().nodes()) {
+            node.kill();
+          }
+          history.restore(before);
+          if (when.startsWith("before")) {
+            start(history, "n2");
+            history.cluster().node("n2").catalog().missing().noteOlderVersion();
+            history.sleep(70);
+          } else {
+            Files.delete(history.stores().folderOf(older).resolve("roster"));
+          }
+          history.loseCatalog();
+          for (String node : List.of("n0", "n1", "n2", "n3")) {
+            history.stores().start(node);
+          }
+          history.sleep(15);
+          history.stores().rebuild(history.cluster().node("n0"), Optional.empty(), true);
+          history.stores().awaitReady();
+
+          run.assertReadable();
+          assertItStaysUntilItIsDeleted(history, run);
+        });
+  }
+
+  /** For a repeat it stores a manifest without tokens. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void alsoIfOnlyItsHeartbeatInTheBucketTellsOfIt(boolean olderWasLast) {
+    Histories.play(
+        Medium.BUCKET,
+        Histories.FORTNIGHT,
+        history -> {
+          history.sleep(10);
+          RunClient run = history.upload("run");
+          uploadAgainAsOlderVersion(history);
+          history.catalog().deleteRun("run");
+          history.catalog().notes().awaitDeletions();
+          String heartbeat = "heartbeats/" + history.catalog().id();
+          history.loseCatalog();
+          if (olderWasLast) {
+            byte[] older = RecordCodec.encode(Map.of("node", "old", "nonce", 1));
+            history.bucket().seenBy(history.cluster().node("n0")).put(heartbeat, older);
+          }
+          history.rebuild();
+
+          assertThat(run.entry().exists()).isEqualTo(olderWasLast);
+          if (olderWasLast) {
+            assertItStaysUntilItIsDeleted(history, run);
+          }
+        });
+  }
+
+  @Test
+  void butADeletionAfterTheUpgradeHoldsAgainstAStaleDiskAndTheCatalogsLoss() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          history.catalog().missing().noteOlderVersion();
+          uploadAgainAsOlderVersion(history);
+          history.sleep(70);
+          history.cluster().node("n2").kill();
+          run.delete();
+          history.loseCatalog();
+          history.stores().start("n2");
+          history.sleep(15);
+          history.rebuild();
+
+          assertThat(run.entry().exists()).isFalse();
         });
   }
 

@@ -311,7 +311,9 @@ final class BucketOwnership {
     recovering = counter.awaitStillness() || !claimed.equals(Optional.of(id));
     String owner = withoutRebuilding(claimed.orElse(id));
     if (!owner.equals(id)) {
-      awaitSilence(owner);
+      if (awaitSilence(owner).filter(last -> !last.readsNotes()).isPresent()) {
+        catalog.olderVersions().see(tasks.random().nextLong());
+      }
       LOG.warn("{} is taken over from the catalog {}, whose cluster is silent", location, owner);
     }
     if (recovering) {
@@ -406,8 +408,8 @@ final class BucketOwnership {
         || tasks.random().nextInt(1 + peers.all().size()) <= RANDOM_BEATERS;
   }
 
-  /** A few heartbeats may be late puts of a cluster that is gone, so those only cost time. */
-  private void awaitSilence(String owner) throws IOException, InterruptedException {
+  /** Returns its last heartbeat. A few may be late puts, so those only cost time. */
+  private Optional<Heartbeat> awaitSilence(String owner) throws IOException, InterruptedException {
     long start = tasks.clock().nanoTime();
     var beats = new ArrayDeque<Long>();
     Observation last = monitor.look(owner);
@@ -428,6 +430,7 @@ final class BucketOwnership {
       last = seen;
       tasks.clock().sleep(LOOK_EVERY);
     }
+    return last.heartbeat();
   }
 
   private void beatInTurn() throws IOException {
@@ -448,7 +451,7 @@ final class BucketOwnership {
   }
 
   private void beat(String id) throws IOException {
-    var heartbeat = new Heartbeat(peers.self().id(), tasks.random().nextLong());
+    var heartbeat = new Heartbeat(peers.self().id(), tasks.random().nextLong(), true);
     layout.bucket().put(BucketLayout.heartbeatOf(id), RecordCodec.encode(heartbeat));
   }
 

@@ -17,8 +17,12 @@ final class HeartbeatMonitor {
   /** After a longer gap between looks, the silence may have been the object store's. */
   private static final Duration LONGEST_GAP = LONGEST_SILENCE.dividedBy(2);
 
-  /** A sign of life. The nonce makes it differ from all earlier ones. */
-  record Heartbeat(String node, long nonce) {}
+  /**
+   * A sign of life. The nonce makes it differ from all earlier ones.
+   *
+   * @param readsNotes false for an older version, which knows nothing of a lost deletion
+   */
+  record Heartbeat(String node, long nonce, boolean readsNotes) {}
 
   /** What the looks so far have shown. */
   enum Pulse {
