@@ -1,33 +1,29 @@
 # lasting-wrong-listings-hide-a-run
 
-Status: open
-
 ## How it showed
 
-In simulation. The catalog was lost, and the bucket left a run out of every listing while it was rebuilt. The rebuild reported no failure, and the run's batch was shown without it.
+A review of [wrong listings](wrong-listing-is-believed.md) found it, in simulation. The catalog was lost, and the bucket left a run out of every listing while it was rebuilt. The rebuild reported no failure, and the run's batch was shown without it.
 Such a store breaks what [promises.md](../../docs/promises.md#on-an-object-store) asks of it.
 
 ## Cause
 
-After the catalog is lost, only the bucket knows of the run.
+After the catalog is lost, only the bucket knows of the run, and only listings found it there.
 
 ## Fix
 
-None is possible for a store that may be wrong in any answer (but see the review). A rebuild ends after finitely many answers. If each is the one that the bucket would have given without that upload, the rebuild can't tell the two apart, and must succeed for the sound bucket.
-An index or a chain of hashes would lie in that bucket too, and could be answered in the same way.
+Before a call is acknowledged, the key of its manifest is in an index that gets alone find (`ManifestIndex`). Each node writes its own part, so nobody races for a key or a number.
+A rebuild gets each key. If the manifest is there and the catalog still lacks something of it, it is taken if a listing of its run shows it. If none does, the rebuild fails and names it.
+So the index only says where to look: the key of a run that was deleted or has expired finds nothing, and a damaged index is skipped. `--force` finishes all the same.
 
-What could be done [is done](wrong-listing-is-believed.md#review): it takes five wrong listings and no right one, and the run's logs stay for a retention time even if those go on. The first sweep that sees the run counts it as `set_aside`, and another rebuild brings it back.
+A node weeds its old keys as it adds new ones, and mends its part within a minute if a late put has set it back. The sweep takes over the parts of nodes that are gone, and adds what older versions have stored, once after the upgrade.
+
+The index has no notes, suites or issues, so listings still find those alone. And nothing helps against a store whose gets deny the upload too, as a lagging copy's do: each answer is then that of a sound bucket without it.
 
 ## Test
 
-`OpenBugsTest`, expected to fail.
+`HiddenRunsTest`. Its first case was an expected failure before. Two cases of `WrongBucketTest` need a rebuild that misses a run, and now force theirs.
 
 ## Cost
 
-None.
-
-## Review
-
-The argument holds for a store that may also answer gets as it would have without the upload, as a lagging copy does. It is too strong for one whose listings alone are wrong, as in the test: an index that is found by gets would tell.
-That was not built. Without conditional puts, each acknowledgement would need a numbered key of its own, and [such numbers](count-misses-the-last-moments.md#fix) refused sound uploads when they were tried for the count.
-An index that is written now and then would miss the latest runs, and could not tell a run that has since expired from a hidden one.
+`index/` in the bucket, which older versions leave alone. One more put of up to about 10 KB for each manifest, which an acknowledgement waits for and a node's callers share, and about two gets later.
+Two gets a minute on each node, and in a rebuild one for each key. Nothing is measured.

@@ -15,7 +15,7 @@ The mark by which [such a repeat is spared](note-takes-older-versions-repeat.md)
 
 A node that has the note of a lost deletion, and sees an older version or a changed mark, stores a doubt beside it (`Note.Kind.DELETION_DOUBTED`). A rebuild reads the doubts first.
 A doubted deletion spares the run if its logs are stored, and the run is born anew. A later deletion is not doubted. The doubt stays as long as the deletion's note.
-[If no such node runs in that time](unseen-older-versions-lose-a-run.md), nothing is left to go by.
+[If no such node runs in that time](unseen-older-versions-lose-a-run.md), the other disks have the mark.
 
 ## Test
 

@@ -36,6 +36,6 @@ Two wrong listings in a row could still do harm, in two ways. Both are mended.
   The cost: in such a cluster an abandoned upload, or logs whose deletion failed halfway, are copied once, and take space for a retention time.
 - They left a lost pin or batch of a known run out of a rebuild. It now reads those manifests twice too (`twoListingsWithoutItsManifestsLeaveNoPinOutOfARebuild`).
 
-To hide a run from a rebuild takes at least five wrong listings, and [that can't be helped](lasting-wrong-listings-hide-a-run.md).
+Five wrong listings could still hide a run from a rebuild, until [an index told of it](lasting-wrong-listings-hide-a-run.md).
 
 A review of `set-aside/` found that [it could grow for ever, and take the logs of deleted runs](set-aside-logs-stay-in-the-bucket.md). Both are mended.
