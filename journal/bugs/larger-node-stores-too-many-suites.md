@@ -1,24 +1,22 @@
-# A node with a much larger heap can fill a ZooKeeper server's room with suites
-
-Status: open
+# A node with a much larger heap could fill a ZooKeeper server's room with suites
 
 ## How it showed
 
-By reading, and then by a test. Once suites have all the room of the smallest server, every upload gets 503, and no deletion or expiry helps. It takes the write token. Nothing is lost, and no answer is wrong.
+A reviewer found it by reading, and then by a test. Once suites had all the room of the smallest server, every upload got 503, and no deletion or expiry helped. It takes the write token. Nothing was lost, and no answer was wrong.
 
 ## Cause
 
-Texts stay for good, and [their bound](suites-fill-the-catalog-for-good.md) follows the heap of the node that is asked. A server tells the others how full it is, but not how much room it has.
+Texts stay for good, and [their bound](suites-fill-the-catalog-for-good.md) followed the heap of the node that was asked. A server told the others how full it was, but not how much room it had.
 
 ## Fix
 
-None was tried. Servers could tell their room, or that suites have half of it. Until then, give nodes equal heaps. The cure is more heap for that server.
+Servers now [tell their room](queries-crowd-a-small-catalog.md), and `SuiteQuota` also keeps the texts to a tenth of the smallest. They count five times, so that is half of it.
 
 ## Test
 
-`SmallCatalogTest.aLargerNodeStoresNoMoreSuitesThanTheServerHasRoomFor`, which is expected to fail. It stores and deletes suites under the bound of a machine of 4 GiB, and compares a real ZooKeeper server's bytes,
-counted as the gauge does, with the room of a heap of 64 MiB. It starts no nodes with those heaps.
+`SmallCatalogTest.aLargerNodeStoresNoMoreSuitesThanTheServerHasRoomFor`, which fails without the quota's change. It stores and deletes suites under the bound of a machine of 4 GiB, and compares a real ZooKeeper server's bytes,
+counted as the gauge does, with the room of a heap of 64 MiB. That server now runs the gauge, as a node's does.
 
 ## Cost
 
-None.
+One more read for each text that is stored. Those stored already stay. A server that is down is [not guarded](unseen-heap-is-not-guarded.md).

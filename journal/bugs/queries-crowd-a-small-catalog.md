@@ -1,25 +1,24 @@
-# The read token can take seven eighths of a small catalog's room
-
-Status: open
+# The read token could take seven eighths of a small catalog's room
 
 ## How it showed
 
-By reading, and then by a test. Ad-hoc queries are refused only when seven eighths of [the catalog's room](runs-and-tags-fill-the-catalog.md) are taken. Uploads then have the last eighth, and get 503 after it,
-until the runs that were asked expire or are deleted. Nothing is lost, and no answer is wrong.
+A reviewer found it by reading, and then by a test. Ad-hoc queries were refused only when seven eighths of [the catalog's room](runs-and-tags-fill-the-catalog.md) were taken. Uploads then had the last eighth, and got 503 after it,
+until the runs that were asked expired or were deleted. Nothing was lost, and no answer was wrong.
 
 ## Cause
 
-Their own quota, `--query-space`, is 256 MiB whatever the heap, so it does not bound them where the room is about that or less.
+Their own quota, `--query-space`, is 256 MiB whatever the heap, so it did not bound them where the room is about that or less.
 
 ## Fix
 
-None was tried. The quota could follow the heap, as that of [suites](suites-fill-the-catalog-for-good.md) does. Until then, give such nodes a smaller `--query-space`.
+Each ZooKeeper server's node tells its room in an ephemeral znode under `/room` (`CatalogGauge`, `CatalogRoom`). Ad-hoc queries get `--query-space`, but no more than a quarter of the smallest room.
 
 ## Test
 
-`SmallCatalogTest.adHocQueriesAreRefusedBeforeTheyCrowdTheCatalog`, which is expected to fail. It asks through a `JobSubmitter` with the default quota, and compares a real ZooKeeper server's bytes with the room of a heap of 64 MiB.
-It starts no node with that heap.
+`SmallCatalogTest.adHocQueriesAreRefusedBeforeTheyCrowdTheCatalog`, which fails without the quota's change. It asks through a `JobSubmitter` with the default quota, and compares a real ZooKeeper server's bytes with the room of a heap of 64 MiB.
+That server now runs the gauge, as a node's does.
 
 ## Cost
 
-None.
+One more read for each new query. Below about 2 GiB of heap, fewer queries fit than before, and a higher `--query-space` needs more heap too. Those asked already stay.
+Older nodes neither tell their room nor heed it. An external ensemble, and a server that is down, are [not guarded](unseen-heap-is-not-guarded.md).

@@ -37,5 +37,5 @@ A second review: a real node counted 3.0 KB for a run with a suite of 32 questio
 So 14 nights and their tombstones take about 900 of the 1,204 MiB at the documented heap. A third suite on every run would not fit.
 A node of 54240ace was filled, and upgraded with a heap for which that was overfull. It refused uploads and pins; reads, a backup, a call to rebuild and the deletion of a pinned run and of batches worked, and then uploads did.
 `FullnessTest` fails if a scan reads all at once. Broken: [suites-fill-the-catalog-for-good](suites-fill-the-catalog-for-good.md).
-The read token can still [take all but the last eighth](queries-crowd-a-small-catalog.md) of a room that is smaller than `--query-space`.
+The read token could still [take all but the last eighth](queries-crowd-a-small-catalog.md) of a room that is smaller than `--query-space`.
 `scripts/test-upgrade` passed from 54240ace and from 1.0, whose nodes meet the blanks there.

@@ -14,7 +14,7 @@ A node stores no new text once all would take half of the catalog's share of its
 `FullCatalogTest`. It now stores its suites before the node gets its small heap.
 
 ## Cost
-120 MiB of texts on a machine of 4 GiB. Those stored already stay. A node with a much larger heap than a ZooKeeper server's can still [store too many for it](larger-node-stores-too-many-suites.md), and the cure is then more heap.
+120 MiB of texts on a machine of 4 GiB. Those stored already stay. A node with a much larger heap than a ZooKeeper server's could still [store too many for it](larger-node-stores-too-many-suites.md).
 
 ## Review
 

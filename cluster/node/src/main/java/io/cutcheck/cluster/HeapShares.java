@@ -1,5 +1,7 @@
 package io.cutcheck.cluster;
 
+import io.cutcheck.cluster.catalog.CatalogRoom;
+
 /**
  * How a node's ZooKeeper server and its checks divide the heap.
  *
@@ -15,9 +17,8 @@ record HeapShares(long heap, long forChecks) {
     return Math.clamp(rest - forChecks, rest / 2, rest / 4 * 3);
   }
 
-  /** Suites count five times and stay for good, so they must leave half the room to runs. */
   long roomForSuites() {
-    return roomForCatalog() / 10;
+    return new CatalogRoom(roomForCatalog()).forSuites();
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.Fullness;
+import io.cutcheck.cluster.catalog.CatalogRoom;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
@@ -148,12 +148,12 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Has the checks make way for the catalog, and says how much room that has left. */
-  private Fullness shareHeap(long bytes) {
+  /** Has the checks make way for the catalog, and says how much room that has. */
+  private CatalogRoom shareHeap(long bytes) {
     HeapShares shares = heapShares();
     jobs.scheduler().admitUpTo(shares.forChecksBeside(bytes));
-    return Fullness.of(
-        bytes, (peers.isLarge() ? new HeapShares(shares.heap(), 0) : shares).roomForCatalog());
+    return new CatalogRoom(
+        (peers.isLarge() ? new HeapShares(shares.heap(), 0) : shares).roomForCatalog());
   }
 
   private HeapShares heapShares() {

@@ -1,14 +1,17 @@
 package io.cutcheck.cluster;
 
-import static org.junit.jupiter.api.Assumptions.abort;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogRoom;
 import io.cutcheck.cluster.catalog.Fullness;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.coordination.CatalogGauge;
 import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.jobs.OwnerSelector;
 import io.cutcheck.cluster.jobs.SuiteVersionTable;
+import io.cutcheck.testkit.Eventually;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
@@ -19,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * What the quotas admit to a real ZooKeeper server, against the room that a heap of 64 MiB gives
- * it. Both tests are expected to fail, and then count as skipped.
+ * it.
  */
 class SmallCatalogTest {
   private static final long MIB = 1 << 20;
@@ -28,15 +31,20 @@ class SmallCatalogTest {
 
   private LoneStore node;
   private Catalog catalog;
+  private CatalogGauge gauge;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     node = LoneStore.start(folder);
     catalog = node.catalog();
+    gauge = new CatalogGauge(node.coordination(), _ -> new CatalogRoom(ROOM));
+    gauge.start();
+    Eventually.holds("the server to tell its room", () -> catalog.room().bytes() == ROOM);
   }
 
   @AfterEach
   void stop() {
+    gauge.close();
     node.close();
   }
 
@@ -53,11 +61,11 @@ class SmallCatalogTest {
       try {
         submitter.ask(run, i + "x".repeat(30_000));
       } catch (Unavailable refused) {
+        assertThat(refused).hasMessageContaining("heaps");
+        assertThat(i).isPositive();
         return;
       }
-      if (Fullness.of(node.coordination().catalogBytes(), ROOM) != Fullness.ROOMY) {
-        abort("an open bug: journal/bugs/queries-crowd-a-small-catalog.md");
-      }
+      assertThat(Fullness.of(node.coordination().catalogBytes(), ROOM)).isEqualTo(Fullness.ROOMY);
     }
   }
 
@@ -72,13 +80,13 @@ class SmallCatalogTest {
         suites.put("s" + stored, text);
         suites.delete("s" + stored);
       } catch (Unavailable refused) {
+        assertThat(refused).hasMessageContaining("the suites' texts");
+        assertThat(stored).isGreaterThan(1);
         return;
       }
       // The gauge counts the shared records five times.
       long needed = node.coordination().catalogBytes() + 4L * stored * text.length();
-      if (Fullness.of(needed, ROOM).compareTo(Fullness.FULL) >= 0) {
-        abort("an open bug: journal/bugs/larger-node-stores-too-many-suites.md");
-      }
+      assertThat(Fullness.of(needed, ROOM)).isLessThan(Fullness.FULL);
     }
   }
 }

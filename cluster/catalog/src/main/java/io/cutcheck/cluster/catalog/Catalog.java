@@ -218,6 +218,11 @@ public final class Catalog {
     Fullness.FULL.refuseIfReached(znodes);
   }
 
+  /** That of the smallest ZooKeeper server that is up. */
+  public CatalogRoom room() throws Unavailable {
+    return CatalogRoom.smallest(znodes);
+  }
+
   public RunTransaction change(RunEntry run) {
     return new RunTransaction(znodes, runs, batches, run, listeners);
   }

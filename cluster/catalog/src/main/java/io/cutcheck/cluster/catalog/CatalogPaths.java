@@ -26,6 +26,7 @@ final class CatalogPaths {
   static final String TERMS = "/terms";
   static final String LIMITS = "/limits";
   static final String FULL = "/full";
+  static final String ROOM = "/room";
   static final String ROSTER = "/roster";
   static final String MISSING = "/missing";
   static final String OLDER_VERSIONS = "/older-versions";

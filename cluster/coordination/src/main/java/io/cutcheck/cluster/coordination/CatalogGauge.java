@@ -1,10 +1,13 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.catalog.CatalogRoom;
 import io.cutcheck.cluster.catalog.Fullness;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Vitals;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.apache.curator.framework.CuratorFramework;
@@ -13,7 +16,9 @@ import org.apache.zookeeper.KeeperException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells all nodes the {@link Fullness} of this node's ZooKeeper server. */
+/**
+ * Tells all nodes the {@link CatalogRoom} and the {@link Fullness} of this node's ZooKeeper server.
+ */
 public final class CatalogGauge implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogGauge.class);
 
@@ -33,7 +38,7 @@ public final class CatalogGauge implements AutoCloseable {
   private final Coordination coordination;
   private final CuratorFramework curator;
   private final String node;
-  private final LongFunction<Fullness> levelOf;
+  private final LongFunction<CatalogRoom> roomOf;
 
   /** Each is here from before it is made until it is known to be gone. */
   private final Set<String> notices = new HashSet<>();
@@ -47,15 +52,15 @@ public final class CatalogGauge implements AutoCloseable {
   private long sharedBytes;
   private long measuredWithBytes;
   private long measureAtNanos = System.nanoTime();
-  private String said = "";
+  private List<String> said = List.of();
   private volatile boolean closed;
 
   /** The function is given the bytes of the heap that the catalog needs. */
-  public CatalogGauge(Coordination coordination, LongFunction<Fullness> levelOf) {
+  public CatalogGauge(Coordination coordination, LongFunction<CatalogRoom> roomOf) {
     this.coordination = coordination;
     this.curator = coordination.curator();
     this.node = coordination.self().id();
-    this.levelOf = levelOf;
+    this.roomOf = roomOf;
   }
 
   public void start() {
@@ -87,30 +92,38 @@ public final class CatalogGauge implements AutoCloseable {
   }
 
   private void tell() throws Exception {
-    Fullness level = levelOf.apply(neededBytes());
-    String notice =
-        level == Fullness.ROOMY
-            ? ""
-            : level.notice(node, curator.getZookeeperClient().getZooKeeper().getSessionId());
-    if (notice.equals(said)) {
+    long needed = neededBytes();
+    CatalogRoom room = roomOf.apply(needed);
+    Fullness level = Fullness.of(needed, room.bytes());
+    long session = curator.getZookeeperClient().getZooKeeper().getSessionId();
+    var due = new ArrayList<String>();
+    if (level != Fullness.ROOMY) {
+      due.add(level.notice(node, session));
+    }
+    if (coordination.serverAddress().isPresent()) {
+      due.add(room.notice(node, session));
+    }
+    if (session == 0 || due.equals(said)) {
       return;
     }
-    if (!notice.isEmpty()) {
+    if (level != Fullness.ROOMY && !notices.contains(due.getFirst())) {
+      LOG.warn("the catalog is {} for this node's heap, so some calls are refused", level);
+    }
+    for (String notice : due) {
       notices.add(notice);
       try {
         curator.create().creatingParentsIfNeeded().withMode(CreateMode.EPHEMERAL).forPath(notice);
-        LOG.warn("the catalog is {} for this node's heap, so some calls are refused", level);
       } catch (KeeperException.NodeExistsException e) {
         LOG.debug("an earlier attempt had succeeded");
       }
     }
     for (String old : Set.copyOf(notices)) {
-      if (!old.equals(notice)) {
+      if (!due.contains(old)) {
         curator.delete().quietly().forPath(old);
         notices.remove(old);
       }
     }
-    said = notice;
+    said = due;
   }
 
   @Override

@@ -237,9 +237,12 @@ public final class JobSubmitter {
   /** Short questions that are far from any limit don't wait for each other. */
   private void requireRoom(RunTransaction change, RunEntry entry, String question)
       throws Unavailable {
+    long room = catalog.room().forQueries();
+    long far =
+        Math.min(querySpaceBytes - NEARLY_FULL_BYTES, Math.max(room - NEARLY_FULL_BYTES, room / 2));
     if (!isLong(question)
         && entry.checks() < MOST_CHECKS_A_RUN / 2
-        && catalog.asked().bytes() < querySpaceBytes - NEARLY_FULL_BYTES) {
+        && catalog.asked().bytes() < far) {
       return;
     }
     catalog.asked().takeTurn(change);
@@ -251,7 +254,7 @@ public final class JobSubmitter {
         && inLongQuestions(run) + AdHocQuota.storedBytes(question) > MOST_IN_LONG_QUESTIONS_A_RUN) {
       throw new Unavailable(run + " has been asked too many long questions; use a suite");
     }
-    requireSpace(question);
+    requireSpace(question, Math.min(querySpaceBytes, room));
   }
 
   private boolean enqueue(
@@ -271,12 +274,15 @@ public final class JobSubmitter {
   }
 
   /** Long questions get only the first half, so that a few thousand can't shut out the rest. */
-  private void requireSpace(String question) throws Unavailable {
-    if (catalog.asked().bytes() >= (isLong(question) ? querySpaceBytes / 2 : querySpaceBytes)) {
+  private void requireSpace(String question, long space) throws Unavailable {
+    if (catalog.asked().bytes() >= (isLong(question) ? space / 2 : space)) {
       throw new Unavailable(
           "the cluster has no space for more %sad-hoc queries until runs expire or are deleted;"
                   .formatted(isLong(question) ? "long " : "")
-              + " use a suite, or raise the nodes' --query-space");
+              + " use a suite, or raise "
+              + (space < querySpaceBytes
+                  ? "the ZooKeeper servers' heaps"
+                  : "the nodes' --query-space"));
     }
   }
 

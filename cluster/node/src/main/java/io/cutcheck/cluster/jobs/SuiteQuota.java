@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.AdHocQuota;
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.SuiteTable;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.Map;
@@ -18,19 +19,21 @@ final class SuiteQuota {
   /** Escapes can double a text. */
   private static final long LARGEST_TEXT = BYTES_A_TEXT + 2L * SuiteTable.MAX_BYTES;
 
-  private final SuiteTable suites;
-  private final long mostBytes;
+  private final Catalog catalog;
+  private final long spaceBytes;
 
   /** A stored text never changes, so each is read once. */
   private final Map<String, Integer> bytesByName = new ConcurrentHashMap<>();
 
-  SuiteQuota(SuiteTable suites, long mostBytes) {
-    this.suites = suites;
-    this.mostBytes = mostBytes;
+  SuiteQuota(Catalog catalog, long spaceBytes) {
+    this.catalog = catalog;
+    this.spaceBytes = spaceBytes;
   }
 
   /** A text that is stored already needs none, nor does the empty one that deletes a suite. */
   void requireRoom(String name, String text) throws Unavailable {
+    SuiteTable suites = catalog.suites();
+    long mostBytes = Math.min(spaceBytes, catalog.room().forSuites());
     if (text.isEmpty()
         || (suites.count() + 1) * LARGEST_TEXT <= mostBytes
         || suites.read(name).isPresent()) {

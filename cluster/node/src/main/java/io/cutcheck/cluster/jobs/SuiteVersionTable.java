@@ -35,10 +35,10 @@ public final class SuiteVersionTable {
   private final SuiteQuota quota;
   private volatile Index index = new Index(0, -1, new TreeMap<>());
 
-  /** All texts together may take so many bytes. */
+  /** All texts together may take so many bytes, if each ZooKeeper server has room for that. */
   public SuiteVersionTable(Catalog catalog, long spaceBytes) {
     this.catalog = catalog;
-    this.quota = new SuiteQuota(catalog.suites(), spaceBytes);
+    this.quota = new SuiteQuota(catalog, spaceBytes);
   }
 
   /**
