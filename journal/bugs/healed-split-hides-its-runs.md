@@ -13,7 +13,7 @@ A node [held its manifests against the catalog](restored-catalog-passes-without-
 ## Fix
 
 A server stops to give up its tree, so its clients connect again. After every new connection a node compares its disk again (`CatalogComparison`), and with a bucket the coordinators sweep.
-That also covers a session that outlasts the replacement of most servers. The node goes on serving meanwhile, or every election would stop the cluster: see [what is open](replaced-tree-is-believed-for-a-moment.md).
+That also covers a session that outlasts the replacement of most servers. The node goes on serving meanwhile, or every election would stop the cluster: embedded servers now [end the sessions instead](replaced-tree-is-believed-for-a-moment.md).
 
 ## Test
 

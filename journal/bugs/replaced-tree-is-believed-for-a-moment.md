@@ -1,26 +1,44 @@
 # A node that keeps its session believes a replaced catalog until it has compared its disk
 
-Status: open. WRONG for a second, and for as long as the node takes to read its manifests. Nothing is lost.
+Status: open for an external ensemble (`--zookeeper`), and for a bucket whose catalog an earlier version had split. Fixed otherwise. WRONG for a second, and for as long as the node takes to read its manifests. Nothing is lost.
 
 ## How it showed
 
-In simulation. A ZooKeeper server's tree [is replaced](healed-split-hides-its-runs.md), and its clients keep their sessions. At first, a batch is shown without a run that only the old tree had.
+A reviewer of [an earlier fix](healed-split-hides-its-runs.md) found it in simulation. A ZooKeeper server's tree is replaced, and its clients keep their sessions. At first, a batch is shown without a run that only the old tree had.
 
-It takes a catalog that an earlier version has split, whose other half gave that answer before too; or most servers replaced by empty ones, beside one that lagged, before the sessions have ended.
+Real servers then kept a session in three cases: a catalog that an earlier version had split gave way; most servers were emptied, beside one that lagged; and all `keeper` folders were restored within the session's time.
 
 ## Cause
 
-To a client this is a new connection, as after any election, and `CatalogComparison` then runs in the background.
+To a client this is a new connection, as after any election, and `CatalogComparison` then runs in the background. Only in a new session does a node compare before it answers.
+Even then, a read that had been admitted before could go on in the new session, and answer from its tree.
 
 ## Fix
 
-None was built, though two are possible. Nodes could refuse after each new connection until enough disks are compared, which stops a sound cluster after every election for as long as that takes.
-Or the servers, which know of both cases, could end all sessions, so that each node binds again. That takes more of ZooKeeper's internals.
+The servers end all sessions where the tree may be another (`SessionEnder`).
+
+- Before a new leader serves, it asks the servers whether their disks are known to be current: they have kept running, or have a restart marker. If a majority is, no committed write can be missing, and the sessions go on.
+  Otherwise it renews none of them, and its first writes close them.
+- A server whose tree is outvoted takes no more clients, and closes all sessions before it gives way. If it can't, it starts again and is found out again.
+- A `GET` gets 503 if the node's session has changed before its answer is ready.
+
+## What is open
+
+An external ensemble says nothing of its disks, and [guarding them is its operator's job](../../docs/operations.md). If it loses committed writes and keeps its sessions, a node that had seen none of those writes can't tell that from an election.
+It could refuse after every new connection until enough disks are compared. That was not built: it would stop a sound cluster after each election, for as long as nodes take to read all their manifests.
+
+By reading: with a bucket, a new session notices a loss by the bucket's count. The halves of a catalog that an earlier version had split have the same count, so there only the sweep finds the other half's runs. The half that stays had given the same answers all along.
+Also by reading: if that new leader dies in the milliseconds before its first writes are committed, the next one may keep the sessions. A leader of an older version ends none.
 
 ## Test
 
-`ReplacedTreeTest.notEvenInTheFirstMoment`, expected to fail.
+`SessionEndTest`, with real servers. Its five cases in which the session must end failed without the fix; in the sixth it outlasts elections. `SessionEnderTest`, and `ReadinessTest.aReadThatWaitsItsWayIntoAnotherSessionIsRefused`, which failed too.
+`ReplacedTreeTest.notEvenInTheFirstMoment` is still expected to fail: its simulated ensemble keeps the sessions, as an external one does.
+
+By hand, once each: of four real nodes with sessions of 60 s, two servers were emptied beside one that lagged, while four clients read the batch from the fourth node.
+Without the leader's part of the fix, eight answers showed it without its late run. With it all were 503, until the rebuild gave the run back.
 
 ## Cost
 
-None.
+Each election takes one more call to the servers' status ports, which is not measured. It waits for a silent server only if that decides it, and for 6 s at most.
+All nodes join again after most servers have rebooted, or don't answer that call, even if nothing was lost. A read that waits gets 503 when its node has a new session. No format or protocol changes.

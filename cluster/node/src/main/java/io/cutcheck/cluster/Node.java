@@ -277,6 +277,9 @@ public final class Node implements AutoCloseable {
       throw e;
     }
     jobs.uploads().larger().announce();
+    if (session != openedInSession) {
+      readiness.changeSession();
+    }
     openedInSession = session;
   }
 

@@ -17,7 +17,7 @@ public interface ZnodeTree {
 
   /**
    * Changes whenever the session has been connected again. Its server may have other znodes than
-   * the last, if an earlier version had split the catalog, or most servers were replaced at once.
+   * the last, if it is an external one, or of an earlier version. Ours then end the session.
    */
   default long connection() {
     return 0;

@@ -68,6 +68,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private Runnable onAnswer = () -> {};
   private Runnable onReplyMade = () -> {};
   private Condition condition = () -> {};
+  private Condition session = () -> {};
   private boolean guarded;
 
   HttpCall(Request request, Response response) {
@@ -382,6 +383,11 @@ public final class HttpCall implements PeerEndpoint.Request {
         };
   }
 
+  /** The same, for the session in which all of it must have been read. */
+  void answerOnlyIn(Condition session) {
+    this.session = session;
+  }
+
   /** Makes this a writing call. */
   void arrived(CallArrival arrival, MarkTable marks, Runnable onAnswer) {
     this.arrival = arrival;
@@ -409,6 +415,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private void start(int status, String mediaType, long length) throws Unavailable {
     if (status < 300) {
       condition.require();
+      session.require();
     }
     setStatus(status);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);

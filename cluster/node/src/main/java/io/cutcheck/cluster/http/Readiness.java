@@ -5,6 +5,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** Whether this node may answer clients and, if it may not, the reason that they are told. */
@@ -13,6 +14,7 @@ public final class Readiness {
 
   private final BooleanSupplier knowsItsCatalog;
   private final CountDownLatch firstReady = new CountDownLatch(1);
+  private final AtomicLong sessions = new AtomicLong();
   private volatile String obstacle = "this node is still catching up";
 
   /** A new session may be with another catalog, until the node has held its files against it. */
@@ -27,6 +29,21 @@ public final class Readiness {
   public void open() {
     obstacle = null;
     firstReady.countDown();
+  }
+
+  /** Called before the node comes to know the catalog of another session. */
+  public void changeSession() {
+    sessions.incrementAndGet();
+  }
+
+  /** Fails once the present session is over: a read may have waited its way into another tree. */
+  HttpCall.Condition sameSession() {
+    long admittedIn = sessions.get();
+    return () -> {
+      if (!knowsItsCatalog.getAsBoolean() || sessions.get() != admittedIn) {
+        throw new Unavailable("this node has lost its ZooKeeper session during the call");
+      }
+    };
   }
 
   public Optional<String> obstacle() {

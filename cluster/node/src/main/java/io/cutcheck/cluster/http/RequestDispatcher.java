@@ -167,6 +167,9 @@ final class RequestDispatcher extends Handler.Abstract {
     }
     try (var _ = GuardedConnector.trustForCall(request, call)) {
       readiness.require(WAIT_FOR_CATCH_UP);
+      if ("GET".equals(route.method())) {
+        call.answerOnlyIn(readiness.sameSession());
+      }
       route.handler().handle(call);
     } catch (HttpProblem problem) {
       if (problem.status() == 404) {

@@ -41,7 +41,10 @@ class ReplacedTreeTest {
         });
   }
 
-  /** Expected to fail: journal/bugs/replaced-tree-is-believed-for-a-moment.md. */
+  /**
+   * Only an external ensemble still does this. Expected to fail:
+   * journal/bugs/replaced-tree-is-believed-for-a-moment.md.
+   */
   @Test
   void notEvenInTheFirstMoment() {
     var refusals = new ArrayList<Throwable>();

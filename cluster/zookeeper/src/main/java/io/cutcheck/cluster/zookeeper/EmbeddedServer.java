@@ -332,13 +332,27 @@ public final class EmbeddedServer implements AutoCloseable {
         try {
           disk.comparison().awaitBeingOutvoted(peer::status, this::survey);
           LOG.error("the ZooKeeper server's znodes differ from those of the majority");
-          disk.disown(new IOException("its znodes differ from those of the majority"));
+          var reason = new IOException("its znodes differ from those of the majority");
+          if (endSessions(peer)) {
+            disk.disown(reason);
+          } else {
+            disk.fail(reason); // It starts again, and is found out again.
+          }
         } catch (OutOfMemoryError passing) {
           Thread.sleep(PAUSE_AFTER_FAILURE);
         }
       }
     } catch (InterruptedException e) {
       LOG.debug("the ZooKeeper server has stopped");
+    }
+  }
+
+  private static boolean endSessions(GuardedQuorumPeer peer) throws InterruptedException {
+    try {
+      return SessionEnder.endAllThrough(peer);
+    } catch (RuntimeException stopped) {
+      LOG.debug("could not end the sessions", stopped);
+      return false;
     }
   }
 

@@ -18,10 +18,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * ZooKeeper's server, with three changes. It accepts the result of an election only if the winner's
+ * ZooKeeper's server, with four changes. It accepts the result of an election only if the winner's
  * disk is of its own {@link History} and, until it has caught up once, has reached the floor of a
- * {@link RecoveryCheck}. As a leader it marks that history. And it keeps its epochs and ensemble in
- * the {@link EpochFile}.
+ * {@link RecoveryCheck}. As a leader it marks that history, and ends all sessions if it may lack
+ * writes. And it keeps its epochs and ensemble in the {@link EpochFile}.
  */
 final class GuardedQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
@@ -31,6 +31,9 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private final Ensemble founders;
   private volatile RecoveryCheck check;
   private volatile boolean wantsSnapshot;
+
+  /** Those that this leader has not renewed. Only the peer's own thread uses it. */
+  private Optional<SessionEnder> doubted = Optional.empty();
 
   GuardedQuorumPeer(
       DataDirectory disk, StatusProtocol statuses, Ensemble founders, RecoveryCheck check)
@@ -148,7 +151,28 @@ final class GuardedQuorumPeer extends QuorumPeer {
           public File takeSnapshot() throws IOException {
             return Thread.currentThread() == GuardedQuorumPeer.this ? null : super.takeSnapshot();
           }
+
+          /** No follower serves, or comes to count as current, before this returns. */
+          @Override
+          public synchronized void startup() {
+            boolean whole = mostAreCurrent();
+            super.startup();
+            doubted = whole ? Optional.empty() : Optional.of(new SessionEnder(this));
+            doubted.ifPresent(SessionEnder::refuseRenewal);
+          }
         });
+  }
+
+  private boolean mostAreCurrent() {
+    ServerStatus own = status();
+    try {
+      return SessionEnder.mostAreCurrent(
+          own.committed(),
+          server -> server.equals(check.self()) ? Optional.of(own) : statuses.ask(server));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   /**
@@ -183,6 +207,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       }
     }
     if (state == ZabState.BROADCAST && leader != null) {
+      doubted.ifPresent(SessionEnder::end);
       HistoryWriter.mark(getActiveServer());
     }
     super.setZabState(state);

@@ -1,0 +1,167 @@
+package io.cutcheck.cluster.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
+import io.cutcheck.testkit.Eventually;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.DataTree;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session outlasts elections, and never the tree that it had. */
+@Execution(ExecutionMode.CONCURRENT)
+class SessionEndTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  /** A session that is there on all these servers, and that no outage in a test lets time out. */
+  private record Client(ZooKeeper session) implements AutoCloseable {
+    static Client of(TestEnsemble servers, int... all) throws Exception {
+      var client = new Client(new ZooKeeper(servers.connectString(all), 120_000, _ -> {}));
+      Eventually.holds(
+          "its znode",
+          () ->
+              client.session.exists("/client", false) != null
+                  || client.session.create(
+                          "/client", null, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL)
+                      != null);
+      for (int k : all) {
+        Eventually.holds(k + " to have it", () -> servers.namesAt(k).contains("client"));
+      }
+      return client;
+    }
+
+    /** What its first read gets: the names at the root, or none if the session has ended. */
+    List<String> read() {
+      var names = new AtomicReference<List<String>>();
+      Eventually.holds(
+          "an answer",
+          () -> {
+            try {
+              names.set(session.getChildren("/", false));
+            } catch (KeeperException.SessionExpiredException ended) {
+              names.set(List.of());
+            }
+            return true;
+          });
+      return names.get();
+    }
+
+    @Override
+    public void close() {
+      try {
+        session.close();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  @Test
+  void itEndsWhenMostServersAreEmptiedBesideOneThatLagged() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        servers.killProcesses(2);
+        servers.write(5, 0, 1);
+        servers.kill(0, 1);
+        servers.get(0).wipeDisk();
+        servers.get(1).wipeDisk();
+        servers.start(0, 1, 2);
+        assertThat(client.read()).isEmpty();
+        Eventually.holds("its znode to go", () -> !servers.namesAt(0).contains("client"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itEndsWhenAllFoldersAreRestored(int count) throws Exception {
+    int[] all = IntStream.range(0, count).toArray();
+    try (TestEnsemble servers = TestEnsemble.of(folder, count)) {
+      servers.start(all);
+      try (Client client = Client.of(servers, all)) {
+        servers.killProcesses(all);
+        var copies = new ArrayList<Path>();
+        for (int k : all) {
+          copies.add(servers.get(k).copyDisk());
+        }
+        servers.start(all);
+        servers.write(5, all);
+        assertThat(client.read()).as("after a restart of the processes").contains("client");
+
+        servers.killProcesses(all);
+        for (int k : all) {
+          servers.get(k).restoreDisk(copies.get(k));
+        }
+        servers.start(all);
+        servers.write(20, all); // Or the client would take no server, since it has seen more.
+        assertThat(client.read()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void itOutlastsTheLossOfEachLeadersDiskInTurn() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        for (int round = 0; round < 2; round++) {
+          int leader = servers.leader();
+          servers.kill(leader);
+          servers.get(leader).wipeDisk();
+          servers.start(leader);
+          servers.awaitPhase(leader, Phase.FOLLOWING);
+          assertThat(client.read()).contains("client");
+        }
+      }
+    }
+  }
+
+  /** The last server wins ties, so it most likely leads, and the first follows. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void itEndsWhenAnOddTreeGivesWay(int odd) throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        servers.killProcesses(0, 1, 2);
+        Path keeper = servers.get(odd).data().resolve("keeper");
+        Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
+        try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
+          DataTree tree = disk.database().getDataTree();
+          tree.createNode("/odd", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 1, 1);
+          disk.log().save(tree, disk.database().getSessionWithTimeOuts(), false);
+        }
+        servers.start(0, 1, 2);
+
+        Eventually.holds(
+            "the servers to agree",
+            () -> {
+              servers.write(1, 0, 1, 2);
+              return IntStream.range(0, 3)
+                      .mapToObj(k -> servers.namesAt(k).contains("odd"))
+                      .distinct()
+                      .count()
+                  == 1;
+            });
+        assertThat(client.read()).isEmpty();
+      }
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.cutcheck.cluster.zookeeper;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends all sessions where the tree may not be the one that their clients had. A node holds its disk
+ * against the catalog before it answers in a new session, and not after each election.
+ */
+final class SessionEnder {
+  private static final Logger LOG = LoggerFactory.getLogger(SessionEnder.class);
+  private static final Duration POLL = Duration.ofMillis(10);
+  private static final int POLLS = 500;
+
+  /** Followers wait 10 s for their leader to start. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
+
+  private final ZooKeeperServer server;
+  private final Set<Long> sessions;
+
+  /** For the sessions that the tree has now. */
+  SessionEnder(ZooKeeperServer server) {
+    this.server = server;
+    sessions = Set.copyOf(server.getZKDatabase().getSessions());
+  }
+
+  /**
+   * Whether most servers know that their disks have all that they have acknowledged, so that no
+   * committed write can be missing. It waits for a silent server only if that decides it.
+   */
+  static boolean mostAreCurrent(
+      Ensemble ensemble, Function<ServerAddress, Optional<ServerStatus>> ask)
+      throws InterruptedException {
+    record Answer(ServerAddress server, boolean current) {}
+    var answers = new LinkedBlockingQueue<Answer>();
+    for (ServerAddress server : ensemble.addresses()) {
+      Runnable question =
+          () -> {
+            boolean current = false;
+            try {
+              // Twice, since a server may be slow while all clients call it.
+              current =
+                  ask.apply(server)
+                      .or(() -> ask.apply(server))
+                      .filter(SessionEnder::passesForCurrent)
+                      .isPresent();
+            } finally {
+              answers.add(new Answer(server, current));
+            }
+          };
+      Thread.ofPlatform().name("zookeeper-question").daemon().start(question);
+    }
+    var sure = new HashSet<ServerAddress>();
+    var possible = new HashSet<>(ensemble.addresses());
+    long deadline = System.nanoTime() + LONGEST_WAIT.toNanos();
+    while (!ensemble.hasMajorityIn(sure)
+        && ensemble.hasMajorityIn(possible)
+        && answers.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
+            instanceof Answer answer) {
+      if (answer.current()) {
+        sure.add(answer.server());
+      } else {
+        possible.remove(answer.server());
+      }
+    }
+    return ensemble.hasMajorityIn(sure);
+  }
+
+  /** An earlier version does not say, and its elections must not end sessions either. */
+  private static boolean passesForCurrent(ServerStatus status) {
+    return status.current() || status.history() == null && !status.blank();
+  }
+
+  /** For a leader that takes no requests yet: no client gets one of these sessions back. */
+  void refuseRenewal() {
+    if (!sessions.isEmpty()) {
+      LOG.warn("most ZooKeeper servers' disks may be old, so all sessions end");
+    }
+    sessions.forEach(server.getSessionTracker()::setSessionClosing);
+  }
+
+  void end() {
+    sessions.forEach(server::expire);
+  }
+
+  /**
+   * For a server whose own tree is given up. It takes no more clients, and a second round finds
+   * those that it was just admitting. Returns false if it lost its quorum or was not heard in time.
+   */
+  static boolean endAllThrough(QuorumPeer peer) throws InterruptedException {
+    ZooKeeperServer server = peer.getActiveServer();
+    if (server == null || !server.isRunning()) {
+      return false;
+    }
+    peer.setZooKeeperServer(null);
+    boolean ended = new SessionEnder(server).endAndWait();
+    peer.closeAllConnections();
+    return ended && new SessionEnder(server).endAndWait();
+  }
+
+  private boolean endAndWait() throws InterruptedException {
+    end();
+    for (int polls = 0; polls < POLLS && server.isRunning(); polls++) {
+      if (Collections.disjoint(sessions, server.getZKDatabase().getSessions())) {
+        return true;
+      }
+      Thread.sleep(POLL);
+    }
+    return false;
+  }
+}

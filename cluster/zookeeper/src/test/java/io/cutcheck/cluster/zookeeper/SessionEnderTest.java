@@ -1,0 +1,52 @@
+package io.cutcheck.cluster.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whether a new leader keeps the sessions. */
+class SessionEnderTest {
+  /** A letter for each server: current, unsure, of an older version, blank, or down. */
+  @ParameterizedTest
+  @CsvSource({
+    "c, true",
+    "u, false",
+    "ccd, true",
+    "ccu, true",
+    "uoo, true",
+    "cod, true",
+    "cud, false",
+    "cbb, false",
+    "uuu, false",
+    "cccdd, true",
+    "ccudd, false",
+    "ccbbb, false"
+  })
+  void onlyIfMostDisksAreKnownToBeCurrent(String disks, boolean kept) throws Exception {
+    var ensemble =
+        Ensemble.foundedBy(
+            IntStream.range(0, disks.length())
+                .mapToObj(k -> new ServerAddress("h", k + 1))
+                .toList());
+    assertThat(
+            SessionEnder.mostAreCurrent(
+                ensemble, server -> status(disks.charAt(server.port() - 1), ensemble)))
+        .isEqualTo(kept);
+  }
+
+  private static Optional<ServerStatus> status(char disk, Ensemble all) {
+    var history = new History(List.of(), 1);
+    return Optional.ofNullable(
+        switch (disk) {
+          case 'd' -> null;
+          case 'b' -> ServerStatus.blank(Phase.DAMAGED, all);
+          case 'o' -> new ServerStatus(Phase.JOINING, 1, 1, all, all, 1);
+          default -> new ServerStatus(Phase.JOINING, 1, 1, all, all, 1, history, disk == 'c', null);
+        });
+  }
+}
