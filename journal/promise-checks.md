@@ -137,14 +137,12 @@ The README's known issues break promises in ways that these runs did not try. By
 | [held-back-call-undoes-later-ones](bugs/held-back-call-undoes-later-ones.md) | P53, P54 and P56; P9, if the late call is a deletion |
 | [loss-is-unknown-until-a-disk-shows-it](bugs/loss-is-unknown-until-a-disk-shows-it.md), [replaced-tree-is-believed-for-a-moment](bugs/replaced-tree-is-believed-for-a-moment.md) | P8, P52, P53, P56, P84 |
 | [blank-nodes-pass-for-a-new-cluster](bugs/blank-nodes-pass-for-a-new-cluster.md) | P8, P52, P80 |
-| [rebuild-changes-an-unbound-batchs-version](bugs/rebuild-changes-an-unbound-batchs-version.md) | P60, P84 |
 | [unseen-older-versions-lose-a-run](bugs/unseen-older-versions-lose-a-run.md) | P9, P56, P58, P84 |
 | [lost-witness-is-not-found-again](bugs/lost-witness-is-not-found-again.md) | P5, P25, P79 |
 | [old-node-cannot-read-newer-forms](bugs/old-node-cannot-read-newer-forms.md) | P55, P87 |
 | [unseen-heap-is-not-guarded](bugs/unseen-heap-is-not-guarded.md) | P74 |
 | [slowest-nodes-miss-a-stops-limit](bugs/slowest-nodes-miss-a-stops-limit.md) | P87 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
-| [later-batch-loses-an-unasked-binding](bugs/later-batch-loses-an-unasked-binding.md) | P60, P84 |
 
 ## Checks that were changed
 

@@ -14,7 +14,7 @@ A batch binds the exact name of each version that it is asked, as it did bare na
 For runs that those leave out, `CheckTiming` compares the transactions in which the run got the check and joined its batches, which older nodes leave too. A check
 that came with a later batch does not count for the earlier one.
 
-A rebuild loses that order. If a batch then has no binding and only shared runs, it counts as no night, so its failures may be new once more.
+A rebuild [from older manifests](rebuild-changes-an-unbound-batchs-version.md) loses that order. If a batch then has no binding and only shared runs, it counts as no night, so its failures may be new once more.
 
 ## Test
 

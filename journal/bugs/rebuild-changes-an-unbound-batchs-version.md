@@ -1,27 +1,30 @@
 # After a rebuild, a suite's bare name may mean a later version in a batch that never named the suite
 
-Status: open in part. WRONG for the summary by a bare name, which says whose it is. Nothing is lost, and no verdict changes.
+Status: fixed. WRONG for the summary by a bare name, which says whose it is. Nothing was lost, and no verdict changed.
 
 ## How it showed
 
-On a real node, beside one without faults. A batch was never asked a suite. Its only run got version 1, and then version 3 through a later batch.
+The review of an earlier fix found it on a real node, beside one without faults. A batch was never asked a suite. Its only run got version 1, and then version 3 through a later batch.
 The batch's summary was of version 1, and after a rebuild of version 3. It does not take two restores.
 
 ## Cause
 
-Without a binding, only the order of the catalog's transactions says whose a shared run's check is, and [a rebuild loses that](new-failure-backdated-by-shared-run.md). The newest version then won.
+Without a binding, only the order of the catalog's transactions says whose a shared run's check is, and [a rebuild lost that](new-failure-backdated-by-shared-run.md). The newest version then won.
 
 ## Fix
 
-`BatchSuites.likeliest` prefers a version that none of the run's other batches has bound. That mends the case above.
-It fails if both versions are bound elsewhere, or neither: as when each was asked of the run itself, or through an older node. Those need the order in the manifests, which was not built.
+The manifest of a shared run has `askedBefore`: for each of its batches, the suites that it had when it joined. `CheckTiming` takes that from the order of the transactions, whichever version has made them.
+A rebuild puts each list into the run's znode in that batch, which no version ever rewrites. `CheckTiming` reads it there, so it passes on to later manifests and rebuilds.
+On disks, a shared run's manifest without the field counts as out of date, and is renewed in the background. In a bucket it gets the field with the run's next change.
 
-It takes a batch that has not named the suite, and in which each run that has the earlier version is shared. The batch lists both versions then, and a digest that names no suite covers both.
+The order stays unknown if only an older node's manifest or a backup is left, if an older node does the rebuild, or if a list is over 4,000 bytes. Then the first fix still applies: `BatchSuites.likeliest` prefers a version that none of
+the run's other batches has bound.
 
 ## Test
 
-`BatchSuitesTest.withoutOneItsBareNameIsNotThatWhichAnotherNightHasBound`, and `norThatWhichALaterNightHasNotBoundEither`, which is expected to fail.
+`BatchSuitesTest.norThatWhichALaterNightHasNotBoundEither`, and `rebuildsChangeNoNightsVersionsWhateverTheRunJoinsLeavesAndIsAsked`, which holds a run that is rebuilt after each random call against a twin that never is. Both fail without the fix.
+`withoutOneItsBareNameIsNotThatWhichAnotherNightHasBound` now rebuilds from a manifest without the field, so that it still tests the first fix.
 
 ## Cost
 
-Such a summary reads the bindings of its runs' other batches; not measured.
+The manifest of a shared run reads its znodes in its batches, and its checks once more. A summary of an unbound batch may read the bindings of its runs' other batches. Neither was timed. Older versions ignore and drop the field.

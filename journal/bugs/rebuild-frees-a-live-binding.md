@@ -20,9 +20,9 @@ If an upload overtakes it, it looks again, and in the end keeps the binding. A c
 
 ## Cost
 
-After a loss of the catalog, [a later batch may lack a binding](later-batch-loses-an-unasked-binding.md) that none of its runs shows.
+After a loss of the catalog, [a later batch could lack a binding](later-batch-loses-an-unasked-binding.md) that none of its runs showed. That is fixed.
 
 ## Review
 
 The test of overtaking uploads was added. It fails if their refusal is not caught, and passes on 100 other seeds.
-A later batch's binding was then held against a lost catalog and two restores, in both stores. If none of its runs was asked that version, [it can be lost](later-batch-loses-an-unasked-binding.md), which is open.
+A later batch's binding was then held against a lost catalog and two restores, in both stores. If none of its runs was asked that version, [it could be lost](later-batch-loses-an-unasked-binding.md).

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -62,7 +63,8 @@ public final class CatalogArchive {
                 catalog.id(),
                 catalog.batches().starts(again.record().batches()),
                 deleted.indirect().stream().filter(IndirectDeletion::expired).toList(),
-                catalog.bindings().to(suites.keySet(), again.record().batches())))
+                catalog.bindings().to(suites.keySet(), again.record().batches()),
+                CheckTiming.askedBefore(catalog, again)))
         : Optional.empty();
   }
 
@@ -223,7 +225,8 @@ public final class CatalogArchive {
     }
     record = new RecordMerger(record, manifest.record()).merged(clock);
     boolean grows = !run.exists() || !record.equals(run.record());
-    RunTransaction change = catalog.change(run).put(record).withoutNotice();
+    Map<String, List<String>> order = Objects.requireNonNullElse(manifest.askedBefore(), Map.of());
+    RunTransaction change = catalog.change(run).put(record, order).withoutNotice();
     List<CheckId> ids =
         manifest.checks().keySet().stream()
             .filter(name -> !skipped.contains(name))

@@ -4,39 +4,62 @@ import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * When a run got a check, beside when it joined a batch. A check belongs to its run, so for a run
  * that several batches share, this is the only sign of whose it is that nodes of every version
  * leave. The times are the numbers of the catalog's transactions, so no clock matters, but after a
- * rebuild they are all the same.
+ * rebuild they are all the same. So a manifest lists the suites that the run had when it joined
+ * each batch, and a rebuild puts that list into the run's entry in the batch.
  *
  * @param batches all that the run is in
- * @param rebuilt whether it joined the batch before this one at the same time
+ * @param isEarlier whether the run had the check before it joined the batch, or may have had it
+ * @param isLater whether it got the check only when it was in a later batch too, or may have
  * @param nextJoinedAt when it joined the batch after this one, or the largest value
  */
 public record CheckTiming(
     String run,
     List<String> batches,
-    long askedAt,
-    boolean rebuilt,
+    boolean isEarlier,
+    boolean isLater,
     long joinedAt,
     long nextJoinedAt) {
-  /** Whether the run had the check before it joined the batch, or may have had it. */
-  public boolean isEarlier() {
-    return askedAt < joinedAt || rebuilt && askedAt == joinedAt && !isLater();
-  }
+  /** Of one list. A batch's entries are read by the hundred, and must fit one answer. */
+  private static final int MOST_BYTES = 4000;
 
-  /** Whether the run got the check only when it was in a later batch too. */
-  public boolean isLater() {
-    return askedAt >= nextJoinedAt;
+  /**
+   * @param listed null unless a rebuild has made the entry, and knew the order
+   */
+  private record Joining(long at, List<String> listed) {
+    static Joining of(Optional<Znode> entry) {
+      return new Joining(
+          createdAt(entry),
+          entry
+              .filter(found -> found.data().length > 0)
+              .map(found -> List.of(found.as(String[].class)))
+              .orElse(null));
+    }
+
+    boolean follows(String suite, long askedAt) {
+      return askedAt < at || listed != null && listed.contains(suite);
+    }
+
+    /** Whether one rebuild has made both entries, and did not know this one's list. */
+    boolean isUnorderedBeside(Joining other) {
+      return listed == null && at == other.at;
+    }
   }
 
   /** Of those of these runs that are in another batch too, or have been. */
   public static List<CheckTiming> ofShared(
       Catalog catalog, String batch, String suite, List<String> runs) throws Unavailable {
     List<RunEntry> shared =
-        catalog.runs().readAll(runs).stream().filter(run -> isShared(run, batch)).toList();
+        catalog.runs().readAll(runs).stream()
+            .filter(run -> run.exists() && run.record().batches().contains(batch))
+            .filter(run -> isShared(run.record()))
+            .toList();
     var paths = new ArrayList<String>();
     for (RunEntry run : shared) {
       List<String> batches = run.record().batches();
@@ -46,24 +69,56 @@ public record CheckTiming(
         paths.add(CatalogPaths.member(batches.get(place), run.name()));
       }
     }
-    List<Long> times =
-        catalog.znodes().readAll(paths).stream().map(CheckTiming::createdAt).toList();
+    var found = catalog.znodes().readAll(paths).iterator();
     var timings = new ArrayList<CheckTiming>();
-    for (int i = 0; i < shared.size(); i++) {
-      List<String> batches = shared.get(i).record().batches();
-      List<Long> at = times.subList(4 * i, 4 * i + 4);
-      boolean rebuilt = !batches.getFirst().equals(batch) && at.get(1).equals(at.get(2));
-      long next = batches.getLast().equals(batch) ? Long.MAX_VALUE : at.get(3);
-      timings.add(
-          new CheckTiming(shared.get(i).name(), batches, at.get(0), rebuilt, at.get(2), next));
+    for (RunEntry run : shared) {
+      List<String> batches = run.record().batches();
+      long askedAt = createdAt(found.next());
+      Joining previous = Joining.of(found.next());
+      Joining own = Joining.of(found.next());
+      Joining following = Joining.of(found.next());
+      Joining next = batches.getLast().equals(batch) ? Joining.of(Optional.empty()) : following;
+      boolean isLater = !next.follows(suite, askedAt);
+      boolean unordered = !batches.getFirst().equals(batch) && own.isUnorderedBeside(previous);
+      boolean isEarlier =
+          own.follows(suite, askedAt) || unordered && askedAt == own.at() && !isLater;
+      timings.add(new CheckTiming(run.name(), batches, isEarlier, isLater, own.at(), next.at()));
     }
     return timings;
   }
 
-  private static boolean isShared(RunEntry run, String batch) {
-    return run.exists()
-        && run.record().batches().contains(batch)
-        && run.record().batches().size() + run.record().annotations().leftBatches().size() > 1;
+  /** What {@link RunManifest#askedBefore} is to say of the run. */
+  static SortedMap<String, List<String>> askedBefore(Catalog catalog, RunEntry run)
+      throws Unavailable {
+    if (!isShared(run.record())) {
+      return null;
+    }
+    List<String> batches = run.record().batches();
+    List<String> entries = batches.stream().map(it -> CatalogPaths.member(it, run.name())).toList();
+    List<Joining> joinings = catalog.znodes().readAll(entries).stream().map(Joining::of).toList();
+    // These are listed last, so that none is missing which came before one of those.
+    var askedAt = new TreeMap<String, Long>();
+    List<String> suites = catalog.checks().suitesOf(run.name());
+    List<String> checks =
+        suites.stream().map(it -> CatalogPaths.check(new CheckId(run.name(), it))).toList();
+    var found = catalog.znodes().readAll(checks).iterator();
+    suites.forEach(suite -> askedAt.put(suite, createdAt(found.next())));
+    var lists = new TreeMap<String, List<String>>();
+    for (int i = 0; i < batches.size(); i++) {
+      Joining joining = joinings.get(i);
+      List<String> before =
+          askedAt.keySet().stream().filter(it -> joining.follows(it, askedAt.get(it))).toList();
+      if (joining.at() != Long.MAX_VALUE
+          && joinings.stream().filter(joining::isUnorderedBeside).count() <= 1
+          && CatalogJson.toBytes(before).length <= MOST_BYTES) {
+        lists.put(batches.get(i), before);
+      }
+    }
+    return lists;
+  }
+
+  static boolean isShared(RunRecord record) {
+    return record.batches().size() + record.annotations().leftBatches().size() > 1;
   }
 
   private static long createdAt(Optional<Znode> znode) {

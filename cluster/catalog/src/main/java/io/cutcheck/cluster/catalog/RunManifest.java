@@ -24,6 +24,8 @@ import java.util.stream.Stream;
  *     manifests have none
  * @param expiredBefore those of the earlier runs that have expired, of which no note tells
  * @param bindings those by which its batches have chosen its suites, as they are exported
+ * @param askedBefore for a shared run, the suites that it had when it joined each batch, as far as
+ *     the {@link CheckTiming} knows; null for other runs, and in older manifests
  */
 public record RunManifest(
     String run,
@@ -35,7 +37,8 @@ public record RunManifest(
     String catalog,
     SortedMap<String, String> batchStarts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<IndirectDeletion> expiredBefore,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, String> bindings) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, String> bindings,
+    SortedMap<String, List<String>> askedBefore) {
   public RunManifest {
     NameRule.require(run);
     bindings = bindings == null ? new TreeMap<>() : bindings;
@@ -46,7 +49,7 @@ public record RunManifest(
   /** The manifest of a run that has no checks. */
   public static RunManifest of(String run, RunRecord record) {
     return new RunManifest(
-        run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null, null, null);
+        run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null, null, null, null);
   }
 
   public RunManifest withReplicas(List<String> nodes) {
@@ -60,7 +63,8 @@ public record RunManifest(
         catalog,
         batchStarts,
         expiredBefore,
-        bindings);
+        bindings,
+        askedBefore);
   }
 
   /**
@@ -74,7 +78,8 @@ public record RunManifest(
     open.keySet().retainAll(believedSuites);
     texts.keySet().retainAll(open.keySet());
     open.replaceAll((_, check) -> check.withoutVerdicts());
-    return new RunManifest(run, believed, open, texts, List.of(), entries, null, null, null, null);
+    return new RunManifest(
+        run, believed, open, texts, List.of(), entries, null, null, null, null, null);
   }
 
   /** The trace, and then the reports. */
@@ -132,6 +137,7 @@ public record RunManifest(
   public boolean isCurrent(RunEntry entry, String catalogId) {
     return (catalog == null || catalog.equals(catalogId))
         && record.equals(entry.record())
+        && (askedBefore != null || !CheckTiming.isShared(record))
         && entries == entry.checks()
         && checks.values().stream()
             .allMatch(

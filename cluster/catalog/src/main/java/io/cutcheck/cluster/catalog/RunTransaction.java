@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -45,6 +46,11 @@ public final class RunTransaction {
 
   /** Creates the run, or replaces its record. It joins and leaves batches as the record says. */
   public RunTransaction put(RunRecord record) throws Unavailable {
+    return put(record, Map.of());
+  }
+
+  /** The same in a rebuild, with the {@linkplain RunManifest#askedBefore order} that was lost. */
+  RunTransaction put(RunRecord record, Map<String, List<String>> askedBefore) throws Unavailable {
     putsRecord = true;
     if (run.isDoomed()) {
       runs.clear(run.name()); // That raises the fence, so it is the next attempt that succeeds.
@@ -55,7 +61,8 @@ public final class RunTransaction {
     for (String batch : record.batches()) {
       if (!run.exists() || !run.record().batches().contains(batch)) {
         batchesUsed.add(batch);
-        operations.add(znodes.create(CatalogPaths.member(batch, run.name()), null));
+        operations.add(
+            znodes.create(CatalogPaths.member(batch, run.name()), askedBefore.get(batch)));
       }
     }
     for (String batch : run.exists() ? run.record().batches() : List.<String>of()) {

@@ -42,9 +42,8 @@ public record SharedRecords(
     started = started == null ? new TreeMap<>() : started;
   }
 
-  static SharedRecords ofBinding(String key, String version) {
-    return new SharedRecords(
-        new TreeMap<>(), new TreeMap<>(), new TreeMap<>(Map.of(key, version)), null, null);
+  public static SharedRecords ofBindings(SortedMap<String, String> bindings) {
+    return new SharedRecords(new TreeMap<>(), new TreeMap<>(), bindings, null, null);
   }
 
   static SharedRecords ofRejection(
@@ -72,7 +71,7 @@ public record SharedRecords(
   /**
    * Without the batch's start and bindings, if those are of one that was deleted. They must not
    * date a later batch of its name, or choose its questions. Bindings without a start may be of
-   * either.
+   * either, and a later one's come back by their {@linkplain SuiteBindingTable receipts}.
    */
   SharedRecords withoutCleared(String batch, Set<Long> cleared) {
     if (cleared.isEmpty()

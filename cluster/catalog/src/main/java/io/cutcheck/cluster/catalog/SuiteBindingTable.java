@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * For each batch, the version that a suite's bare name had when it was first used there. So an edit
@@ -21,6 +23,10 @@ import java.util.TreeSet;
  *
  * <p>A further entry says that a batch was asked a version of only some of its runs, and that one
  * of the others got it later, through another batch.
+ *
+ * <p>A deletion names a binding by its name and version, which a later batch's may have too. So
+ * that one has a <i>receipt</i>: the same entry again, whose key ends in the time of the last
+ * deletion. Older nodes copy, delete and name it like any other.
  *
  * <p>A name is bound before the upload that uses it is stored, and so before its batch exists.
  */
@@ -36,11 +42,15 @@ public final class SuiteBindingTable {
   /** Follows a version's stored name. No suite can have such a name. */
   private static final String IN_PART = "+part";
 
+  private static final Pattern RECEIPT = Pattern.compile("(.+)\\+([0-9]{1,18})");
+
   private final Znodes znodes;
+  private final TombstoneTable tombstones;
   private final ClusterClock clock;
   private final List<CatalogListener> listeners;
 
   SuiteBindingTable(Znodes znodes, ClusterClock clock, List<CatalogListener> listeners) {
+    this.tombstones = new TombstoneTable(znodes, clock);
     this.znodes = znodes;
     this.clock = clock;
     this.listeners = listeners;
@@ -62,12 +72,50 @@ public final class SuiteBindingTable {
 
   /** Binds the name unless it is bound already. Returns the version that holds. */
   public String bind(String batch, String suite, String stored) throws Unavailable {
-    create(batch + SEPARATOR + suite, stored);
+    String key = batch + SEPARATOR + suite;
+    create(key, stored);
     String bound = read(batch, suite).orElseThrow(() -> Catalog.contended(batch));
+    var entries = new TreeMap<>(Map.of(key, bound));
+    if (tombstones.lastClearedMillis(batch).orElse(null) instanceof Long millis) {
+      createReceipt(key + "+" + millis, bound);
+      entries.put(key + "+" + millis, bound);
+    }
     for (CatalogListener listener : listeners) {
-      listener.sharedChanged(SharedRecords.ofBinding(batch + SEPARATOR + suite, bound));
+      listener.sharedChanged(SharedRecords.ofBindings(entries));
     }
     return bound;
+  }
+
+  private void createReceipt(String key, String stored) throws Unavailable {
+    create(key, stored);
+    tombstones.addRejection(batchOf(key), List.of(SharedRecords.idOf(key, stored)));
+  }
+
+  /** Those of a copy's receipts in these batches that are not known to have been removed. */
+  public SortedMap<String, String> validReceipts(
+      SortedMap<String, String> copy, Set<String> batches) throws Unavailable {
+    var valid = new TreeMap<String, String>();
+    for (var entry : copy.entrySet()) {
+      if (batches.contains(batchOf(entry.getKey()))
+          && isValidReceipt(entry.getKey(), entry.getValue())) {
+        valid.put(entry.getKey(), entry.getValue());
+      }
+    }
+    return valid;
+  }
+
+  private boolean isValidReceipt(String key, String stored) throws Unavailable {
+    Matcher receipt = RECEIPT.matcher(key);
+    if (!receipt.matches()) {
+      return false;
+    }
+    String batch = batchOf(key);
+    long id = SharedRecords.idOf(key, stored);
+    // A deletion can't name one that a restore has lost, so then the time must tell.
+    return find(key).isPresent()
+        ? !tombstones.clearedOf(batch).contains(id)
+        : !tombstones.rejectionsOf(batch).contains(id)
+            && !tombstones.wasBatchDeletedAfter(batch, Long.parseLong(receipt.group(2)));
   }
 
   public boolean wasAskedInPart(String batch, String stored) throws Unavailable {
@@ -167,8 +215,16 @@ public final class SuiteBindingTable {
    */
   void restore(SortedMap<String, String> exported) throws Unavailable {
     for (var binding : exported.entrySet()) {
-      if (znodes.read(CatalogPaths.batch(batchOf(binding.getKey()))).isPresent()) {
-        create(binding.getKey(), binding.getValue());
+      String key = binding.getKey();
+      if (znodes.read(CatalogPaths.batch(batchOf(key))).isEmpty()) {
+        continue;
+      }
+      Matcher receipt = RECEIPT.matcher(key);
+      if (!receipt.matches()) {
+        create(key, binding.getValue());
+      } else if (isValidReceipt(key, binding.getValue())) {
+        createReceipt(key, binding.getValue());
+        create(receipt.group(1), binding.getValue());
       }
     }
   }
@@ -203,7 +259,7 @@ public final class SuiteBindingTable {
 
   /**
    * Frees the names that a deleted batch had bound, if a rebuild has made a later one of it. That
-   * one may have bound the same version, which its runs show.
+   * one may have bound them too, which its receipts or its runs show.
    */
   void removeCleared(String batch, Set<Long> cleared, Catalog catalog) throws IOException {
     if (redatedAt(batch) == 0) {
@@ -236,7 +292,10 @@ public final class SuiteBindingTable {
     if (!cleared.contains(SharedRecords.idOf(key, binding.stored()))) {
       return;
     }
-    if (wasAskedOfAny(batch, binding.stored(), catalog)) {
+    if (byReceipt(key).orElse(null) instanceof String stored) {
+      znodes.commit(znodes.set(path(key), new Binding(stored, clock.now()), found.version()));
+      listeners.forEach(CatalogListener::suitesChanged);
+    } else if (wasAskedOfAny(batch, binding.stored(), catalog)) {
       // From now on it is the later batch's own, also once those runs have gone.
       znodes.commit(znodes.set(path(key), binding, found.version()));
     } else if (catalog
@@ -248,6 +307,19 @@ public final class SuiteBindingTable {
             () -> znodes.commit(znodes.delete(path(key), found.version())))) {
       listeners.forEach(CatalogListener::suitesChanged);
     }
+  }
+
+  /** The version that the earliest valid receipt of this binding has. */
+  private Optional<String> byReceipt(String key) throws Unavailable {
+    for (var entry : of(batchOf(key)).entrySet()) {
+      Matcher receipt = RECEIPT.matcher(entry.getKey());
+      if (receipt.matches()
+          && receipt.group(1).equals(key)
+          && isValidReceipt(entry.getKey(), entry.getValue())) {
+        return Optional.of(entry.getValue());
+      }
+    }
+    return Optional.empty();
   }
 
   private static boolean wasAskedOfAny(String batch, String stored, Catalog catalog)

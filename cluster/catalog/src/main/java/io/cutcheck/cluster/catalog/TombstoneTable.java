@@ -231,7 +231,8 @@ public final class TombstoneTable {
 
   /**
    * Records that this catalog has had the rejection with these ids. If that is gone, no restore has
-   * lost it then: an older version has removed it, and leaves no other sign of that.
+   * lost it then: an older version has removed it, and leaves no other sign of that. The same goes
+   * for a binding's receipt.
    */
   void addRejection(String batch, List<Long> ids) throws Unavailable {
     if (!ids.isEmpty()) {
@@ -307,6 +308,24 @@ public final class TombstoneTable {
   /** Whether any batch of this name was deleted. */
   public boolean containsBatch(String batch) throws Unavailable {
     return has(BATCH + batch);
+  }
+
+  /** The same after this time of day, by the clock of ZooKeeper's leader. */
+  boolean wasBatchDeletedAfter(String batch, long millis) throws Unavailable {
+    return znodes
+        .read(CatalogPaths.tombstone(BATCH + batch))
+        .filter(found -> found.modifiedMillis() > millis)
+        .isPresent();
+  }
+
+  /** When this catalog last made or recalled a deletion of the batch or in it, by that clock. */
+  Optional<Long> lastClearedMillis(String batch) throws Unavailable {
+    List<String> paths =
+        Stream.of(BATCH + batch, SEEN + BATCH + batch).map(CatalogPaths::tombstone).toList();
+    return znodes.readAll(paths).stream()
+        .flatMap(Optional::stream)
+        .map(Znode::modifiedMillis)
+        .max(Long::compare);
   }
 
   private boolean has(String key) throws Unavailable {

@@ -168,7 +168,7 @@ public final class BatchHistory {
     List<String> runs = checks.stream().map(check -> check.id().run()).toList();
     var later = new HashSet<String>();
     for (var timing : CheckTiming.ofShared(catalog, batch, read.suite().storedName(), runs)) {
-      // After a rebuild all of a run's times are equal, and only the binding says whose it is.
+      // After a rebuild a run has joined all its batches at once, and the binding decides.
       if (timing.isLater()
           && (version.askedAt() == 0
               || timing.nextJoinedAt() > Math.max(timing.joinedAt(), version.askedAt()))) {

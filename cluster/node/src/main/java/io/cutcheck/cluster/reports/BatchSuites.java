@@ -56,8 +56,8 @@ public record BatchSuites(Catalog catalog) {
   }
 
   /**
-   * Those of them that a bare name may mean. Once a rebuild has lost the timing, one that another
-   * batch has bound is the least likely.
+   * Those of them that a bare name may mean. If older manifests have lost the timing, one that
+   * another batch has bound is the least likely.
    */
   public List<String> likeliest(String batch, String suite) throws Unavailable {
     var all = new ArrayList<String>();
@@ -109,8 +109,9 @@ public record BatchSuites(Catalog catalog) {
 
   /**
    * Comes before these runs are asked a version for the batch, or for their last if that is null. A
-   * rebuild loses the {@link CheckTiming}. So an earlier batch that has bound the version, and yet
-   * left one of them out, notes that not all of its runs' checks are its own.
+   * rebuild loses whether a binding came before a run's next batch. So an earlier batch that has
+   * bound the version, and yet left one of them out, notes that not all of its runs' checks are its
+   * own.
    */
   public void beforeAsking(List<String> runs, String stored, String batch) throws Unavailable {
     var earlier = new TreeSet<String>();

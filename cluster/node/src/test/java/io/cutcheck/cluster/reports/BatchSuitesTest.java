@@ -1,14 +1,16 @@
 package io.cutcheck.cluster.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.parallel.Isolated;
 @Isolated
 class BatchSuitesTest {
   private static final List<String> BOTH = List.of("s@v2", "s");
+  private static final CheckRecord REPORT =
+      new CheckRecord(null, null, Sha256.of(new byte[1]), "n", false);
 
   @Test
   void eachNightHasTheVersionThatCameWithIt() {
@@ -59,19 +63,9 @@ class BatchSuitesTest {
         });
   }
 
+  /** The manifest is of an older node, and so lacks the order. */
   @Test
   void withoutOneItsBareNameIsNotThatWhichAnotherNightHasBound() {
-    assertThat(meaningAfterARebuild(true)).containsExactly("s");
-  }
-
-  /** Expected to fail: journal/bugs/rebuild-changes-an-unbound-batchs-version.md. */
-  @Test
-  void norThatWhichALaterNightHasNotBoundEither() {
-    assumeTrue(meaningAfterARebuild(false).equals(List.of("s")), "an open bug: it may be either");
-  }
-
-  private static List<String> meaningAfterARebuild(boolean isBoundOnTuesday) {
-    var versions = new ArrayList<String>();
     SimulatedCluster.play(
         0,
         cluster -> {
@@ -79,20 +73,101 @@ class BatchSuitesTest {
           catalog.open();
           upload(catalog, "shared", "mon", "s");
           upload(catalog, "shared", "tue", "s@v2");
-          if (isBoundOnTuesday) {
-            catalog.bindings().bind("tue", "s", "s@v2");
-          }
+          catalog.bindings().bind("tue", "s", "s@v2");
           assertThat(new BatchSuites(catalog).likeliest("mon", "s")).containsExactly("s");
 
-          RunManifest manifest = catalog.archive().manifest("shared").orElseThrow();
-          catalog.deleteRun("shared");
-          RunEntry absent = catalog.runs().read("shared");
-          catalog.archive().restoreSome(absent, manifest, Set.of(), "a").orElseThrow().commit();
+          ObjectNode older = CatalogJson.MAPPER.valueToTree(manifest(catalog));
+          older.remove("askedBefore");
+          rebuild(catalog, CatalogJson.MAPPER.convertValue(older, RunManifest.class));
 
-          assertThat(new BatchSuites(catalog).all("mon")).containsExactlyInAnyOrderElementsOf(BOTH);
-          versions.addAll(new BatchSuites(catalog).likeliest("mon", "s"));
+          for (int times = 0; times < 2; times++) {
+            assertThat(new BatchSuites(catalog).all("mon"))
+                .containsExactlyInAnyOrderElementsOf(BOTH);
+            assertThat(new BatchSuites(catalog).likeliest("mon", "s")).containsExactly("s");
+            rebuild(catalog, manifest(catalog));
+          }
         });
-    return versions;
+  }
+
+  @Test
+  void norThatWhichALaterNightHasNotBoundEither() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          upload(catalog, "shared", "mon", "s");
+          upload(catalog, "shared", "tue", "s@v2");
+
+          for (int times = 0; times < 3; times++) {
+            assertThat(new BatchSuites(catalog).likeliest("mon", "s")).containsExactly("s");
+            assertEachHasItsOwn(catalog);
+            rebuild(catalog, manifest(catalog));
+          }
+        });
+  }
+
+  /** One run is rebuilt after each call, from a stale manifest too, and its twin never is. */
+  @Test
+  void rebuildsChangeNoNightsVersionsWhateverTheRunJoinsLeavesAndIsAsked() {
+    SimulatedCluster.playMany(
+        20,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          upload(catalog, "shared", "shared0", "s");
+          upload(catalog, "twin", "twin0", "s");
+          var versions = new ArrayList<>(List.of("s"));
+          for (int call = 2; call < 30; call++) {
+            RunManifest stale = manifest(catalog);
+            int night = cluster.random().nextInt(4);
+            boolean asks = cluster.random().nextBoolean();
+            boolean leaves = cluster.random().nextInt(5) == 0;
+            for (String name : List.of("shared", "twin")) {
+              RunEntry run = catalog.runs().read(name);
+              RunRecord record = run.record();
+              var change =
+                  catalog
+                      .change(run)
+                      .put(
+                          leaves && record.batches().contains(name + night)
+                              ? record.without(name + night)
+                              : record.renewed(0, name + night));
+              if (asks) {
+                change.add(new CheckId(name, "s@v" + call), REPORT);
+              }
+              assertThat(change.commit()).isTrue();
+            }
+            versions.add("s@v" + call);
+            RunManifest latest = manifest(catalog);
+            boolean onlyGrew = !leaves && latest.record().annotations().leftBatches().isEmpty();
+            rebuild(catalog, onlyGrew && call % 2 == 0 ? stale : latest, latest);
+
+            var suites = new BatchSuites(catalog);
+            for (int each = 0; each < 4; each++) {
+              assertThat(suites.all("shared" + each)).isEqualTo(suites.all("twin" + each));
+              assertThat(suites.ofNight("shared" + each, versions))
+                  .isEqualTo(suites.ofNight("twin" + each, versions));
+            }
+          }
+        });
+  }
+
+  private static RunManifest manifest(Catalog catalog) throws Unavailable {
+    return catalog.archive().manifest("shared").orElseThrow();
+  }
+
+  private static void rebuild(Catalog catalog, RunManifest... manifests) throws Unavailable {
+    catalog.deleteRun("shared");
+    for (RunManifest manifest : manifests) {
+      while (catalog
+              .archive()
+              .restoreSome(catalog.runs().read("shared"), manifest, Set.of(), "a")
+              .orElse(null)
+          instanceof RunTransaction change) {
+        change.commit();
+      }
+    }
   }
 
   private static void assertEachHasItsOwn(Catalog catalog) throws Unavailable {
@@ -111,8 +186,7 @@ class BatchSuitesTest {
         run.exists()
             ? run.record()
             : new RunRecord(blob, List.of("a"), List.of(), 1, 1, 1, true, "", 0, 1);
-    var report = new CheckRecord(null, null, blob, "n", false);
     var change = catalog.change(run).put(record.renewed(0, batch));
-    assertThat(change.add(new CheckId(name, suite), report).commit()).isTrue();
+    assertThat(change.add(new CheckId(name, suite), REPORT).commit()).isTrue();
   }
 }

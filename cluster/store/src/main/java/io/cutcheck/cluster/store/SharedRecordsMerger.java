@@ -34,18 +34,22 @@ public final class SharedRecordsMerger {
     long now = catalog.clock().now();
     var missing = new HashMap<String, Long>();
     var kept = new TreeSet<String>();
+    var deleted = new TreeSet<String>();
     Set<String> known = current.batches();
     for (String batch : earlier.get().batchesBeyond(current)) {
       if (!known.contains(batch)) {
         missing.put(batch, missingSince.getOrDefault(batch, now));
       }
-      if (!retention.isOver(missing.getOrDefault(batch, now), now)
-          && !catalog.tombstones().containsBatch(batch)) {
-        kept.add(batch); // The rejections of a later batch of a deleted one's name have notes.
+      if (!retention.isOver(missing.getOrDefault(batch, now), now)) {
+        (catalog.tombstones().containsBatch(batch) ? deleted : kept).add(batch);
       }
     }
     missingSince = missing;
+    // Of a later batch of a deleted one's name, the rejections have notes and the bindings
+    // receipts.
+    var receipts = catalog.bindings().validReceipts(earlier.get().bindings(), deleted);
     return current
+        .with(SharedRecords.ofBindings(receipts))
         .withLastingOf(earlier.get())
         .withBatchesOf(earlier.get(), kept, upload -> !retention.isOver(upload.clock(), now));
   }

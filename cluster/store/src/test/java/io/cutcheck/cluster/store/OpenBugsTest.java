@@ -40,26 +40,6 @@ class OpenBugsTest {
   }
 
   @Test
-  void aLaterBatchKeepsABindingThatNoneOfItsRunsShows() {
-    expectedToFail(
-        "later-batch-loses-an-unasked-binding",
-        Medium.DISKS,
-        history -> {
-          RunClient shared = history.upload("run");
-          history.catalog().bindings().bind("batch", "other", "other");
-          shared.uploadAgainTo("batch");
-          shared.leave("batch");
-          history.catalog().deleteBatch("batch");
-          history.sleep(1);
-          history.catalog().bindings().bind("batch", "other", "other");
-          new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
-          history.loseCatalog();
-          history.rebuild();
-          return history.catalog().bindings().read("batch", "other").isPresent();
-        });
-  }
-
-  @Test
   void nodesThatAreRenamedAsTheyAreUpgradedDoNotWaitForThemselves() {
     expectedToFail(
         "renamed-nodes-wait-for-themselves",

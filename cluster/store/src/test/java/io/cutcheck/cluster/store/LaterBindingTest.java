@@ -1,0 +1,183 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Batches of one name follow each other, and none of their runs shows what they have bound. */
+@Isolated
+class LaterBindingTest {
+  private enum Loss {
+    WHOLE,
+    TO_BEFORE_THE_DELETION,
+    TO_AFTER_THE_DELETION,
+    TO_AFTER_THE_BINDING
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLaterBatchKeepsABindingThatNoneOfItsRunsShows(Loss loss) {
+    for (Medium medium : Medium.values()) {
+      for (String version : List.of("other", "other@v2")) {
+        for (int seconds : List.of(0, 130)) {
+          Histories.play(
+              medium, Histories.FORTNIGHT, history -> lose(history, loss, version, seconds));
+        }
+      }
+    }
+  }
+
+  private static void lose(Histories history, Loss loss, String version, int seconds)
+      throws IOException, InterruptedException {
+    RunClient shared = history.upload("run");
+    begin(history, shared);
+    long beforeDeletion = history.backUp();
+    delete(history, shared);
+    long afterDeletion = history.backUp();
+    history.catalog().bindings().bind("batch", "other", version);
+    long afterBinding = history.backUp();
+    new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+    history.restore(
+        switch (loss) {
+          case WHOLE -> 0;
+          case TO_BEFORE_THE_DELETION -> beforeDeletion;
+          case TO_AFTER_THE_DELETION -> afterDeletion;
+          case TO_AFTER_THE_BINDING -> afterBinding;
+        });
+    history.sleep(seconds);
+    for (int times = 0; times < 2; times++) {
+      history.rebuild();
+      assertThat(bound(history)).contains(version);
+    }
+  }
+
+  @Test
+  void butAStaleCopyOfItBindsNothingInTheNext() {
+    for (boolean isLost : List.of(false, true)) {
+      Histories.play(
+          Medium.DISKS,
+          Histories.FORTNIGHT,
+          history -> {
+            RunClient shared = history.upload("run");
+            begin(history, shared);
+            delete(history, shared);
+            begin(history, shared);
+            SharedRecords stale = bindingsAlone(history);
+            delete(history, shared);
+            shared.uploadAgainTo("batch");
+            if (isLost) {
+              history.loseCatalog();
+            }
+            rebuildFrom(history, stale);
+
+            assertThat(bound(history)).isEmpty();
+          });
+    }
+  }
+
+  /** Version 2.0 leaves no sign of a deletion. */
+  @Test
+  void norIfAnOlderVersionHasRemovedIt() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient shared = history.upload("run");
+          begin(history, shared);
+          delete(history, shared);
+          history.catalog().bindings().bind("batch", "other", "other");
+          SharedRecords stale = bindingsAlone(history);
+          history.catalog().bindings().remove("batch");
+          shared.uploadAgainTo("batch");
+          rebuildFrom(history, stale);
+
+          assertThat(bound(history)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norIfItsBatchWasDeletedAfterARestoreHadLostIt(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient shared = history.upload("run");
+          begin(history, shared);
+          delete(history, shared);
+          shared.uploadAgainTo("batch");
+          long before = history.backUp();
+          history.catalog().bindings().bind("batch", "other", "other");
+          history.restore(before);
+          history.stores().awaitReady();
+          delete(history, shared);
+          shared.uploadAgainTo("batch");
+          history.rebuild();
+
+          assertThat(bound(history)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norIfARestoreHasBroughtItBack(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient shared = history.upload("run");
+          begin(history, shared);
+          delete(history, shared);
+          begin(history, shared);
+          long before = history.backUp();
+          delete(history, shared);
+          new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+          history.restore(before);
+          history.sleep(130);
+          history.rebuild();
+
+          assertThat(bound(history)).isEmpty();
+        });
+  }
+
+  private static void begin(Histories history, RunClient run)
+      throws IOException, InterruptedException {
+    history.catalog().bindings().bind("batch", "other", "other");
+    run.uploadAgainTo("batch");
+  }
+
+  private static void delete(Histories history, RunClient run)
+      throws IOException, InterruptedException {
+    run.leave("batch");
+    history.catalog().deleteBatch("batch");
+    history.sleep(1);
+  }
+
+  /** As their first copy has them: without their batch's start. */
+  private static SharedRecords bindingsAlone(Histories history) throws IOException {
+    var bindings = history.catalog().archive().sharedRecords().bindings();
+    return new SharedRecords(new TreeMap<>(), new TreeMap<>(), bindings, null, null);
+  }
+
+  private static void rebuildFrom(Histories history, SharedRecords stale)
+      throws IOException, InterruptedException {
+    for (SimulatedNode node : history.cluster().nodes()) {
+      DurableFiles.write(history.stores().diskOf(node).sharedRecords(), stale);
+    }
+    history.rebuild();
+  }
+
+  private static Optional<String> bound(Histories history) throws IOException {
+    return history.catalog().bindings().read("batch", "other");
+  }
+}
