@@ -17,13 +17,14 @@ The manifest of a shared run has `askedBefore`: for each of its batches, the sui
 A rebuild puts each list into the run's znode in that batch, which no version ever rewrites. `CheckTiming` reads it there, so it passes on to later manifests and rebuilds.
 On disks, a shared run's manifest without the field counts as out of date, and is renewed in the background. In a bucket it gets the field with the run's next change.
 
-The order stays unknown if only an older node's manifest or a backup is left, if an older node does the rebuild, or if a list is over 4,000 bytes. Then the first fix still applies: `BatchSuites.likeliest` prefers a version that none of
+The order stays unknown if the run comes back from an older node's manifest or from a backup, if an older node does the rebuild, or if a list is over 4,000 bytes. Then the first fix still applies: `BatchSuites.likeliest` prefers a version that none of
 the run's other batches has bound.
 
 ## Test
 
 `BatchSuitesTest.norThatWhichALaterNightHasNotBoundEither`, and `rebuildsChangeNoNightsVersionsWhateverTheRunJoinsLeavesAndIsAsked`, which holds a run that is rebuilt after each random call against a twin that never is. Both fail without the fix.
 `withoutOneItsBareNameIsNotThatWhichAnotherNightHasBound` now rebuilds from a manifest without the field, so that it still tests the first fix.
+On a real node, with each version asked of the run itself, both summaries stayed the same through two losses of the catalog.
 
 ## Cost
 
