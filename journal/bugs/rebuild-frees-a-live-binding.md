@@ -14,6 +14,8 @@ The [second fix of restore-binds-the-wrong-version](restore-binds-the-wrong-vers
 `SuiteBindingTable.removeCleared` looks only at a batch that a rebuild has given another start, and at bindings from before that. One that it keeps is written anew, and so is the later batch's for good.
 If an upload overtakes it, it looks again, and in the end keeps the binding. A copy of the shared records that lacks a batch's start brings back no binding that a deletion has named.
 
+Since then [receipts](later-batch-loses-an-unasked-binding.md) say which it keeps, and [not the runs' checks](rebuild-gives-batch-deleted-version.md).
+
 ## Test
 
 `CallsAfterLossTest.butALaterBatchKeepsTheSameVersionThatItHasBoundItself`. The upload that overtakes is in `aBindingsRemovalLooksAgainIfUploadsOvertakeIt`.

@@ -11,7 +11,7 @@ Random calls on a real node, with restores and rebuilds between them, were compa
 ## Cause
 
 1. Nodes put the lost versions of suites back at once, but bindings only in the rebuild, and an upload did not ask whether its batch had lost anything.
-2. `NoteArchive.clearBatch` removed the bindings only of a batch that was empty, and `SuiteBindingTable.replaceCleared` mends only a name that the later batch's runs were asked.
+2. `NoteArchive.clearBatch` removed the bindings only of a batch that was empty, and a rebuild mended only a name that the later batch's runs were asked.
 
 ## Fix
 

@@ -232,6 +232,21 @@ class BatchGateTest {
   }
 
   @Test
+  void norIfTonightIsDeletedAndSentAgain() throws Exception {
+    Path shared = run("resent-a", "y");
+    Path suite = suite("resent", "y");
+    submit(suite("former", "z"), "resent-1", shared);
+    assertThat(submit(suite, "resent-2", shared, GATE).exit()).isOne();
+    api.persist("DELETE", "/v1/batches/resent-2", new byte[0]).is(200);
+
+    assertThat(submit(suite, "resent-2", shared, GATE).exit()).isOne();
+
+    // Once the earlier night is asked that too, the failure is old.
+    api.put("/v1/batches/resent-1/checks/resent", "").is(202);
+    assertThat(submit(suite, "resent-2", shared, GATE).exit()).isZero();
+  }
+
+  @Test
   void aNightThatIsDividedBetweenTwoVersionsHasTheIssuesOfBoth() throws Exception {
     submit(suite("divided", "x"), "divided-1", run("divided-a", "x"));
     submit(suite("divided", "x", "y"), "divided-1", run("divided-b", "y"));

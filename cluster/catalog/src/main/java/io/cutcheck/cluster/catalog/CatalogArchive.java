@@ -147,7 +147,7 @@ public final class CatalogArchive {
       Set<Long> cleared = catalog.tombstones().clearedOf(batch.getKey());
       if (!cleared.contains(SharedRecords.idOf(batch.getKey(), batch.getValue()))) {
         if (!cleared.isEmpty()) {
-          catalog.bindings().replaceCleared(batch.getKey(), manifest.suites().keySet(), cleared);
+          catalog.bindings().vouch(batch.getKey(), manifest, cleared);
         }
         catalog.bindings().restore(batch.getKey(), manifest.bindings());
       }
@@ -182,10 +182,7 @@ public final class CatalogArchive {
   public void removeClearedBindings() throws IOException {
     catalog.catchUp();
     for (String batch : catalog.batches().names()) {
-      Set<Long> cleared = catalog.tombstones().clearedOf(batch);
-      if (!cleared.isEmpty()) {
-        catalog.bindings().removeCleared(batch, cleared, catalog);
-      }
+      catalog.bindings().removeCleared(batch, catalog);
     }
   }
 

@@ -70,6 +70,10 @@ public record CheckTiming(
       }
     }
     var found = catalog.znodes().readAll(paths).iterator();
+    long byLater =
+        shared.stream().anyMatch(CheckTiming::hasLeftABatch)
+            ? catalog.bindings().askedByLaterSince(batch, suite)
+            : Long.MAX_VALUE;
     var timings = new ArrayList<CheckTiming>();
     for (RunEntry run : shared) {
       List<String> batches = run.record().batches();
@@ -78,6 +82,10 @@ public record CheckTiming(
       Joining own = Joining.of(found.next());
       Joining following = Joining.of(found.next());
       Joining next = batches.getLast().equals(batch) ? Joining.of(Optional.empty()) : following;
+      if (hasLeftABatch(run) && byLater < askedAt && !own.follows(suite, askedAt)) {
+        // A deleted batch may have come between.
+        next = new Joining(Math.min(next.at(), byLater), null);
+      }
       boolean isLater = !next.follows(suite, askedAt);
       boolean unordered = !batches.getFirst().equals(batch) && own.isUnorderedBeside(previous);
       boolean isEarlier =
@@ -115,6 +123,10 @@ public record CheckTiming(
       }
     }
     return lists;
+  }
+
+  private static boolean hasLeftABatch(RunEntry run) {
+    return !run.record().annotations().leftBatches().isEmpty();
   }
 
   static boolean isShared(RunRecord record) {

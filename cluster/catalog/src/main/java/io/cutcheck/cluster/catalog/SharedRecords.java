@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.Sha256;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -73,7 +74,7 @@ public record SharedRecords(
    * date a later batch of its name, or choose its questions. Bindings without a start may be of
    * either, and a later one's come back by their {@linkplain SuiteBindingTable receipts}.
    */
-  SharedRecords withoutCleared(String batch, Set<Long> cleared) {
+  public SharedRecords withoutCleared(String batch, Set<Long> cleared) {
     if (cleared.isEmpty()
         || started.containsKey(batch) && !cleared.contains(idOf(batch, started.get(batch)))) {
       return this;
@@ -139,7 +140,10 @@ public record SharedRecords(
     return names;
   }
 
-  /** These records, with what only another copy has of those batches. */
+  /**
+   * These records, with what only another copy has of those batches. A start vouches for the
+   * bindings beside it, so it goes if one joins them that may be of another batch of that name.
+   */
   public SharedRecords withBatchesOf(
       SharedRecords other, Set<String> batches, Predicate<BatchTable.Rejected> wanted) {
     var all =
@@ -162,8 +166,11 @@ public record SharedRecords(
     }
     other.bindings.forEach(
         (key, version) -> {
-          if (batches.contains(SuiteBindingTable.batchOf(key))) {
-            all.bindings.putIfAbsent(key, version);
+          String batch = SuiteBindingTable.batchOf(key);
+          if (batches.contains(batch)
+              && all.bindings.putIfAbsent(key, version) == null
+              && !Objects.equals(all.started.get(batch), other.started.get(batch))) {
+            all.started.remove(batch);
           }
         });
     return all;

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,7 +23,8 @@ import java.util.regex.Pattern;
  * were asked of the batch, and which were only asked of another that has some of the same runs.
  *
  * <p>A further entry says that a batch was asked a version of only some of its runs, and that one
- * of the others got it later, through another batch.
+ * of the others got it later, through another batch. Another says from when on later batches have
+ * asked a version of its runs, which nothing else tells once those batches are deleted.
  *
  * <p>A deletion names a binding by its name and version, which a later batch's may have too. So
  * that one has a <i>receipt</i>: the same entry again, whose key ends in the time of the last
@@ -34,13 +36,17 @@ public final class SuiteBindingTable {
   /**
    * @param stored the version's name in the {@link SuiteTable}
    * @param clock the {@link ClusterClock} when it was bound
+   * @param restored whether a rebuild has made it, so that its znode does not tell when that was
    */
-  private record Binding(String stored, long clock) {}
+  private record Binding(
+      String stored, long clock, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restored) {}
 
   private static final String SEPARATOR = ",";
 
   /** Follows a version's stored name. No suite can have such a name. */
   private static final String IN_PART = "+part";
+
+  private static final String BY_LATER = "+later";
 
   private static final Pattern RECEIPT = Pattern.compile("(.+)\\+([0-9]{1,18})");
 
@@ -73,7 +79,7 @@ public final class SuiteBindingTable {
   /** Binds the name unless it is bound already. Returns the version that holds. */
   public String bind(String batch, String suite, String stored) throws Unavailable {
     String key = batch + SEPARATOR + suite;
-    create(key, stored);
+    create(key, stored, false);
     String bound = read(batch, suite).orElseThrow(() -> Catalog.contended(batch));
     var entries = new TreeMap<>(Map.of(key, bound));
     if (tombstones.lastClearedMillis(batch).orElse(null) instanceof Long millis) {
@@ -87,7 +93,7 @@ public final class SuiteBindingTable {
   }
 
   private void createReceipt(String key, String stored) throws Unavailable {
-    create(key, stored);
+    create(key, stored, false);
     tombstones.addRejection(batchOf(key), List.of(SharedRecords.idOf(key, stored)));
   }
 
@@ -128,6 +134,20 @@ public final class SuiteBindingTable {
     }
   }
 
+  public void noteAskedByLater(String batch, String stored) throws Unavailable {
+    if (read(batch, stored + BY_LATER).isEmpty()) {
+      bind(batch, stored + BY_LATER, stored);
+    }
+  }
+
+  /** A transaction before which no later batch has asked this of its runs, or the largest value. */
+  long askedByLaterSince(String batch, String stored) throws Unavailable {
+    return znodes
+        .read(path(batch + SEPARATOR + stored + BY_LATER))
+        .map(found -> found.as(Binding.class).restored() ? 0 : found.created())
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** The batch's own, as they are {@linkplain #export exported}. */
   SortedMap<String, String> of(String batch) throws Unavailable {
     var all = new TreeMap<String, String>();
@@ -142,20 +162,25 @@ public final class SuiteBindingTable {
   /** Those that bind a name to one of these versions in one of these batches, in the same form. */
   SortedMap<String, String> to(Set<String> versions, List<String> batches) throws Unavailable {
     var keys = new TreeSet<String>();
-    for (String batch : batches) {
-      for (String stored : versions) {
-        keys.add(batch + SEPARATOR + bare(stored));
-        keys.add(batch + SEPARATOR + (stored.contains("@") ? stored : stored + "@v1"));
-      }
-    }
+    batches.forEach(batch -> versions.forEach(stored -> keys.addAll(keysOf(batch, stored))));
+    SortedMap<String, String> bound = withoutLeftOvers(List.copyOf(keys));
+    bound.values().retainAll(versions);
+    return bound;
+  }
+
+  private static List<String> keysOf(String batch, String stored) {
+    String exact = stored.contains("@") ? stored : stored + "@v1";
+    return List.of(batch + SEPARATOR + bare(stored), batch + SEPARATOR + exact);
+  }
+
+  /** A copy that is made during a rebuild must not show those beside the later batch's start. */
+  private SortedMap<String, String> withoutLeftOvers(List<String> keys) throws Unavailable {
     var found = znodes.readAll(keys.stream().map(SuiteBindingTable::path).toList()).iterator();
     var bound = new TreeMap<String, String>();
     for (String key : keys) {
-      found
-          .next()
-          .map(znode -> znode.as(Binding.class).stored())
-          .filter(versions::contains)
-          .ifPresent(stored -> bound.put(key, stored));
+      if (found.next().orElse(null) instanceof Znode znode && !isLeftOver(key, znode)) {
+        bound.put(key, znode.as(Binding.class).stored());
+      }
     }
     return bound;
   }
@@ -164,7 +189,7 @@ public final class SuiteBindingTable {
   void restore(String batch, SortedMap<String, String> saved) throws Unavailable {
     for (var binding : saved.entrySet()) {
       if (batchOf(binding.getKey()).equals(batch) && find(binding.getKey()).isEmpty()) {
-        create(binding.getKey(), binding.getValue());
+        create(binding.getKey(), binding.getValue(), true);
       }
     }
   }
@@ -202,11 +227,7 @@ public final class SuiteBindingTable {
 
   /** Every binding, in the form that {@link #restore} takes. */
   SortedMap<String, String> export() throws Unavailable {
-    var all = new TreeMap<String, String>();
-    for (String key : keys()) {
-      find(key).ifPresent(binding -> all.put(key, binding.stored()));
-    }
-    return all;
+    return withoutLeftOvers(keys());
   }
 
   /**
@@ -221,30 +242,65 @@ public final class SuiteBindingTable {
       }
       Matcher receipt = RECEIPT.matcher(key);
       if (!receipt.matches()) {
-        create(key, binding.getValue());
+        create(key, binding.getValue(), true);
       } else if (isValidReceipt(key, binding.getValue())) {
         createReceipt(key, binding.getValue());
-        create(receipt.group(1), binding.getValue());
+        create(receipt.group(1), binding.getValue(), true);
       }
     }
   }
 
   /**
-   * A restore may bring back a deleted batch, and a rebuild then makes a later one of its name of
-   * it. A name that was bound before that gets the version which that one's run was asked.
+   * Where a deletion has named the batch's binding, a later batch's manifest is as good as a
+   * receipt.
    */
-  void replaceCleared(String batch, Set<String> asked, Set<Long> cleared) throws Unavailable {
-    long redated = redatedAt(batch);
-    for (String stored : asked) {
-      String key = batch + SEPARATOR + bare(stored);
-      if (znodes.read(path(key)).orElse(null) instanceof Znode found
-          && found.changed() < redated
-          && !asked.contains(found.as(Binding.class).stored())
-          && cleared.contains(SharedRecords.idOf(key, found.as(Binding.class).stored()))
-          && znodes.commit(
-              znodes.set(path(key), new Binding(stored, clock.now()), found.version()))) {
-        listeners.forEach(CatalogListener::suitesChanged);
+  void vouch(String batch, RunManifest manifest, Set<Long> cleared) throws Unavailable {
+    var keys = new TreeSet<String>();
+    manifest.suites().keySet().forEach(stored -> keys.addAll(keysOf(batch, stored)));
+    for (String key : keys) {
+      Znode found = znodes.read(path(key)).orElse(null);
+      String known = found == null ? null : found.as(Binding.class).stored();
+      if (known != null
+          && cleared.contains(SharedRecords.idOf(key, known))
+          && shownBy(manifest, key, known).orElse(null) instanceof String stored) {
+        boolean isLeftOver = isLeftOver(key, found);
+        if (isLeftOver || stored.equals(known)) {
+          createReceipt(key + "+" + tombstones.lastClearedMillis(batch).orElse(0L), stored);
+        }
+        if (isLeftOver) {
+          replace(key, found, stored);
+        }
       }
+    }
+  }
+
+  /** An older manifest has no bindings, so then what its run was asked must do. */
+  private static Optional<String> shownBy(RunManifest manifest, String key, String known) {
+    if (manifest.bindings().containsKey(key) || manifest.askedBefore() != null) {
+      return Optional.ofNullable(manifest.bindings().get(key));
+    }
+    return manifest.suites().containsKey(known)
+        ? Optional.of(known)
+        : manifest.suites().keySet().stream()
+            .filter(stored -> keysOf(batchOf(key), stored).contains(key))
+            .findFirst();
+  }
+
+  /**
+   * A restore may bring back a deleted batch, and a rebuild then makes a later one of its name of
+   * it. Whether the entry is from before that, and the deletion has named it.
+   */
+  private boolean isLeftOver(String key, Znode found) throws Unavailable {
+    long id = SharedRecords.idOf(key, found.as(Binding.class).stored());
+    return found.changed() < redatedAt(batchOf(key))
+        && tombstones.clearedOf(batchOf(key)).contains(id);
+  }
+
+  /** From now on it is the later batch's own. */
+  private void replace(String key, Znode found, String stored) throws Unavailable {
+    var binding = new Binding(stored, clock.now(), true);
+    if (znodes.commit(znodes.set(path(key), binding, found.version()))) {
+      listeners.forEach(CatalogListener::suitesChanged);
     }
   }
 
@@ -259,9 +315,9 @@ public final class SuiteBindingTable {
 
   /**
    * Frees the names that a deleted batch had bound, if a rebuild has made a later one of it. That
-   * one may have bound them too, which its receipts or its runs show.
+   * one may have bound them too, which its receipts show.
    */
-  void removeCleared(String batch, Set<Long> cleared, Catalog catalog) throws IOException {
+  void removeCleared(String batch, Catalog catalog) throws IOException {
     if (redatedAt(batch) == 0) {
       return;
     }
@@ -269,7 +325,7 @@ public final class SuiteBindingTable {
       // If uploads keep overtaking this, they may have used the binding, and it stays.
       for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
         try {
-          removeIfCleared(key, cleared, catalog);
+          removeIfCleared(key, catalog);
           break;
         } catch (IOException e) {
           if (!MarkTable.isTooLate(e)) {
@@ -280,24 +336,16 @@ public final class SuiteBindingTable {
     }
   }
 
-  private void removeIfCleared(String key, Set<Long> cleared, Catalog catalog) throws IOException {
+  private void removeIfCleared(String key, Catalog catalog) throws IOException {
     String batch = batchOf(key);
     catalog.catchUp();
     CallArrival arrival = catalog.marks().arrival(0);
     Znode found = znodes.read(path(key)).orElse(null);
-    if (found == null || found.changed() >= redatedAt(batch)) {
-      return;
-    }
-    Binding binding = found.as(Binding.class);
-    if (!cleared.contains(SharedRecords.idOf(key, binding.stored()))) {
+    if (found == null || !isLeftOver(key, found)) {
       return;
     }
     if (byReceipt(key).orElse(null) instanceof String stored) {
-      znodes.commit(znodes.set(path(key), new Binding(stored, clock.now()), found.version()));
-      listeners.forEach(CatalogListener::suitesChanged);
-    } else if (wasAskedOfAny(batch, binding.stored(), catalog)) {
-      // From now on it is the later batch's own, also once those runs have gone.
-      znodes.commit(znodes.set(path(key), binding, found.version()));
+      replace(key, found, stored);
     } else if (catalog
         .marks()
         .guarded(
@@ -322,18 +370,8 @@ public final class SuiteBindingTable {
     return Optional.empty();
   }
 
-  private static boolean wasAskedOfAny(String batch, String stored, Catalog catalog)
-      throws Unavailable {
-    for (String run : catalog.batches().runs(batch)) {
-      if (catalog.checks().read(new CheckId(run, stored)).isPresent()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void create(String key, String stored) throws Unavailable {
-    if (znodes.commit(znodes.create(path(key), new Binding(stored, clock.now())))) {
+  private void create(String key, String stored, boolean restored) throws Unavailable {
+    if (znodes.commit(znodes.create(path(key), new Binding(stored, clock.now(), restored)))) {
       listeners.forEach(CatalogListener::suitesChanged);
     }
   }

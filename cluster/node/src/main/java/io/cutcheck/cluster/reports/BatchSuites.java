@@ -108,10 +108,10 @@ public record BatchSuites(Catalog catalog) {
   }
 
   /**
-   * Comes before these runs are asked a version for the batch, or for their last if that is null. A
-   * rebuild loses whether a binding came before a run's next batch. So an earlier batch that has
-   * bound the version, and yet left one of them out, notes that not all of its runs' checks are its
-   * own.
+   * Comes before these runs are asked a version for the batch, or for their last if that is null.
+   * The earlier batches of those that lack it note that, since this batch may be deleted. A rebuild
+   * loses whether a binding came before a run's next batch. So one that has bound the version also
+   * notes that not all of its runs' checks are its own.
    */
   public void beforeAsking(List<String> runs, String stored, String batch) throws Unavailable {
     var earlier = new TreeSet<String>();
@@ -131,6 +131,7 @@ public record BatchSuites(Catalog catalog) {
       lacking.values().forEach(earlier::addAll);
     }
     for (String other : earlier) {
+      catalog.bindings().noteAskedByLater(other, stored);
       if (!bound(other, List.of(stored)).isEmpty()) {
         catalog.bindings().noteAskedInPart(other, stored);
       }

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.RunTransaction;
+import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
@@ -150,6 +151,37 @@ class BatchSuitesTest {
                   .isEqualTo(suites.ofNight("twin" + each, versions));
             }
           }
+        });
+  }
+
+  @Test
+  void aDeletedNightsCheckDoesNotBecomeThatOfTheNightBefore() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          var suites = new BatchSuites(catalog);
+          upload(catalog, "shared", "mon", "s");
+          suites.beforeAsking(List.of("shared"), "new", "tue");
+          upload(catalog, "shared", "tue", "new");
+          RunEntry run = catalog.runs().read("shared");
+          catalog.change(run).put(run.record().without("tue")).commit();
+          assertThat(suites.ofNight("mon", List.of("new"))).isEmpty();
+
+          run = catalog.runs().read("shared");
+          catalog.change(run).put(run.record().renewed(0, "tue")).commit();
+          assertThat(suites.ofNight("mon", List.of("new"))).isEmpty();
+
+          SharedRecords copy = catalog.archive().sharedRecords();
+          RunManifest manifest = manifest(catalog);
+          catalog.deleteRun("shared");
+          catalog.batches().expire("mon", Long.MAX_VALUE);
+          catalog.bindings().remove("mon");
+          rebuild(catalog, manifest);
+          catalog.archive().restore(copy);
+          assertThat(suites.ofNight("mon", List.of("new"))).isEmpty();
+          assertThat(suites.ofNight("mon", BOTH)).containsExactly("s");
         });
   }
 

@@ -48,9 +48,13 @@ public final class SharedRecordsMerger {
     // Of a later batch of a deleted one's name, the rejections have notes and the bindings
     // receipts.
     var receipts = catalog.bindings().validReceipts(earlier.get().bindings(), deleted);
+    SharedRecords rest = earlier.get();
+    for (String batch : kept) {
+      rest = rest.withoutCleared(batch, catalog.tombstones().clearedOf(batch));
+    }
     return current
         .with(SharedRecords.ofBindings(receipts))
         .withLastingOf(earlier.get())
-        .withBatchesOf(earlier.get(), kept, upload -> !retention.isOver(upload.clock(), now));
+        .withBatchesOf(rest, kept, upload -> !retention.isOver(upload.clock(), now));
   }
 }

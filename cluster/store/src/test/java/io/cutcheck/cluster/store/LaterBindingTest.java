@@ -2,10 +2,15 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -14,7 +19,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Batches of one name follow each other, and none of their runs shows what they have bound. */
+/** Batches of one name follow each other, and each has only the bindings that it has made. */
 @Isolated
 class LaterBindingTest {
   private enum Loss {
@@ -150,6 +155,98 @@ class LaterBindingTest {
         });
   }
 
+  /** The run outlives the deletion, and so has the deleted batch's version too. */
+  @ParameterizedTest
+  @EnumSource
+  void aBatchThatIsSentAgainHasOnlyWhatItHasBoundItself(Medium medium) {
+    for (boolean binds : List.of(true, false)) {
+      Histories.play(
+          medium,
+          Histories.FORTNIGHT,
+          history -> {
+            RunClient shared = history.upload("run");
+            ask(history, "other");
+            begin(history, shared);
+            long before = history.backUp();
+            delete(history, shared);
+            if (binds) {
+              history.catalog().bindings().bind("batch", "other", "other@v2");
+              ask(history, "other@v2");
+            }
+            shared.uploadAgainTo("batch");
+            history.sleep(2);
+            history.restore(before);
+            // So only the manifest tells what was bound.
+            for (SimulatedNode node : history.cluster().nodes()) {
+              if (medium == Medium.DISKS) {
+                Files.deleteIfExists(history.stores().diskOf(node).sharedRecords());
+              }
+            }
+            for (int times = 0; times < 3; times++) {
+              history.rebuild();
+              assertThat(bound(history)).isEqualTo(Optional.of("other@v2").filter(_ -> binds));
+              history.sleep(70);
+            }
+          });
+    }
+  }
+
+  @Test
+  void aRenewedCopyDoesNotPassADeletedBindingOffAsTheLaterBatchs() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient shared = history.upload("run");
+          begin(history, shared);
+          SharedRecords stale = history.catalog().archive().sharedRecords();
+          delete(history, shared);
+          shared.uploadAgainTo("batch");
+          history.sleep(2);
+          history.loseCatalog();
+          rebuildFrom(history, stale);
+          history.sleep(130);
+          history.rebuild();
+
+          assertThat(bound(history)).isEmpty();
+        });
+  }
+
+  /** The catalog knows of no deletion when the copies are renewed. */
+  @Test
+  void norAsThatOfOneWhichBeginsBetweenARestoreAndItsRebuild() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          long before = history.backUp();
+          history.catalog().bindings().bind("batch", "other", "other");
+          var gone = new RunClient(history.cluster(), history.stores(), "gone");
+          gone.uploadInto("batch");
+          SharedRecords stale = history.catalog().archive().sharedRecords();
+          gone.delete();
+          history.catalog().deleteBatch("batch");
+          history.sleep(2);
+          history.restore(before);
+          history.stores().awaitReady();
+          new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+          write(history, stale);
+          history.sleep(130);
+          history.rebuild();
+
+          assertThat(bound(history)).isEmpty();
+        });
+  }
+
+  private static void ask(Histories history, String suite) throws IOException {
+    Catalog catalog = history.catalog();
+    catalog.suites().put(suite, "text");
+    var cancelled = new CheckRecord(null, null, null, "c", false);
+    RunEntry run = catalog.runs().read("run");
+    assertThat(catalog.change(run).add(new CheckId("run", suite), cancelled).commit()).isTrue();
+  }
+
   private static void begin(Histories history, RunClient run)
       throws IOException, InterruptedException {
     history.catalog().bindings().bind("batch", "other", "other");
@@ -171,10 +268,14 @@ class LaterBindingTest {
 
   private static void rebuildFrom(Histories history, SharedRecords stale)
       throws IOException, InterruptedException {
+    write(history, stale);
+    history.rebuild();
+  }
+
+  private static void write(Histories history, SharedRecords stale) throws IOException {
     for (SimulatedNode node : history.cluster().nodes()) {
       DurableFiles.write(history.stores().diskOf(node).sharedRecords(), stale);
     }
-    history.rebuild();
   }
 
   private static Optional<String> bound(Histories history) throws IOException {
