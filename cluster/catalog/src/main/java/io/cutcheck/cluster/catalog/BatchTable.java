@@ -493,6 +493,27 @@ public final class BatchTable {
     throw Catalog.contended(name);
   }
 
+  /**
+   * Comes before the catalog recalls these ids. If they are the news that this very batch was
+   * deleted, it writes the start anew, which marks the bindings from before as left over.
+   */
+  void beforeClearing(String name, List<Long> ids) throws Unavailable {
+    if (znodes.read(CatalogPaths.batch(name)).orElse(null) instanceof Znode batch) {
+      long id = SharedRecords.idOf(name, startOf(batch));
+      if (ids.contains(id) && !tombstones.clearedOf(name).contains(id)) {
+        // If this fails, somebody else has just written it.
+        znodes.commit(znodes.set(CatalogPaths.batch(name), startOf(batch), batch.version()));
+      }
+    }
+  }
+
+  /** Whether a deletion has named its start, as when an upload has overtaken that. */
+  boolean hasOutlivedItsDeletion(String name) throws Unavailable {
+    String started = starts(List.of(name)).get(name);
+    return started != null
+        && tombstones.clearedOf(name).contains(SharedRecords.idOf(name, started));
+  }
+
   private boolean isBetter(String name, String saved, String known) throws Unavailable {
     if (saved.equals(known)) {
       return false;

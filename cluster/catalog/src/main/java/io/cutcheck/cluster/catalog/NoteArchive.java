@@ -214,6 +214,7 @@ public final class NoteArchive {
   }
 
   private void clearBatch(String batch, List<Long> ids) throws IOException {
+    catalog.batches().beforeClearing(batch, ids);
     catalog.tombstones().clearOf(batch, ids);
     catalog.batches().removeRejections(batch, new HashSet<>(ids));
     if (catalog.batches().removeIfEmpty(batch)) {

@@ -66,6 +66,15 @@ public final class SuiteBindingTable {
     return find(batch + SEPARATOR + suite).map(Binding::stored);
   }
 
+  /** The same, but without a deleted batch's binding that a rebuild has yet to remove. */
+  public Optional<String> current(String batch, String suite) throws Unavailable {
+    String key = batch + SEPARATOR + suite;
+    Optional<Znode> found = znodes.read(path(key));
+    return found.isPresent() && isLeftOver(key, found.get())
+        ? byReceipt(key)
+        : found.map(znode -> znode.as(Binding.class).stored());
+  }
+
   /** The versions to which any of these names is bound, each with the transaction that did it. */
   public Map<String, Long> boundSince(String batch, List<String> suites) throws Unavailable {
     var since = new HashMap<String, Long>();
@@ -80,7 +89,10 @@ public final class SuiteBindingTable {
   public String bind(String batch, String suite, String stored) throws Unavailable {
     String key = batch + SEPARATOR + suite;
     create(key, stored, false);
-    String bound = read(batch, suite).orElseThrow(() -> Catalog.contended(batch));
+    if (znodes.read(path(key)).orElse(null) instanceof Znode found && isLeftOver(key, found)) {
+      replace(key, found, byReceipt(key).orElse(stored));
+    }
+    String bound = current(batch, suite).orElseThrow(() -> Catalog.contended(batch));
     var entries = new TreeMap<>(Map.of(key, bound));
     if (tombstones.lastClearedMillis(batch).orElse(null) instanceof Long millis) {
       createReceipt(key + "+" + millis, bound);
@@ -125,7 +137,7 @@ public final class SuiteBindingTable {
   }
 
   public boolean wasAskedInPart(String batch, String stored) throws Unavailable {
-    return read(batch, stored + IN_PART).isPresent();
+    return current(batch, stored + IN_PART).isPresent();
   }
 
   public void noteAskedInPart(String batch, String stored) throws Unavailable {
@@ -135,7 +147,7 @@ public final class SuiteBindingTable {
   }
 
   public void noteAskedByLater(String batch, String stored) throws Unavailable {
-    if (read(batch, stored + BY_LATER).isEmpty()) {
+    if (current(batch, stored + BY_LATER).isEmpty()) {
       bind(batch, stored + BY_LATER, stored);
     }
   }
@@ -304,7 +316,7 @@ public final class SuiteBindingTable {
     }
   }
 
-  /** The transaction in which a rebuild last gave the batch another start, or 0. */
+  /** The transaction in which a rebuild last gave the batch a start, or met its deletion; or 0. */
   private long redatedAt(String batch) throws Unavailable {
     return znodes
         .read(CatalogPaths.batch(batch))
@@ -346,6 +358,8 @@ public final class SuiteBindingTable {
     }
     if (byReceipt(key).orElse(null) instanceof String stored) {
       replace(key, found, stored);
+    } else if (catalog.batches().hasOutlivedItsDeletion(batch)) {
+      replace(key, found, found.as(Binding.class).stored());
     } else if (catalog
         .marks()
         .guarded(

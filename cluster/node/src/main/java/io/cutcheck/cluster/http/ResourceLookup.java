@@ -76,7 +76,7 @@ public record ResourceLookup(
     if (SuiteVersion.parse(name).isEmpty()) {
       catalog.catchUp();
     }
-    Optional<String> bound = catalog.bindings().read(batch, name);
+    Optional<String> bound = catalog.bindings().current(batch, name);
     if (bound.isEmpty() && versions.candidates(name).size() > 1) {
       catalog.missing().requireAllRunsOf(batch); // Those that it lacks may have bound the name.
     }
@@ -96,7 +96,7 @@ public record ResourceLookup(
     Optional<SuiteVersion> bound =
         batch == null || SuiteVersion.parse(name).isPresent()
             ? Optional.empty()
-            : catalog.bindings().read(batch, name).map(SuiteVersion::ofStoredName);
+            : catalog.bindings().current(batch, name).map(SuiteVersion::ofStoredName);
     return suiteToCheck(bound.map(SuiteVersion::exactName).orElse(name));
   }
 
@@ -133,7 +133,7 @@ public record ResourceLookup(
    * last edit.
    */
   public NamedSuite suiteOfBatch(String batch, String name) throws Unavailable {
-    Optional<String> bound = catalog.bindings().read(batch, name);
+    Optional<String> bound = catalog.bindings().current(batch, name);
     if (bound.isPresent()) {
       return storedSuite(bound.get());
     }
@@ -168,7 +168,7 @@ public record ResourceLookup(
   /** The same for a batch's runs. A name that the batch has bound stands for one version. */
   public List<CheckId> checksOfBatch(String batch, String name) throws Unavailable {
     Optional<SuiteVersion> bound =
-        catalog.bindings().read(batch, name).map(SuiteVersion::ofStoredName);
+        catalog.bindings().current(batch, name).map(SuiteVersion::ofStoredName);
     return checksOf(catalog.batches().runs(batch), bound.map(SuiteVersion::exactName).orElse(name));
   }
 

@@ -3,15 +3,21 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogListener;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -236,6 +242,105 @@ class LaterBindingTest {
           history.rebuild();
 
           assertThat(bound(history)).isEmpty();
+        });
+  }
+
+  @Test
+  void anUploadDuringARebuildDoesNotGetTheDeletedBatchsVersion() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient shared = history.upload("run");
+          begin(history, shared);
+          long before = history.backUp();
+          delete(history, shared);
+          new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+          history.restore(before);
+          history.stores().awaitReady();
+          Note.Kind kind = Note.Kind.BATCH_CLEARED;
+          for (SimulatedNode node : history.cluster().nodes()) {
+            List<Note> notes = history.stores().diskOf(node).notes().of(kind, "batch");
+            history.catalog().notes().restore(kind, "batch", notes, "n0");
+          }
+
+          assertThat(history.catalog().bindings().bind("batch", "other", "other@v2"))
+              .isEqualTo("other@v2");
+          history.rebuild();
+          assertThat(bound(history)).contains("other@v2");
+        });
+  }
+
+  /** A run joins after the deletion's note is stored, and so the batch stays. */
+  @Test
+  void butABatchWhoseDeletionWasOvertakenKeepsItsBinding() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient shared = history.upload("run");
+          begin(history, shared);
+          long before = history.backUp();
+          shared.leave("batch");
+          var notes = new ArrayList<Note>();
+          var elsewhere = history.catalog();
+          var overtaking =
+              new Catalog(
+                  history.cluster().node("n0").tree(),
+                  history.cluster().clock(),
+                  history.cluster().random());
+          overtaking.addListener(
+              new CatalogListener() {
+                @Override
+                public void recordChanged(String run) {
+                  // Only the note matters.
+                }
+
+                @Override
+                public void checksChanged(String run) {
+                  // Only the note matters.
+                }
+
+                @Override
+                public void mayHaveChanged(String run) {
+                  // Only the note matters.
+                }
+
+                @Override
+                public void sharedChanged(SharedRecords change) {
+                  // Only the note matters.
+                }
+
+                @Override
+                public void recallSuites() {
+                  // Only the note matters.
+                }
+
+                @Override
+                public void olderVersionSeen() {
+                  // Only the note matters.
+                }
+
+                @Override
+                public void suitesChanged() {
+                  // Only the note matters.
+                }
+
+                @Override
+                public void noted(Note note, List<String> near) throws Unavailable {
+                  RunEntry run = elsewhere.runs().read("run");
+                  RunRecord again = run.record().acknowledged(1);
+                  elsewhere.change(run).put(again.uploadedAgain(0, "batch", Map.of())).commit();
+                  notes.add(note);
+                }
+              });
+          overtaking.deleteBatch("batch");
+          history.restore(before);
+          history.stores().awaitReady();
+          history.catalog().notes().restore(Note.Kind.BATCH_CLEARED, "batch", notes, "n0");
+          history.rebuild();
+
+          assertThat(history.catalog().bindings().current("batch", "other")).contains("other");
         });
   }
 
