@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,11 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
 
   private record Answer(Member replica, Outcome outcome) {}
 
+  /** Has a node store the shared records, and says whether it has. */
+  private interface Copier {
+    boolean copyTo(Member node, Duration patience) throws IOException;
+  }
+
   private static final Duration SILENCE = Duration.ofSeconds(10);
   private static final int MOST_FAILURES = 6;
 
@@ -58,7 +64,12 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   /** For each node, this one's session in which it has last put its suites back. */
   private final Map<String, Long> recalledInSession = new ConcurrentHashMap<>();
 
+  private final ReentrantLock notesLock = new ReentrantLock();
   private List<Member> notesRepairedFor = List.of();
+
+  private final ReentrantLock refreshLock = new ReentrantLock();
+  private final AtomicLong refreshesAsked = new AtomicLong();
+  private long refreshesDone;
 
   ManifestReplicator(
       Catalog catalog,
@@ -253,23 +264,62 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     return disk.notes();
   }
 
-  /** Replaces the copies of notes that have left with a node or a disk, if any may have. */
-  void repairNotes() throws IOException {
-    List<Member> workers = peers.workers();
-    if (!workers.equals(notesRepairedFor) && disk.replicas().belongsTo(catalog)) {
-      new NoteReplicator(peers, disk.notes(), tasks).handOver(workers);
-      notesRepairedFor = workers;
+  /**
+   * Replaces the copies of notes that have left with a node or a disk, if any may have. False if
+   * another thread is doing that.
+   */
+  boolean repairNotes() throws IOException {
+    if (!notesLock.tryLock()) {
+      return false;
+    }
+    try {
+      List<Member> workers = peers.workers();
+      if (!workers.equals(notesRepairedFor) && disk.replicas().belongsTo(catalog)) {
+        new NoteReplicator(peers, disk.notes(), tasks).handOver(workers);
+        notesRepairedFor = workers;
+      }
+      return true;
+    } finally {
+      notesLock.unlock();
     }
   }
 
-  /** If this node is draining, it returns once those that stay have its notes. */
-  void handOverNotes() throws IOException {
+  /** The same for a node that has just joined in this session. False if it is to ask again. */
+  boolean repairNotesFor(long session) throws IOException {
+    return peers.all().stream().anyMatch(node -> node.incarnation() == session) && repairNotes();
+  }
+
+  /**
+   * Returns once the nodes that stay have the shared records, and this node's notes if it is
+   * draining.
+   */
+  void handOver() throws IOException {
     catalog.catchUp();
     Set<String> draining = catalog.draining().nodes();
-    if (draining.contains(peers.self().id()) && disk.replicas().belongsTo(catalog)) {
-      new NoteReplicator(peers, disk.notes(), tasks)
-          .handOver(
-              peers.workers().stream().filter(node -> !draining.contains(node.id())).toList());
+    if (draining.isEmpty() || !disk.replicas().belongsTo(catalog)) {
+      return;
+    }
+    List<Member> staying =
+        peers.workers().stream().filter(node -> !draining.contains(node.id())).toList();
+    if (draining.contains(peers.self().id())) {
+      new NoteReplicator(peers, disk.notes(), tasks).handOver(staying);
+    }
+    renewShared(staying);
+  }
+
+  /**
+   * Has two of these nodes, which lie apart, store the catalog's shared records. No record says who
+   * had a copy. The first are preferred, since coordinators keep one anyway.
+   */
+  void renewShared(List<Member> nodes) throws IOException {
+    if (!catalog.suites().names().isEmpty() || !catalog.batches().names().isEmpty()) {
+      spread(
+          new ArrayList<>(),
+          nodes,
+          (node, patience) ->
+              peers.isSelf(node.id())
+                  ? refreshShared()
+                  : peers.post(node, SHARED_PATH, "", Boolean.class, patience));
     }
   }
 
@@ -326,20 +376,30 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     if (addShared(change)) {
       copies.add(peers.self());
     }
-    var able = new ArrayList<>(peers.all());
+    spread(
+        copies,
+        peers.all(),
+        (node, patience) ->
+            !peers.isSelf(node.id())
+                && peers.post(node, SHARED_PATH + "?change=1", change, Boolean.class, patience));
+  }
+
+  /** Adds to the copies until they would survive any one of those nodes' machines. */
+  private void spread(List<Member> copies, List<Member> nodes, Copier copier) throws Unavailable {
+    var able = new ArrayList<>(nodes);
     BooleanSupplier enough =
         () -> copies.size() >= Math.min(2, able.size()) && Spread.survivesOneLoss(copies, able);
     // At first briefly, so that a paused node holds up no edit while another would do.
     for (Duration patience : List.of(Peers.POLL_TIMEOUT, SILENCE)) {
       var untried = new ArrayList<>(able);
-      untried.removeIf(node -> peers.isSelf(node.id()) || copies.contains(node));
+      untried.removeAll(copies);
       // Older versions decline at once, so any number of them is passed over.
       int failures = 0;
       while (!enough.getAsBoolean() && !untried.isEmpty() && failures < MOST_FAILURES) {
         Member peer = Spread.farthest(copies, peers.trustedFirst(untried));
         untried.remove(peer);
         try {
-          if (peers.post(peer, SHARED_PATH + "?change=1", change, Boolean.class, patience)) {
+          if (copier.copyTo(peer, patience)) {
             copies.add(peer);
           }
         } catch (IOException e) {
@@ -358,10 +418,23 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     }
   }
 
-  /** Stores the catalog's shared records on this node, and says so. */
+  /**
+   * Stores the catalog's shared records on this node, and says so. Many nodes may start at once, so
+   * one reading serves all who have asked before it began.
+   */
   boolean refreshShared() throws IOException {
-    catalog.catchUp();
-    return store(catalog.archive().sharedRecords());
+    long ticket = refreshesAsked.incrementAndGet();
+    refreshLock.lock();
+    try {
+      if (refreshesDone < ticket) {
+        long asked = refreshesAsked.get();
+        catalog.catchUp();
+        refreshesDone = store(catalog.archive().sharedRecords()) ? asked : refreshesDone;
+      }
+      return refreshesDone >= ticket;
+    } finally {
+      refreshLock.unlock();
+    }
   }
 
   /**

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Gatherers;
@@ -20,10 +21,13 @@ import java.util.stream.Stream;
 record NoteReplicator(Peers peers, StoredNotes own, BackgroundTasks tasks) {
   static final String PATH = "/peer/notes";
   static final String LACKING_PATH = "/peer/lacking-notes";
+  static final String REPAIR_PATH = "/peer/repair-notes";
 
   private static final int COPIES = 3;
   private static final int MOST_ASKED = 9;
   private static final int KEYS_AT_ONCE = 2000;
+  private static final int NODES_AT_ONCE = 16;
+  private static final Duration ASK_AGAIN = Duration.ofMillis(200);
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
   private enum Outcome {
@@ -124,6 +128,38 @@ record NoteReplicator(Peers peers, StoredNotes own, BackgroundTasks tasks) {
         }
       }
     }
+  }
+
+  /**
+   * For a node that has just joined: returns once all others have handed their notes over, or none
+   * has come for so long.
+   */
+  void awaitHandOvers(Duration patience) throws IOException, InterruptedException {
+    List<Member> unheard = peers.all().stream().filter(node -> !peers.isSelf(node.id())).toList();
+    long progressAt = tasks.clock().nanoTime();
+    while (!unheard.isEmpty() && !tasks.clock().hasElapsed(patience, progressAt)) {
+      int before = own.shelf().keys("").size();
+      unheard =
+          unheard.stream()
+              .filter(peers.all()::contains)
+              .gather(Gatherers.mapConcurrent(NODES_AT_ONCE, this::askToHandOver))
+              .flatMap(Optional::stream)
+              .toList();
+      tasks.clock().sleep(unheard.isEmpty() ? Duration.ZERO : ASK_AGAIN);
+      progressAt = own.shelf().keys("").size() > before ? tasks.clock().nanoTime() : progressAt;
+    }
+  }
+
+  /** Returns the node if it is to be asked again. */
+  private Optional<Member> askToHandOver(Member node) {
+    boolean done;
+    try {
+      long session = peers.self().incarnation();
+      done = peers.post(node, REPAIR_PATH, session, Boolean.class, Peers.POLL_TIMEOUT);
+    } catch (IOException e) {
+      done = Transport.ErrorReply.isUnknownCall(e);
+    }
+    return done ? Optional.empty() : Optional.of(node);
   }
 
   private Outcome send(Member node, Dated note) {

@@ -61,12 +61,15 @@ record ReplicaEndpoints(
         PeerEndpoint.post(
             Unrecorded.PATH,
             _ -> {
-              manifests.handOverNotes();
+              manifests.handOver();
               return collector.holdsUnrecorded();
             }),
         PeerEndpoint.post(
             NoteReplicator.LACKING_PATH,
             call -> manifests.lackingNotes(List.of(call.json(String[].class, MOST_BYTES)))),
+        PeerEndpoint.post(
+            NoteReplicator.REPAIR_PATH,
+            call -> manifests.repairNotesFor(call.json(Long.class, MOST_BYTES))),
         PeerEndpoint.post(FileCountAudit.PATH, this::countFiles),
         PeerEndpoint.post("/peer/review/{run}", this::review),
         PeerEndpoint.post("/peer/scrub/{run}", this::scrub));

@@ -61,6 +61,7 @@ public final class ReplicatedStore implements RunStore {
   private final RetentionPolicy retention;
   private final RosterCopy roster;
   private final CatalogComparison comparison;
+  private final boolean startedEmpty;
 
   /**
    * From a start without runs until the first {@link #bind}. Peers may bring copies meanwhile, and
@@ -84,6 +85,7 @@ public final class ReplicatedStore implements RunStore {
     folders = NodeDisk.open(data.resolve("store"), scratch, clock);
     disk = folders.replicas();
     vacant = disk.runCount() == 0;
+    startedEmpty = vacant && folders.notes().shelf().keys("").isEmpty();
     roster = new RosterCopy(catalog, peers, folders, tasks);
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     retention = new RetentionPolicy(catalog, terms);
@@ -176,16 +178,19 @@ public final class ReplicatedStore implements RunStore {
   }
 
   /**
-   * Fetches the runs that this node should hold and doesn't, so that once it says it is ready the
-   * next machine may be taken down. In a large cluster reading the whole catalog would cost too
-   * much; there the nodes that share runs with this one send them when they see it join.
+   * Replaces the copies that this node's disk may have lost, so that once it says it is ready the
+   * next machine may be taken down. In a large cluster reading the whole catalog, or asking all
+   * nodes, would cost too much; there the others send runs and notes when they see this one join.
    */
   @Override
   public void catchUp() throws IOException, InterruptedException {
     catalog.catchUp();
+    renewSharedRecords();
     if (peers.isLarge()) {
       return;
     }
+    new NoteReplicator(peers, folders.notes(), tasks)
+        .awaitHandOvers(startedEmpty ? WAIT_FOR_SOURCES : Peers.POLL_TIMEOUT);
     var owed = new ArrayList<String>();
     for (var some :
         catalog.runs().names().stream()
@@ -212,6 +217,15 @@ public final class ReplicatedStore implements RunStore {
       catalog.catchUp(); // Without the catalog, no progress says nothing about the sources.
       progressAt = left.size() < before ? clock.nanoTime() : progressAt;
       clock.sleep(Duration.ofMillis(left.isEmpty() ? 0 : 500));
+    }
+  }
+
+  /** Silent peers or full disks must not keep this node from serving. */
+  private void renewSharedRecords() {
+    try {
+      manifests.renewShared(peers.workers());
+    } catch (IOException e) {
+      LOG.warn("can't have the copies of the suites and issues renewed: {}", e.getMessage());
     }
   }
 

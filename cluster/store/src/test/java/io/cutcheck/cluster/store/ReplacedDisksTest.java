@@ -1,0 +1,89 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What belongs to no run outlives all the disks that it was on, if those go as soon as they may.
+ */
+@Isolated
+class ReplacedDisksTest {
+  private static final List<String> FIRST = List.of("n0", "n1", "n2");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"edit", "deletion"})
+  void eachIsReplacedOnceTheLastHasCaughtUp(String call) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("kept");
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          run.delete();
+          history.catalog().suites().put("suite@v2", "edited");
+          for (String id : FIRST) {
+            history.cluster().node(id).kill();
+            history.stores().wipe(id);
+            history.stores().start(id);
+            history.stores().awaitReady();
+            catchUp(history, history.cluster().node(id));
+          }
+          history.restore(before);
+          history.rebuild();
+
+          if ("edit".equals(call)) {
+            assertThat(history.catalog().suites().read("suite@v2")).contains("edited");
+          } else {
+            assertThat(run.entry().exists()).isFalse();
+          }
+        });
+  }
+
+  @Test
+  void allAreDrained() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          long before = history.backUp();
+          history.catalog().suites().put("suite", "text");
+          for (String id : List.of("n3", "n4", "n5")) {
+            history.stores().start(id);
+          }
+          history.stores().awaitReady();
+          history.catalog().draining().update(_ -> Set.copyOf(FIRST));
+          while (!DrainStatus.read(history.catalog(), history.cluster().node("n0").peers())
+              .mayGo()) {
+            history.sleep(1);
+          }
+          for (String id : FIRST) {
+            history.cluster().node(id).kill();
+            history.stores().wipe(id);
+            history.stores().start(id);
+          }
+          history.restore(before);
+          history.rebuild();
+
+          assertThat(history.catalog().suites().read("suite")).contains("text");
+        });
+  }
+
+  private static void catchUp(Histories history, SimulatedNode node)
+      throws IOException, InterruptedException {
+    node.call(
+        () -> {
+          history.stores().of(node).catchUp();
+          return null;
+        });
+  }
+}
