@@ -56,7 +56,7 @@ record CallGuard(Znodes znodes, CallArrival arrival, CallIntent intent) {
       String path = CatalogPaths.mark(marks.get(i));
       Znode mark = found.get(i).orElse(null);
       boolean yields = yieldsTo.contains(marks.get(i));
-      if (yields && mark != null && isLater(mark)) {
+      if (yields && mark != null && isLater(mark, arrival)) {
         throw overtaken(marks.get(i).replace(',', ' '));
       }
       var own = new Mark(arrival.nonce(), yields, clock);
@@ -116,7 +116,7 @@ record CallGuard(Znodes znodes, CallArrival arrival, CallIntent intent) {
             .contains(Optional.empty());
   }
 
-  private boolean isLater(Znode znode) {
+  static boolean isLater(Znode znode, CallArrival arrival) {
     Mark mark = znode.as(Mark.class);
     return !(mark.call() == arrival.nonce() && mark.yielded())
         && arrival.mayPrecede(mark.call(), znode.changed());

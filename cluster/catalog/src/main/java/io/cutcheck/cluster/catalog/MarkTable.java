@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a call that ends late from undoing a later one. Each writing call leaves marks, even if it
@@ -123,6 +126,24 @@ public final class MarkTable {
     for (List<ZnodeOp> some : deletes.stream().gather(Gatherers.windowFixed(1000)).toList()) {
       znodes.commit(some);
     }
+  }
+
+  /** Those of the marks to which these steps of the call yield, that later calls may have left. */
+  Set<String> leftSince(CallArrival arrival, List<CallIntent> steps) throws Unavailable {
+    List<String> marks = steps.stream().flatMap(step -> step.yieldsTo().stream()).toList();
+    List<Optional<Znode>> found = znodes.readAll(marks.stream().map(CatalogPaths::mark).toList());
+    try {
+      stillKnows(arrival);
+    } catch (Unavailable e) {
+      if (isTooLate(e)) {
+        return Set.copyOf(marks);
+      }
+      throw e;
+    }
+    return IntStream.range(0, marks.size())
+        .filter(i -> found.get(i).filter(mark -> CallGuard.isLater(mark, arrival)).isPresent())
+        .mapToObj(marks::get)
+        .collect(Collectors.toSet());
   }
 
   /** The condition that every mark which was left since that arrival is still here. */

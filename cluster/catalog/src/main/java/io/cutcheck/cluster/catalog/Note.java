@@ -49,6 +49,13 @@ public record Note(
     ids = List.copyOf(ids);
   }
 
+  /** Whether it is the {@linkplain BatchDeletionNotes decision} to delete a batch. */
+  public boolean beginsDeletion() {
+    return kind == Kind.BATCH_CLEARED
+        && ids.size() > 1
+        && ids.getFirst() == BatchDeletionNotes.BEGUN;
+  }
+
   /** Stands for the doubt about this deletion. */
   long doubt() {
     return SharedRecords.idOf("doubted deletion", ids + " " + olderVersions);

@@ -47,6 +47,10 @@ public final class NoteArchive {
     return znodes.read(path).isEmpty() ? znodes.create(path, owed) : znodes.set(path, owed, -1);
   }
 
+  public BatchDeletionNotes ofBatchDeletions() {
+    return new BatchDeletionNotes(catalog);
+  }
+
   /** Returns once the deletions of this name would survive the catalog. */
   public void awaitDeletionsOf(String run) throws Unavailable {
     storeOwed(run + ",");
@@ -80,7 +84,7 @@ public final class NoteArchive {
         run.record().replicas());
   }
 
-  private void store(Note note, List<String> near) throws Unavailable {
+  void store(Note note, List<String> near) throws Unavailable {
     for (CatalogListener listener : catalog.listeners()) {
       listener.noted(note, near);
     }
@@ -94,7 +98,11 @@ public final class NoteArchive {
    */
   public void restore(Note.Kind kind, String name, List<Note> notes, String owner)
       throws IOException {
-    List<Long> ids = notes.stream().flatMap(note -> note.ids().stream()).toList();
+    List<Long> ids =
+        notes.stream()
+            .filter(note -> !note.beginsDeletion())
+            .flatMap(note -> note.ids().stream())
+            .toList();
     switch (kind) {
       case RUN_DELETED -> deleteRun(name, notes, _ -> true);
       case BATCH_CLEARED -> clearBatch(name, ids);
@@ -213,7 +221,7 @@ public final class NoteArchive {
     throw Catalog.contended(name);
   }
 
-  private void clearBatch(String batch, List<Long> ids) throws IOException {
+  void clearBatch(String batch, List<Long> ids) throws IOException {
     catalog.batches().beforeClearing(batch, ids);
     catalog.tombstones().clearOf(batch, ids);
     catalog.batches().removeRejections(batch, new HashSet<>(ids));

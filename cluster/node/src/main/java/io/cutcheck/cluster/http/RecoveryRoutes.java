@@ -19,6 +19,7 @@ public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, Scratc
     routes.add("POST", "/admin/rebuild", Role.ADMIN, this::rebuild);
     PeerRoutes.add(routes, rebuilder.endpoint());
     PeerRoutes.add(routes, rebuilder.notesEndpoint());
+    PeerRoutes.add(routes, rebuilder.deletionsEndpoint());
   }
 
   private void backUp(HttpCall call) throws IOException {

@@ -60,6 +60,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   /** Does what is left of a deletion that is decided. Several nodes may, at the same time. */
   BatchDeletion finishDeletion(String batch, CallArrival arrival) throws IOException {
     List<String> runs = catalog.batches().runs(batch, arrival);
+    catalog.notes().ofBatchDeletions().begin(batch, runs, arrival);
     var overtaken = new AtomicReference<IOException>();
     List<Fate> fates;
     try {
@@ -77,6 +78,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    catalog.notes().ofBatchDeletions().end(batch, arrival);
     catalog.batchDeletions().end(batch, arrival);
     if (overtaken.get() != null) {
       throw overtaken.get();

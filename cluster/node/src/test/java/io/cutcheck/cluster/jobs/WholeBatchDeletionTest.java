@@ -14,11 +14,14 @@ import io.cutcheck.cluster.catalog.ZnodeTree;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.CatalogRebuilder;
+import io.cutcheck.cluster.store.RunStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +107,43 @@ class WholeBatchDeletionTest {
 
     assertThat(catalog.batches().runs(batch)).containsExactly("batch-0", "batch-1", "new");
     assertThat(catalog.batchDeletions().batches()).isEmpty();
+  }
+
+  @Test
+  void aRebuildFinishesItIfTheCatalogHasLostTheDecision() throws IOException, InterruptedException {
+    String batch = fill("batch");
+    Event death =
+        () -> {
+          throw new Unavailable("killed");
+        };
+    assertThatThrownBy(() -> delete(batch, 1, death)).hasMessageContaining("killed");
+    CallArrival call = catalog.batchDeletions().read(batch).orElseThrow();
+    RunStore failing =
+        (RunStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {RunStore.class},
+                (_, method, arguments) -> {
+                  if ("prepareDeletion".equals(method.getName())
+                      && !"batch-0".equals(((RunEntry) arguments[0]).name())) {
+                    death.happen();
+                  }
+                  return method.invoke(node.store(), arguments);
+                });
+    assertThatThrownBy(() -> new PinAndDeleteService(catalog, failing).finishDeletion(batch, call))
+        .hasMessageContaining("killed");
+    assertThat(catalog.batches().runs(batch)).hasSize(RUNS - 1);
+    catalog.batchDeletions().end(batch, call);
+
+    var rebuilder =
+        new CatalogRebuilder(
+            catalog,
+            LoneStore.peers(node.coordination()),
+            node.store().rebuildSource(),
+            (_, _, _) -> Optional.empty());
+    assertThat(rebuilder.rebuild(Optional.empty(), false).problems()).isEmpty();
+
+    assertThat(catalog.batches().read(batch)).isEmpty();
   }
 
   /** The event comes before each of the node's transactions but the first so many. */

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.BackupFilter;
+import io.cutcheck.cluster.catalog.BatchDeletionNotes;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunManifest;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 public final class CatalogRebuilder {
   private static final String PATH = "/peer/rebuild";
   private static final String NOTES_PATH = "/peer/rebuild-notes";
+  private static final String DELETIONS_PATH = "/peer/rebuild-deletions";
   private static final Duration LONGEST_STEP = Duration.ofHours(6);
   private static final int NODES_AT_ONCE = 32;
   private static final int RUNS_AT_ONCE = 8;
@@ -68,6 +70,11 @@ public final class CatalogRebuilder {
     return PeerEndpoint.post(NOTES_PATH, call -> importNotes(call.json(Note.Kind.class, 100)));
   }
 
+  /** The same for the deletions of batches that were under way. */
+  public PeerEndpoint deletionsEndpoint() {
+    return PeerEndpoint.post(DELETIONS_PATH, _ -> finishDeletions());
+  }
+
   /**
    * The backup, if there is one, supplies what no manifest has. If something can't be read, no
    * weaker evidence takes its place, and nodes that await the rebuild go on waiting.
@@ -88,6 +95,7 @@ public final class CatalogRebuilder {
             .plus(onEach(nodes, Step.MANIFESTS_SET_ASIDE))
             .plus(notesOnEach(nodes, Note.Kind.REJECTION))
             .plus(notesOnEach(nodes, Note.Kind.QUERY))
+            .plus(onEachThatCan(nodes, DELETIONS_PATH, "", this::finishDeletions))
             // Once more, for the batches that their last runs have left since.
             .plus(notesOnEach(nodes, Note.Kind.BATCH_CLEARED));
     report = report.plus(missing(nodes, force));
@@ -155,22 +163,42 @@ public final class CatalogRebuilder {
   }
 
   private RebuildReport notesOnEach(List<Member> nodes, Note.Kind kind) {
-    return all(
-        nodes.stream(), NODES_AT_ONCE, node -> attempt(node.id(), () -> notesOn(node, kind)));
+    return onEachThatCan(nodes, NOTES_PATH, kind, () -> importNotes(kind));
   }
 
-  private RebuildReport notesOn(Member node, Note.Kind kind) throws IOException {
-    if (peers.isSelf(node.id())) {
-      return importNotes(kind);
-    }
+  private RebuildReport onEachThatCan(List<Member> nodes, String path, Object body, Import own) {
+    return all(
+        nodes.stream(),
+        NODES_AT_ONCE,
+        node -> attempt(node.id(), peers.isSelf(node.id()) ? own : () -> ask(node, path, body)));
+  }
+
+  private RebuildReport ask(Member node, String path, Object body) throws IOException {
     try {
-      return peers.post(node, NOTES_PATH, kind, RebuildReport.class, LONGEST_STEP);
+      return peers.post(node, path, body, RebuildReport.class, LONGEST_STEP);
     } catch (IOException e) {
       if (Transport.ErrorReply.isUnknownCall(e)) {
         return RebuildReport.NOTHING;
       }
       throw e;
     }
+  }
+
+  private RebuildReport finishDeletions() throws IOException {
+    catalog.catchUp();
+    StoredNotes notes = source.notes();
+    Note.Kind kind = Note.Kind.BATCH_CLEARED;
+    BatchDeletionNotes deletions = catalog.notes().ofBatchDeletions();
+    return all(
+        notes.names(kind).stream(),
+        RUNS_AT_ONCE,
+        batch ->
+            attempt(
+                batch,
+                () -> {
+                  deletions.finish(batch, notes.of(kind, batch), importer::hasLogs);
+                  return RebuildReport.NOTHING;
+                }));
   }
 
   private RebuildReport importNotes(Note.Kind kind) throws IOException {

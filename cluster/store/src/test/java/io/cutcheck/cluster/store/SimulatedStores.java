@@ -119,7 +119,8 @@ final class SimulatedStores implements AutoCloseable {
     stores.put(id, store);
     rebuilders.put(id, rebuilder);
     node.serve(store.endpoints());
-    node.serve(List.of(rebuilder.endpoint(), rebuilder.notesEndpoint()));
+    node.serve(
+        List.of(rebuilder.endpoint(), rebuilder.notesEndpoint(), rebuilder.deletionsEndpoint()));
     node.tasks()
         .repeat(
             "bind",

@@ -25,7 +25,9 @@ record BucketNotes(BucketLayout layout, BooleanSupplier recovering) implements S
 
   @Override
   public void put(String key, Note note) throws IOException {
-    boolean provisional = note.kind() == Note.Kind.RUN_DELETED && recovering.getAsBoolean();
+    boolean provisional =
+        (note.kind() == Note.Kind.RUN_DELETED || note.beginsDeletion())
+            && recovering.getAsBoolean();
     layout.bucket().put((provisional ? PROVISIONAL : NOTES) + key, RecordCodec.encode(note));
   }
 

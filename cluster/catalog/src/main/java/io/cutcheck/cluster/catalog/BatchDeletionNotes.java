@@ -1,0 +1,146 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
+
+/**
+ * Lets a rebuild finish the deletion of a batch whose {@linkplain BatchDeletionTable record} the
+ * catalog has lost. One note says what is to go, before anything does, and another that it is done.
+ *
+ * <p>The first is a {@link Note.Kind#BATCH_CLEARED} too, so that older nodes keep it. Its ids mean
+ * nothing to them: {@link #BEGUN}, the id of its end, and one for each run and rejection in the
+ * very state in which it is to go. Those of the batch's start and bindings are inverted, and so
+ * negative.
+ */
+public final class BatchDeletionNotes {
+  static final long BEGUN = SharedRecords.idOf("deletion begun", "");
+
+  private final Catalog catalog;
+
+  BatchDeletionNotes(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Returns once the decision would survive the catalog. It leaves out what later calls keep. */
+  public void begin(String batch, List<String> members, CallArrival call) throws Unavailable {
+    if (members.isEmpty()) {
+      return;
+    }
+    var ids = new ArrayList<>(List.of(BEGUN, endOf(call)));
+    // The marks are read last, since a call leaves them together with its change.
+    for (var names :
+        members.stream().gather(Gatherers.windowFixed(RunTable.READS_AT_ONCE)).toList()) {
+      List<RunEntry> runs = catalog.runs().readAll(names);
+      List<CallIntent> steps =
+          names.stream().map(name -> CallIntent.removeFromBatch(batch, name, true)).toList();
+      Set<String> later = catalog.marks().leftSince(call, steps);
+      for (int i = 0; i < runs.size(); i++) {
+        if (runs.get(i).exists() && steps.get(i).yieldsTo().stream().noneMatch(later::contains)) {
+          ids.add(idOf(runs.get(i)));
+        }
+      }
+    }
+    List<Long> rejections = rejectionsOf(batch);
+    var own = new ArrayList<Long>();
+    BiConsumer<String, String> add = (key, value) -> own.add(SharedRecords.idOf(key, value));
+    catalog.batches().starts(List.of(batch)).forEach(add);
+    catalog.bindings().of(batch).forEach(add);
+    if (catalog.marks().leftSince(call, List.of(CallIntent.deleteBatch(batch))).isEmpty()) {
+      rejections.forEach(rejection -> ids.add(idOf(rejection)));
+      own.forEach(id -> ids.add(~id));
+    }
+    Long mark = new OlderVersions(catalog.znodes()).mark();
+    store(new Note(Note.Kind.BATCH_CLEARED, batch, ids, null, null, null, null, mark));
+  }
+
+  /** After this, no rebuild takes the deletion up. */
+  public void end(String batch, CallArrival call) throws Unavailable {
+    store(Note.of(Note.Kind.BATCH_CLEARED, batch, List.of(endOf(call))));
+  }
+
+  /**
+   * Does the rest of those that have begun and not ended.
+   *
+   * @param notes the batch's {@link Note.Kind#BATCH_CLEARED}. The catalog has got those back, and
+   *     all manifests
+   */
+  public void finish(String batch, List<Note> notes, NoteArchive.Logs logs) throws IOException {
+    for (Note note : notes) {
+      if (note.beginsDeletion()
+          && !catalog.tombstones().clearedOf(batch).contains(note.ids().get(1))) {
+        finish(note, logs);
+      }
+    }
+  }
+
+  private void finish(Note begun, NoteArchive.Logs logs) throws IOException {
+    String batch = begun.name();
+    var going = new HashSet<>(begun.ids());
+    for (String run : catalog.batches().runs(batch)) {
+      remove(run, begun, going, logs);
+    }
+    List<Long> rejections =
+        rejectionsOf(batch).stream().filter(id -> going.contains(idOf(id))).toList();
+    catalog.tombstones().clearOf(batch, rejections);
+    catalog.batches().removeRejections(batch, Set.copyOf(rejections));
+    List<Long> own = begun.ids().stream().filter(id -> id < 0).map(id -> ~id).toList();
+    if (catalog.batches().read(batch).filter(it -> it.runs() + it.rejected() > 0).isEmpty()) {
+      catalog.notes().clearBatch(batch, own);
+    }
+  }
+
+  /** As a recalled deletion, which spares a later copy on a node that is down. */
+  private void remove(String name, Note begun, Set<Long> going, NoteArchive.Logs logs)
+      throws IOException {
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      RunEntry run = catalog.runs().read(name);
+      RunRecord record = run.record();
+      if (!run.exists() || !record.batches().contains(begun.name()) || !going.contains(idOf(run))) {
+        return;
+      }
+      if (record.batches().size() == 1) {
+        if (!record.annotations().pinned()) {
+          var with = IndirectDeletion.of(record, false);
+          Long mark = begun.olderVersions();
+          var note =
+              new Note(Note.Kind.RUN_DELETED, name, record.calls(), null, null, null, with, mark);
+          catalog.notes().deleteRun(name, List.of(note), logs);
+        }
+        return;
+      }
+      if (catalog.change(run).put(record.without(begun.name())).withoutNotice().commit()) {
+        return;
+      }
+    }
+    throw Catalog.contended(name);
+  }
+
+  private List<Long> rejectionsOf(String batch) throws Unavailable {
+    return catalog.batches().entries(batch).stream().flatMap(one -> one.ids().stream()).toList();
+  }
+
+  private void store(Note note) throws Unavailable {
+    catalog.notes().store(note, List.of());
+  }
+
+  private static long endOf(CallArrival call) {
+    return SharedRecords.idOf("deletion ended", call.nonce() + " " + call.position());
+  }
+
+  private static long idOf(RunEntry run) {
+    RunRecord record = run.record();
+    return SharedRecords.idOf(
+        "going run",
+        run.name() + " " + record.lastCall() + " " + record.annotations().pinChanges());
+  }
+
+  private static long idOf(long rejection) {
+    return SharedRecords.idOf("going rejection", Long.toString(rejection));
+  }
+}

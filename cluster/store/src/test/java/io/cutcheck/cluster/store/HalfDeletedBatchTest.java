@@ -1,0 +1,125 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.catalog.BatchTable;
+import io.cutcheck.cluster.catalog.CallArrival;
+import io.cutcheck.cluster.catalog.CallIntent;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The catalog is lost or restored while a batch is being deleted. */
+@Isolated
+class HalfDeletedBatchTest {
+  @ParameterizedTest
+  @EnumSource
+  void theRebuildDeletesTheRest(Medium medium) {
+    for (boolean restored : List.of(true, false)) {
+      Histories.play(
+          medium,
+          Histories.FORTNIGHT,
+          history -> {
+            RunClient first = history.upload("first");
+            RunClient second = history.upload("second");
+            RunClient shared = history.upload("shared");
+            shared.uploadAgainTo("other");
+            reject(history, "broken");
+            history.catalog().bindings().bind("night", "suite", "suite");
+            long before = restored ? history.backUp() : 0;
+            begin(history, arrival(history));
+            Catalog catalog = history.catalog();
+            assertThat(catalog.runs().deleteForClient(first.entry(), List.of())).isTrue();
+            catalog.notes().awaitDeletions();
+
+            for (int losses = 0; losses < 2; losses++) {
+              history.restore(before);
+              history.rebuild();
+
+              assertThat(history.catalog().batches().names()).containsExactly("other");
+              assertThat(history.catalog().bindings().read("night", "suite")).isEmpty();
+              assertThat(second.entry().exists()).isFalse();
+              assertThat(shared.entry().record().batches()).containsExactly("other");
+            }
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatIsPinnedOrHasComeSinceStays(Medium medium) {
+    for (boolean restored : List.of(true, false)) {
+      Histories.play(
+          medium,
+          Histories.FORTNIGHT,
+          history -> {
+            history.upload("going");
+            RunClient pinned = history.upload("pinned");
+            RunClient unpinned = history.upload("unpinned");
+            RunClient again = history.upload("again");
+            RunClient overtaking = history.upload("overtaking");
+            long before = restored ? history.backUp() : 0;
+            pinned.pin(true);
+            unpinned.pin(true);
+            CallArrival call = arrival(history);
+            history
+                .catalog()
+                .marks()
+                .announce(arrival(history), CallIntent.upload("overtaking", "night"));
+            overtaking.uploadAgain();
+            begin(history, call);
+            unpinned.pin(false);
+            again.uploadAgain();
+            RunClient fresh = history.upload("new");
+            reject(history, "broken");
+            history.restore(before);
+            history.rebuild();
+            history.sleep(60);
+
+            for (RunClient run : List.of(pinned, unpinned, again, overtaking, fresh)) {
+              run.assertAsAcknowledged();
+            }
+            assertThat(history.catalog().runs().names()).doesNotContain("going");
+            assertThat(history.catalog().batches().hasRejections("night")).isTrue();
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneThatHasEndedIsNotTakenUp(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient spared = history.upload("spared");
+          CallArrival call = arrival(history);
+          begin(history, call);
+          history.catalog().notes().ofBatchDeletions().end("night", call);
+          history.loseCatalog();
+          history.rebuild();
+
+          spared.assertAsAcknowledged();
+        });
+  }
+
+  private static CallArrival arrival(Histories history) throws IOException {
+    return history.catalog().marks().arrival(history.cluster().random().nextLong());
+  }
+
+  private static void begin(Histories history, CallArrival call) throws IOException {
+    Catalog catalog = history.catalog();
+    catalog.notes().ofBatchDeletions().begin("night", catalog.batches().runs("night"), call);
+  }
+
+  private static void reject(Histories history, String run) throws IOException {
+    var rejected =
+        new BatchTable.Rejected(run, TextNode.valueOf("bad"), history.catalog().clock().now());
+    history.catalog().batches().rejectAndCopy("night", rejected);
+  }
+}

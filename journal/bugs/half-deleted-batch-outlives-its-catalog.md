@@ -1,0 +1,24 @@
+# A half-deleted batch outlived its catalog, and passed
+
+## How it showed
+
+A tester of [an earlier fix](half-deleted-batch-passes.md) found it. A node was killed while it deleted a batch of 100 runs, and the catalog was lost or restored. After the rebuild the batch was shown with about 80 runs, without its one failure, and its gate exited with 0.
+
+## Cause
+
+The decision was only a znode. The rebuild repeated the deletions of the runs that had gone, each of which has a note, and knew nothing of the rest.
+
+## Fix
+
+After the decision, and before any run goes, one note says what is to go: each run by its last call and its pin, the rejections, the bindings and the start (`BatchDeletionNotes`). It leaves out what later calls have touched. A second note says that the deletion has ended.
+Once a rebuild has all manifests, it finishes those that have not. Runs that are pinned, or were uploaded again since, stay, and shared ones only leave the batch. A deletion that has ended is never taken up.
+
+A restored catalog, whose nodes serve during the rebuild, can still show the half between the rebuild's first step and this one. A rebuild that a node of an earlier version leads does not take the step; a later one does.
+
+## Test
+
+`HalfDeletedBatchTest`, on disks and in a bucket, with a lost and a restored catalog, and `WholeBatchDeletionTest.aRebuildFinishesItIfTheCatalogHasLostTheDecision`.
+
+## Cost
+
+Two more notes for the deletion of a batch, one with 16 bytes a run, and three more reads a run, in bulk (not measured). No run goes until the first note is stored; single runs can still be deleted then. A rebuild has one more call, `/peer/rebuild-deletions`.
