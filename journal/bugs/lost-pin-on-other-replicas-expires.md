@@ -25,3 +25,4 @@ None. If the run falls due before any node that knows of the pin is up, [its tom
 Three real nodes, one copy, `--retention 70s`. Twelve runs were drained to other nodes, eleven were pinned, and the catalog was restored to before the move. The twelfth expired. The eleven stayed readable throughout, and were pinned after the rebuild.
 
 **The test no longer fails without this fix.** With the call of `restorePin` taken out, all of `RetentionAfterLossTest` and `DeletionLimitsTest` pass. The test looks only after the rebuild, and presumably the sparing tombstone brings the run back by then.
+It now also looks before the rebuild, and fails again without that call.

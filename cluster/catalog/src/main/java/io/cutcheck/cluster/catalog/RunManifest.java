@@ -113,9 +113,12 @@ public record RunManifest(
             || new RecordMerger(other.record, record).lacksOnlyAcknowledgement());
   }
 
-  /** Whether it has pinned the same logs, and the record does not know of that. */
+  /**
+   * Whether it has pinned the same logs, and the record does not know of that. A deleted run's
+   * record has no claim to the pin of its successor.
+   */
   public boolean hasPinThatIsLostIn(RunRecord other) {
-    return new RecordMerger(other, record).lacksPin();
+    return !deletedBefore.contains(other.nonce()) && new RecordMerger(other, record).lacksPin();
   }
 
   /** Whether a rebuild would put the run into a batch that the record is not in. */

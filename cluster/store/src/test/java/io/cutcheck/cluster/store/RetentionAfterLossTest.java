@@ -141,10 +141,46 @@ class RetentionAfterLossTest {
           run.pin(true);
           history.restore(before);
           history.sleep(1000);
+          assertThat(run.entry().exists()).as("the run, before the rebuild").isTrue();
+          assertThat(run.entry().record().annotations().pinned()).isTrue();
           history.rebuild();
 
           run.assertReadable();
           assertThat(run.entry().record().annotations().pinned()).isTrue();
+        });
+  }
+
+  @Test
+  void aPinIsNotPutOnTheRecordOfADeletedRunWithTheSameLogs() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          var deleted = new RunClient(history.cluster(), history.stores(), "run");
+          deleted.uploadInto("deleted");
+          Blob logs = deleted.entry().record().trace();
+          for (String node : List.of("n3", "n4", "n5")) {
+            history.stores().start(node);
+          }
+          history.stores().awaitReady();
+          long before = history.backUp();
+          assertThat(history.catalog().runs().deleteForClient(deleted.entry(), List.of())).isTrue();
+          history.catalog().notes().awaitDeletions();
+          history.catalog().deleteBatch("deleted");
+          history.catalog().draining().update(_ -> Set.of("n0", "n1", "n2"));
+          history.sleep(30);
+          RunClient run = history.upload("run");
+          while (!run.entry().record().trace().equals(logs)) {
+            run.delete();
+            run.upload();
+          }
+          run.pin(true);
+          history.restore(before);
+          history.sleep(60);
+          history.rebuild();
+
+          run.assertAsAcknowledged();
+          assertThat(history.catalog().batches().names()).containsExactly("night");
         });
   }
 
