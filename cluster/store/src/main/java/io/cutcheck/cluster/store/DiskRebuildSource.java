@@ -109,7 +109,8 @@ record DiskRebuildSource(
         Stream.concat(Stream.of(peers.self().id()), manifest.record().replicas().stream())
             .distinct()
             .toList();
-    var request = new Hold(manifest.run(), manifest.files(), nodes, false);
+    // Thorough, since damage need not change a file's size.
+    var request = new Hold(manifest.run(), manifest.files(), nodes, true);
     try {
       replicator.hold(request);
     } catch (IOException e) {

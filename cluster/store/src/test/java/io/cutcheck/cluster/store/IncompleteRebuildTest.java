@@ -120,6 +120,35 @@ class IncompleteRebuildTest {
         });
   }
 
+  /** The damage comes too late for the scrubber. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void logsThatWereOverwrittenWithAsManyBytesDoNotPassForSound(int copies) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          String hash = run.entry().record().trace().hash();
+          history.sleep(5);
+          history.loseCatalog();
+          for (SimulatedNode node : history.cluster().nodes().subList(0, copies)) {
+            Path file = history.stores().folderOf(node, "run").resolve(hash);
+            Files.write(file, new byte[(int) Files.size(file)]);
+          }
+
+          RebuildReport report = history.stores().rebuild();
+
+          assertThat(report.failures()).isZero();
+          if (copies == 3) {
+            assertThat(report.problems()).singleElement().asString().contains("no sound copy");
+            assertThat(notPassing(history)).containsExactly("run");
+          } else {
+            run.assertReadable();
+          }
+        });
+  }
+
   private static void destroyLogs(Histories history, RunClient run, String how) throws Exception {
     String hash = run.entry().record().trace().hash();
     if ("bucket".equals(how)) {

@@ -1,0 +1,23 @@
+# A rebuild took damaged logs for sound
+
+## How it showed
+
+A tester of [an earlier fix](rebuild-skips-unreadable-logs.md) found it. The only copy of a run's logs was overwritten with as many other bytes, and the catalog was lost. The rebuild added the run and named nothing. Its verdicts were true, and its logs got 503.
+
+## Cause
+
+The rebuild went by the file's size.
+
+## Fix
+
+A node reads a run's files through before it puts the run back (`DiskRebuildSource.secure`). It fetches another copy of one that differs, and if there is none the run is listed as `lost`.
+
+In a bucket the rebuild still goes by listings. One node does all of it there, and would have to download every run while the cluster is closed.
+
+## Test
+
+`IncompleteRebuildTest.logsThatWereOverwrittenWithAsManyBytesDoNotPassForSound`.
+
+## Cost
+
+A rebuild reads and syncs one to three copies of each run that the catalog lacks, and again for every ten checks beyond the first ten (not measured). A healthy cluster's reads nothing more.
