@@ -156,26 +156,32 @@ public final class CatalogArchive {
 
   /**
    * For a manifest that a rebuild could not bring back, keeps the run's batches from passing
-   * without it. Returns those in which that is new.
+   * without it. Returns those in which that is new, or empty if there is nothing to report.
+   *
+   * @param mayBeLongGone whether it may have expired or been deleted, with no trace of that left.
+   *     Then only batches that exist hear of it
    */
-  public List<String> listAsLost(RunManifest manifest) throws Unavailable {
+  public Optional<List<String>> listAsLost(RunManifest manifest, boolean mayBeLongGone)
+      throws Unavailable {
     catalog.catchUp();
     RunEntry run = catalog.runs().read(manifest.run());
     if (catalog.tombstones().contains(manifest)
         || catalog.tombstones().mayContain(manifest)
         || run.exists() && !run.record().trace().equals(manifest.record().trace())) {
-      return List.of();
+      return Optional.empty();
     }
     var listed = new ArrayList<String>();
     for (String batch : manifest.record().batches()) {
-      // A backup, or what an older version has left behind, may be of a batch that is long gone.
       if (!(run.exists() && run.record().hasJoined(batch))
-          && (manifest.catalog() != null || catalog.batches().read(batch).isPresent())
+          && (!mayBeLongGone || catalog.batches().read(batch).isPresent())
           && catalog.batches().listAsLost(batch, manifest, catalog.clock().now())) {
         listed.add(batch);
       }
     }
-    return listed;
+    boolean hasNoBatch = !run.exists() && manifest.record().batches().isEmpty();
+    return !listed.isEmpty() || hasNoBatch && !mayBeLongGone
+        ? Optional.of(listed)
+        : Optional.empty();
   }
 
   /** Once all runs are back: no batch keeps the bindings of a deleted one of its name. */

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
+import java.time.Instant;
 
 /**
  * The milliseconds for which the cluster has been running. Retention goes by this and never by the
@@ -21,6 +22,11 @@ public final class ClusterClock {
 
   public long now() throws Unavailable {
     return read(znodes).as(Long.class);
+  }
+
+  /** By this machine's clock. */
+  public Instant timeOfDay() {
+    return time.now();
   }
 
   /**

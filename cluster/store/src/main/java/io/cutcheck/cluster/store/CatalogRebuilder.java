@@ -140,7 +140,7 @@ public final class CatalogRebuilder {
                       saved.run(),
                       () ->
                           filter.believed(saved).orElse(null) instanceof RunManifest manifest
-                              ? importer.fromManifest(manifest).plus(importer.listIfLost(manifest))
+                              ? importer.fromBackup(manifest)
                               : RebuildReport.NOTHING));
     }
     catalog.archive().restore(filter.believed(backup.sharedRecords()));

@@ -77,6 +77,8 @@ public interface RebuildSource {
 
   StoredNotes notes();
 
+  RetentionPolicy retention();
+
   /** Declares that the files belong to the present catalog from now on. */
   void finishRebuild() throws IOException;
 }

@@ -7,7 +7,9 @@ import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +78,19 @@ public final class RetentionPolicy {
   /** Whether the run has been kept for long enough, and is not pinned. */
   public boolean isDue(RunRecord run, long now) {
     return !run.annotations().pinned() && isOver(run.clock(), now);
+  }
+
+  /**
+   * The same for a record whose clock can't be compared with this catalog's. The time of day says
+   * that, which will do since nothing is removed by it.
+   */
+  boolean mayHaveExpired(RunRecord run) {
+    try {
+      Instant due = Instant.parse(run.uploaded()).plus(terms.retention());
+      return !run.annotations().pinned() && due.isBefore(catalog.clock().timeOfDay());
+    } catch (DateTimeException e) {
+      return false;
+    }
   }
 
   /** Whether the retention time has passed since that reading of the cluster's clock. */

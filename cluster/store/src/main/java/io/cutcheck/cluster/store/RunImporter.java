@@ -109,17 +109,36 @@ public final class RunImporter {
     return report;
   }
 
-  RebuildReport listIfLost(RunManifest manifest) throws IOException {
+  /** What an older version has left behind does not name its catalog, and may be long gone. */
+  RebuildReport listIfLost(RunManifest stored) throws IOException {
+    return listIfLost(stored, stored.catalog() == null);
+  }
+
+  /** A backup's run is not missed once its time is up. */
+  RebuildReport fromBackup(RunManifest manifest) throws IOException, InterruptedException {
+    return fromManifest(manifest)
+        .plus(listIfLost(manifest, source.retention().mayHaveExpired(manifest.record())));
+  }
+
+  private RebuildReport listIfLost(RunManifest manifest, boolean mayBeLongGone) throws IOException {
     RunEntry run = catalog.runs().read(manifest.run());
     if (run.exists() && run.record().batches().containsAll(manifest.record().batches())) {
       return RebuildReport.NOTHING;
     }
-    List<String> batches = catalog.archive().listAsLost(manifest);
-    return batches.isEmpty()
-        ? RebuildReport.NOTHING
-        : RebuildReport.problem(
-            "%s: no sound copy of its logs was found, so it is listed as rejected in %s. Upload it again"
-                .formatted(manifest.run(), String.join(", ", batches)));
+    return catalog
+        .archive()
+        .listAsLost(manifest, mayBeLongGone)
+        .map(
+            batches ->
+                batches.isEmpty()
+                    ? ""
+                    : ", so it is listed as rejected in " + String.join(", ", batches))
+        .map(
+            listed ->
+                "%s: no sound copy of its logs was found%s. Upload it again"
+                    .formatted(manifest.run(), listed))
+        .map(RebuildReport::problem)
+        .orElse(RebuildReport.NOTHING);
   }
 
   /**

@@ -141,6 +141,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
         index,
         ownership,
         collector.aside(),
+        retention,
         () -> peers.coordinators().forEach(node -> peers.tell(node, SWEEP_PATH)));
   }
 

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.DisposalRule;
 import io.cutcheck.cluster.store.RebuildSource;
+import io.cutcheck.cluster.store.RetentionPolicy;
 import io.cutcheck.cluster.store.RunImporter;
 import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
@@ -22,6 +23,7 @@ record BucketRebuildSource(
     ManifestIndex index,
     BucketOwnership ownership,
     SetAsideLogs aside,
+    RetentionPolicy retention,
     Runnable whenDone)
     implements RebuildSource {
   @Override
