@@ -19,4 +19,4 @@ that has seen the other's, and also takes a run out of a batch that was deleted 
 
 ## Cost
 
-See there. The tags and batches of a run that an older version has stored or rewritten are ordered only from its next repeated upload or pin on.
+See there. Records of an older version, and those with more than 64 tokens, were left unordered, which is [fixed since](restore-drops-run-from-rejoined-batch.md).

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,11 +17,17 @@ import java.util.TreeMap;
  * @param tokens the latest first
  * @param tags for each tag that a repeated upload has set, the token of the last
  * @param batches the same for each batch that one has joined
+ * @param times for each token in those two, the time of day in milliseconds, but always later than
+ *     all that its record had before. It has a say only where the tokens can't tell
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Acknowledgements(
-    Long origin, List<Long> tokens, Map<String, Long> tags, Map<String, Long> batches) {
-  static final Acknowledgements FIRST = new Acknowledgements(null, null, null, null);
+    Long origin,
+    List<Long> tokens,
+    Map<String, Long> tags,
+    Map<String, Long> batches,
+    Map<Long, Long> times) {
+  static final Acknowledgements FIRST = new Acknowledgements(null, null, null, null, null);
 
   /** A copy that is further behind counts as unknown, and is kept. */
   private static final int MOST_TOKENS = 64;
@@ -29,6 +36,15 @@ public record Acknowledgements(
     tokens = tokens == null ? List.of() : tokens.stream().distinct().limit(MOST_TOKENS).toList();
     tags = tags == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(tags));
     batches = batches == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(batches));
+    var used = new TreeMap<>(times == null ? Map.<Long, Long>of() : times);
+    var setters = new HashSet<>(tags.values());
+    setters.addAll(batches.values());
+    used.keySet().retainAll(setters);
+    times = Collections.unmodifiableMap(used);
+  }
+
+  Acknowledgements withOrigin(long other) {
+    return new Acknowledgements(other, tokens, tags, batches, times);
   }
 
   boolean recallsAll() {

@@ -221,12 +221,10 @@ public final class CatalogArchive {
       record = catalog.tombstones().revived(run.name(), record, catalog.random());
     }
     record = run.exists() ? record : record.withClock(clock);
-    if (run.exists()
-        && (lacksRenewal(record, manifest)
-            || new RecordMerger(record, manifest.record()).lacksAcknowledgement())) {
-      record = record.renewed(clock, null);
-    }
-    record = new RecordMerger(record, manifest.record()).merged(clock);
+    var merger = new RecordMerger(record, manifest.record());
+    boolean renews =
+        run.exists() && (lacksRenewal(record, manifest) || merger.lacksAcknowledgement());
+    record = renews ? merger.merged(clock).renewed(clock, null) : merger.merged(clock);
     boolean grows = !run.exists() || !record.equals(run.record());
     Map<String, List<String>> order = Objects.requireNonNullElse(manifest.askedBefore(), Map.of());
     RunTransaction change = catalog.change(run).put(record, order).withoutNotice();
@@ -274,13 +272,13 @@ public final class CatalogArchive {
       // Tags and batches wait for a rebuild, and so do the tokens that tell their order.
       var merger = new RecordMerger(run.record(), saved.record());
       boolean lacksToken = merger.lacksOnlyAcknowledgement();
-      RunRecord record = lacksToken ? run.record().with(merger.acknowledgements()) : run.record();
-      if (!lacksToken && !lacksRenewal(record, saved)
-          || catalog
-              .change(run)
-              .put(record.renewed(catalog.clock().now(), null))
-              .withoutNotice()
-              .commit()) {
+      RunRecord record =
+          lacksToken ? merger.known().with(merger.acknowledgements()) : merger.known();
+      record = record.renewed(catalog.clock().now(), null);
+      // If only the clocks show a lost batch, they stay. An expiry spares such a copy.
+      if (!lacksToken && !lacksRenewal(run.record(), saved)
+          || merger.lacksBatch() && !saved.hasBatchThatIsLostIn(record)
+          || catalog.change(run).put(record).withoutNotice().commit()) {
         return;
       }
     }
@@ -298,7 +296,8 @@ public final class CatalogArchive {
         return;
       }
       int before = saved.record().annotations().pinChanges() - 1;
-      RunRecord pinned = run.record().with(run.record().annotations().withPinned(true, before));
+      RunRecord known = new RecordMerger(run.record(), saved.record()).known();
+      RunRecord pinned = known.with(known.annotations().withPinned(true, before));
       if (catalog.change(run).put(pinned).withoutNotice().commit()) {
         return;
       }

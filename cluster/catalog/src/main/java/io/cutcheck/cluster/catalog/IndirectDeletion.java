@@ -20,7 +20,8 @@ public record IndirectDeletion(RunRecord seen, boolean expired) {
             .with(
                 acks == null
                     ? null
-                    : new Acknowledgements(acks.origin(), acks.tokens(), null, acks.batches()));
+                    : new Acknowledgements(
+                        acks.origin(), acks.tokens(), null, acks.batches(), acks.times()));
     return new IndirectDeletion(seen, expired);
   }
 

@@ -10,9 +10,22 @@ import java.util.stream.Stream;
 
 /**
  * Gives a run's record what a saved copy has and it lacks. Where both have a tag or a batch, their
- * {@link Acknowledgements} say which is the later. If they can't, the record stays as it is.
+ * {@link Acknowledgements} say which is the later. If they can't, the record stays as it is, unless
+ * the copy may have joined a batch again, which must not pass without the run.
+ *
+ * @param known if an older version has written it and the copy's tokens begin there, it gets their
+ *     origin, which keeps the two in order when it changes
  */
 record RecordMerger(RunRecord known, RunRecord saved) {
+  RecordMerger {
+    if (known.acks() == null
+        && saved.acks() != null
+        && saved.identities().contains(known.origin())) {
+      known = known.withOrigin();
+      saved = saved.with(saved.acks().withOrigin(known.origin()));
+    }
+  }
+
   /**
    * Whether the copy knows of a call that the record does not. Even with the same logs it must stay
    * then, or a deletion of the record alone would take both. Only an older version, which drops the
@@ -77,9 +90,21 @@ record RecordMerger(RunRecord known, RunRecord saved) {
         record = isIn ? record.renewed(clock, batch) : record.without(batch);
       }
     }
-    return record
-        .with(record.annotations().restoredFrom(saved.annotations()).withTags(laterTags()))
-        .with(acknowledgements());
+    record =
+        record
+            .with(record.annotations().restoredFrom(saved.annotations()).withTags(laterTags()))
+            .with(acknowledgements());
+    for (String batch : later) {
+      if (mayHaveRejoined(batch)) {
+        // As a call of its own, or the copies that have left the batch would undo it.
+        record =
+            record
+                .acknowledged(saved.lastCall())
+                .acknowledged(31 * known.lastCall() + saved.lastCall())
+                .uploadedAgain(clock, 0, batch, Map.of());
+      }
+    }
+    return record;
   }
 
   /** Those of both. */
@@ -96,15 +121,21 @@ record RecordMerger(RunRecord known, RunRecord saved) {
     tokens.addAll(saved.identities());
     tokens.addAll(known.identities());
     if (known.acks() == null) {
-      return new Acknowledgements(~tokens.getFirst(), tokens, null, null);
+      return new Acknowledgements(~tokens.getFirst(), tokens, null, null, null);
     }
+    var times = new TreeMap<>(known.acks().times());
+    times.putAll(saved.acks() == null ? Map.of() : saved.acks().times());
+    Map<String, Long> joinings = latest(Acknowledgements::batches);
+    saved.batches().stream()
+        .filter(batch -> isLaterByTime(saved.joining(batch), known.joining(batch)))
+        .forEach(batch -> joinings.put(batch, saved.joining(batch)));
     return new Acknowledgements(
-        known.origin(), tokens, latest(Acknowledgements::tags), latest(Acknowledgements::batches));
+        known.origin(), tokens, latest(Acknowledgements::tags), joinings, times);
   }
 
   private Map<String, Long> latest(Function<Acknowledgements, Map<String, Long>> setters) {
     var all = new TreeMap<>(setters.apply(known.acks()));
-    if (isOrdered()) {
+    if (saved.acks() != null) {
       var later = new TreeMap<>(setters.apply(saved.acks()));
       later.keySet().removeIf(key -> !isSetLater(setters, key));
       all.putAll(later);
@@ -124,28 +155,77 @@ record RecordMerger(RunRecord known, RunRecord saved) {
     return savedBatches().stream()
         .filter(known::hasJoined)
         .filter(batch -> known.batches().contains(batch) != saved.batches().contains(batch))
-        .filter(batch -> isSetLater(Acknowledgements::batches, batch) || isSameJoining(batch))
+        .filter(batch -> saved.batches().contains(batch) ? hasRejoined(batch) : hasLeft(batch))
         .toList();
+  }
+
+  private boolean hasRejoined(String batch) {
+    return isSetLater(Acknowledgements::batches, batch)
+        || isLaterByTime(saved.joining(batch), known.joining(batch))
+        || mayHaveRejoined(batch);
+  }
+
+  /**
+   * Across an older version's writes: the copy has left the batch as often, is in it, and has been
+   * acknowledged later than the record.
+   */
+  private boolean mayHaveRejoined(String batch) {
+    return !isOrdered()
+        && saved.batches().contains(batch)
+        && known.identities().contains(saved.nonce())
+        && !known.identities().contains(saved.lastCall())
+        && saved.annotations().timesLeft(batch) >= known.annotations().timesLeft(batch)
+        && saved.clock() > known.clock();
+  }
+
+  private boolean hasLeft(String batch) {
+    if (known.joining(batch) == null && saved.joining(batch) == null) {
+      return known.origin() == saved.origin()
+          && saved.annotations().timesLeft(batch) > known.annotations().timesLeft(batch);
+    }
+    return isOrdered() && isSetLater(Acknowledgements::batches, batch) || isSameJoining(batch);
   }
 
   /** Whether the record is in the batch by the last joining that the copy knows of. */
   boolean isSameJoining(String batch) {
     return isOrdered()
         && known.batches().contains(batch)
-        && Objects.equals(known.acks().batches().get(batch), saved.acks().batches().get(batch));
+        && Objects.equals(known.joining(batch), saved.joining(batch));
   }
 
   private boolean isSetLater(Function<Acknowledgements, Map<String, Long>> setters, String key) {
-    if (!isOrdered()) {
+    if (known.acks() == null || saved.acks() == null) {
       return false;
     }
     Long theirs = setters.apply(saved.acks()).get(key);
     Long ours = setters.apply(known.acks()).get(key);
+    if (!isOrdered()) {
+      return isLaterByTime(theirs, ours);
+    }
     return theirs != null
         && !theirs.equals(ours)
         && (ours == null
             || saved.identities().contains(ours)
-            || saved.identities().contains(known.identity()));
+            || saved.identities().contains(known.identity())
+            || !saved.acks().recallsAll() && isLaterByTime(theirs, ours));
+  }
+
+  /** For two calls of which neither record shows that it has seen the other's. */
+  private boolean isLaterByTime(Long theirs, Long ours) {
+    if (theirs == null || ours == null || known.identities().contains(theirs)) {
+      return false;
+    }
+    Long theirTime = saved.acks().times().get(theirs);
+    Long ourTime = known.acks().times().get(ours);
+    if (theirTime != null && ourTime != null) {
+      return theirTime > ourTime;
+    }
+    // Not all versions keep times. Then it is the copy that is too far ahead to recall the other.
+    return isOrdered()
+        && !theirs.equals(ours)
+        && !saved.acks().recallsAll()
+        && ourTime == null
+        && (known.acks().recallsAll() || theirTime != null || saved.clock() > known.clock());
   }
 
   private boolean isOrdered() {

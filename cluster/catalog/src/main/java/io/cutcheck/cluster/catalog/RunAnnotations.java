@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,8 @@ import java.util.stream.Stream;
  * @param pinned whether it is kept beyond the retention time
  * @param pinChanges how often that was changed, which tells the later of two copies
  * @param leftBatches the deleted batches that it was in, so that an older manifest, which still
- *     names them, is no sign of a loss
+ *     names them, is no sign of a loss. One is there once more for each time that it was left after
+ *     a joining without a token
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record RunAnnotations(
@@ -74,9 +76,16 @@ public record RunAnnotations(
     return leftBatches.size() < MOST_LEFT_BATCHES;
   }
 
-  RunAnnotations leaving(String batch) {
-    var left =
-        Stream.concat(Stream.of(batch), leftBatches.stream()).distinct().limit(MOST_LEFT_BATCHES);
+  int timesLeft(String batch) {
+    return Collections.frequency(leftBatches, batch);
+  }
+
+  RunAnnotations leaving(String batch, boolean counted) {
+    var earlier = new ArrayList<>(leftBatches);
+    if (!counted) {
+      earlier.remove(batch);
+    }
+    var left = Stream.concat(Stream.of(batch), earlier.stream()).limit(MOST_LEFT_BATCHES);
     return new RunAnnotations(tags, pinned, pinChanges, left.toList());
   }
 }

@@ -94,8 +94,13 @@ public record RunRecord(
         uploaded,
         clock,
         nonce,
-        annotations.leaving(batch),
+        annotations.leaving(batch, batches.contains(batch) && joining(batch) == null),
         acks);
+  }
+
+  /** The token of the last call that has put it into the batch. Null if that had none. */
+  Long joining(String batch) {
+    return acks == null ? null : acks.batches().get(batch);
   }
 
   /** Whether it is in the batch, or was until that was deleted. */
@@ -173,28 +178,46 @@ public record RunRecord(
   /** Acknowledged by one more call, for which the random token stands. */
   public RunRecord acknowledged(long token) {
     if (acks == null) {
-      return with(new Acknowledgements(token, List.of(token, state()), null, null));
+      return withOrigin().acknowledged(token);
     }
     var tokens = Stream.concat(Stream.of(token), acks.tokens().stream()).toList();
-    return with(new Acknowledgements(origin(), tokens, acks.tags(), acks.batches()));
+    return with(new Acknowledgements(origin(), tokens, acks.tags(), acks.batches(), acks.times()));
+  }
+
+  /**
+   * Makes what an older version has written the origin of the tokens to come. The clock moves by
+   * one, so that the record is not in that state again if such a version drops them.
+   */
+  RunRecord withOrigin() {
+    return withClock(clock + 1)
+        .with(new Acknowledgements(state(), List.of(state()), null, null, null));
   }
 
   /** With a nonce and a token that no deletion names. */
   RunRecord reborn(RandomGenerator random) {
     // A record without tokens would forget its old nonce, which the other copies have.
-    RunRecord known = acks == null ? acknowledged(nonce) : this;
+    RunRecord known =
+        acks == null
+            ? with(new Acknowledgements(nonce, List.of(nonce, state()), null, null, null))
+            : this;
     return known.acknowledged(random.nextLong()).withNonce(random.nextLong());
   }
 
-  /** {@link #renewed}, and with these tags too, by the call that was last {@link #acknowledged}. */
-  public RunRecord uploadedAgain(long now, String batch, Map<String, String> tags) {
+  /**
+   * {@link #renewed}, and with these tags too, by the call that was last {@link #acknowledged}.
+   *
+   * @param millis the time of day
+   */
+  public RunRecord uploadedAgain(long now, long millis, String batch, Map<String, String> tags) {
     RunRecord record = renewed(now, batch).with(annotations.withTags(tags));
     var tagged = new TreeMap<>(acks.tags());
     var joined = new TreeMap<>(acks.batches());
     tags.keySet().forEach(key -> tagged.put(key, identity()));
     joined.keySet().removeIf(name -> !hasJoined(name));
     Stream.ofNullable(batch).forEach(name -> joined.put(name, identity()));
-    return record.with(new Acknowledgements(acks.origin(), acks.tokens(), tagged, joined));
+    var times = new TreeMap<>(acks.times());
+    times.put(identity(), times.values().stream().map(time -> time + 1).reduce(millis, Math::max));
+    return record.with(new Acknowledgements(acks.origin(), acks.tokens(), tagged, joined, times));
   }
 
   /** What stands for the last call that has acknowledged the run. */
@@ -230,6 +253,9 @@ public record RunRecord(
   }
 
   long origin() {
+    if (acks == null) {
+      return state();
+    }
     return acks.origin() == null ? nonce : acks.origin();
   }
 

@@ -153,7 +153,9 @@ public record UploadRecorder(
   private boolean renew(
       RunEntry run, RunRecord confirmed, UploadRequest upload, Map<String, String> tags)
       throws IOException {
-    RunRecord record = confirmed.uploadedAgain(catalog.clock().now(), upload.batch(), tags);
+    RunRecord record =
+        confirmed.uploadedAgain(
+            catalog.clock().now(), clock.now().toEpochMilli(), upload.batch(), tags);
     if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {
       throw new Unavailable(run.name() + " has " + MOST_TAGS_A_RUN + " tags already");
     }

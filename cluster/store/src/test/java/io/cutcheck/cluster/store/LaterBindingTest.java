@@ -330,7 +330,7 @@ class LaterBindingTest {
                 public void noted(Note note, List<String> near) throws Unavailable {
                   RunEntry run = elsewhere.runs().read("run");
                   RunRecord again = run.record().acknowledged(1);
-                  elsewhere.change(run).put(again.uploadedAgain(0, "batch", Map.of())).commit();
+                  elsewhere.change(run).put(again.uploadedAgain(0, 0, "batch", Map.of())).commit();
                   notes.add(note);
                 }
               });

@@ -189,7 +189,9 @@ final class RunClient {
           RunRecord confirmed = store.confirmTrace(run, file);
           return catalog
               .change(run)
-              .put(confirmed.uploadedAgain(catalog.clock().now(), joined, tags))
+              .put(
+                  confirmed.uploadedAgain(
+                      catalog.clock().now(), cluster.clock().now().toEpochMilli(), joined, tags))
               .commit();
         }
         var record =
