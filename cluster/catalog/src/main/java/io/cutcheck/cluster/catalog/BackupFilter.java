@@ -80,23 +80,22 @@ public final class BackupFilter {
       }
     }
     var rejected = new TreeMap<String, List<BatchTable.Rejected>>();
-    for (var batch : saved.rejected().entrySet()) {
-      rejected.put(batch.getKey(), believed(batch.getKey(), batch.getValue()));
+    for (String batch : saved.rejected().keySet()) {
+      rejected.put(batch, believed(batch, saved));
     }
     // A binding would choose a batch's questions, even of a suite that is still to come.
     return new SharedRecords(believed(saved.suites()), rejected, new TreeMap<>(), null, started);
   }
 
   /** Only new names, and without ids, by which one could replace another or have it cleared. */
-  private List<BatchTable.Rejected> believed(String batch, List<BatchTable.Rejected> saved)
-      throws Unavailable {
+  private List<BatchTable.Rejected> believed(String batch, SharedRecords saved) throws Unavailable {
     Set<Long> cleared = catalog.tombstones().clearedOf(batch);
     Set<String> known =
         catalog.batches().entries(batch).stream()
             .map(BatchTable.Rejected::run)
             .collect(Collectors.toSet());
-    return saved.stream()
-        .filter(upload -> !upload.isAmong(cleared) && !known.contains(upload.run()))
+    return catalog.batches().uncleared(batch, saved, cleared).stream()
+        .filter(upload -> !known.contains(upload.run()))
         .map(upload -> new BatchTable.Rejected(upload.run(), upload.problem(), upload.clock()))
         .toList();
   }

@@ -62,6 +62,20 @@ public final class BatchTable {
       return !ids.isEmpty() && cleared.containsAll(ids);
     }
 
+    /**
+     * Stands for one without ids, in the batch that began then.
+     *
+     * @param mark of the {@link OlderVersions}, which could refuse the run again
+     */
+    private long idIn(String start, Long mark) {
+      return SharedRecords.idOf(run, start + " " + mark);
+    }
+
+    /** The same for a batch that goes. It outlasts any change of the mark. */
+    private long exactIdIn(String start) {
+      return SharedRecords.idOf(run, start + " " + clock + " " + problem);
+    }
+
     private boolean isLaterThan(Rejected other) {
       return !other.ids.isEmpty() && ids.indexOf(other.ids.getFirst()) > 0;
     }
@@ -230,15 +244,27 @@ public final class BatchTable {
    */
   void restore(String batch, SharedRecords copy, Set<Long> cleared) throws Unavailable {
     long now = ClusterClock.read(znodes).as(Long.class);
-    for (Rejected saved : copy.rejected().getOrDefault(batch, List.of())) {
-      if (!saved.isAmong(cleared)) {
-        put(batch, new Rejected(saved.run(), saved.problem(), now, saved.ids()), false);
-      }
+    List<Rejected> lacking = uncleared(batch, copy, cleared);
+    for (Rejected saved : lacking) {
+      put(batch, new Rejected(saved.run(), saved.problem(), now, saved.ids()), false);
     }
-    if (copy.started().containsKey(batch)
-        && !copy.rejected().get(batch).stream().allMatch(saved -> saved.isAmong(cleared))) {
+    if (copy.started().containsKey(batch) && !lacking.isEmpty()) {
       restoreStart(batch, copy.started().get(batch));
     }
+  }
+
+  /** The batch's rejections in the copy, but for those that these ids name. */
+  List<Rejected> uncleared(String batch, SharedRecords copy, Set<Long> cleared) throws Unavailable {
+    String start = copy.started().get(batch);
+    Long mark = new OlderVersions(znodes).mark();
+    return copy.rejected().getOrDefault(batch, List.of()).stream()
+        .filter(
+            saved ->
+                saved.ids().isEmpty()
+                    ? !cleared.contains(saved.exactIdIn(start))
+                        && !cleared.contains(saved.idIn(start, mark))
+                    : !saved.isAmong(cleared))
+        .toList();
   }
 
   /** Of two under one name the later stays, with the ids of both. */
@@ -411,20 +437,47 @@ public final class BatchTable {
    * They go last, so that a call which is repeated finds them again if their note was not stored.
    */
   private void clear(String batch, List<Znode> found, List<Long> more) throws Unavailable {
-    var ids = new ArrayList<Long>();
-    found.forEach(one -> ids.addAll(one.as(Rejected.class).ids()));
+    List<Rejected> all = found.stream().map(one -> one.as(Rejected.class)).toList();
+    var ids = new ArrayList<>(madeUpIds(batch, all, !more.isEmpty()));
+    all.forEach(one -> ids.addAll(one.ids()));
     ids.addAll(more);
     tombstones.clearOf(batch, ids);
     store(Note.of(Note.Kind.BATCH_CLEARED, batch, ids));
     remove(batch, found);
   }
 
+  /** For those that have none, or may have replaced one that had none and is still in a copy. */
+  private List<Long> madeUpIds(String batch, List<Rejected> cleared, boolean goes)
+      throws Unavailable {
+    String start = starts(List.of(batch)).get(batch);
+    Long mark = new OlderVersions(znodes).mark();
+    var ids = new ArrayList<Long>();
+    for (Rejected one : cleared) {
+      if (start != null && (one.ids().isEmpty() || goes && mark != null)) {
+        ids.add(one.idIn(start, mark));
+        if (goes) {
+          ids.add(one.exactIdIn(start));
+        }
+      }
+    }
+    return ids.subList(0, Math.min(ids.size(), MAX_REJECTED));
+  }
+
   /** Those that were cleared in a history which the catalog has lost. */
   void removeRejections(String batch, Set<Long> cleared) throws Unavailable {
+    String start = starts(List.of(batch)).get(batch);
+    Long mark = new OlderVersions(znodes).mark();
+    // In a batch that has stayed, one without ids may have come again since the mark last changed.
+    boolean isDeleted = cleared.contains(SharedRecords.idOf(batch, start));
+    Predicate<Rejected> isCleared =
+        one ->
+            one.ids().isEmpty()
+                ? isDeleted && cleared.contains(one.idIn(start, mark))
+                : one.isAmong(cleared);
     remove(
         batch,
         rejections(batch, znodes.children(CatalogPaths.rejected(batch))).stream()
-            .filter(found -> found.as(Rejected.class).isAmong(cleared))
+            .filter(found -> isCleared.test(found.as(Rejected.class)))
             .toList());
   }
 

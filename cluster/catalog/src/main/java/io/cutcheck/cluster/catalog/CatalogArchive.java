@@ -123,7 +123,7 @@ public final class CatalogArchive {
 
     catalog.issues().restore(shared.issues());
     for (String batch : shared.rejected().keySet()) {
-      catalog.batches().restore(batch, shared, catalog.tombstones().rejectionsOf(batch));
+      catalog.batches().restore(batch, copy, catalog.tombstones().rejectionsOf(batch));
     }
     catalog.bindings().restore(shared.bindings());
     for (var batch : shared.started().entrySet()) {
