@@ -19,3 +19,7 @@ It has a line for each suite and version, and the trends have them all. Queries 
 ## Cost
 
 One more call for each further suite of a batch.
+
+## Review
+
+The first case passes. In Chromium, two nights with two suites each showed both in their rows and in the trends.

@@ -19,3 +19,7 @@ In an imported run it now names them too, unless that other warning does.
 ## Cost
 
 A query over all processes of an import warns if some lack the variable, until it leaves them out or `--init` gives a value.
+
+## Review
+
+The first case passes. Six more queries on a real import, of strings, sums, peaks, lists and arithmetic, each warned, and one that reads only a process with a value did not.

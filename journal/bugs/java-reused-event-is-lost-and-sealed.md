@@ -19,3 +19,7 @@ It does.
 ## Cost
 
 None.
+
+## Review
+
+The first case passes. By reading, every method of a used event comes to that refusal.

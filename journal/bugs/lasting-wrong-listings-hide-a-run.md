@@ -27,3 +27,13 @@ The index has no notes, suites or issues, so listings still find those alone. An
 
 `index/` in the bucket, which older versions leave alone. One more put of up to about 10 KB for each manifest, which an acknowledgement waits for and a node's callers share, and about two gets later.
 Two gets a minute on each node, and in a rebuild one for each key. Nothing is measured.
+
+## Review
+
+On three real nodes and a small S3 server that failed or delayed a fifth of the index's requests, six clients uploaded and deleted runs while one node was killed and one paused. All nodes were then destroyed.
+With wrong listings the rebuild failed, and with right ones it brought back all 401 runs and none of the 134 deleted ones. On Ceph, with no wrong listing, 300 uploads, 20 deletions and a rebuild went right.
+
+Two ways were found in which wrong listings alone still let a rebuild succeed, each twice on a real node. Listings without `notes/` hid a batch's latest rejection. And a late put set back the head of a node that had just been killed, which nobody then mends,
+so an acknowledged run was not in the index. One of those 401 was not either, probably for that reason.
+
+The changed tests are as strict. The moved case now also demands the manifest's name and the run's return. The two of `WrongBucketTest` keep their assertions, and both fail if logs are not set aside.

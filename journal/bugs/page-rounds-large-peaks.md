@@ -19,3 +19,7 @@ The page keeps the digits of such a peak, and prints those. A browser that does 
 ## Cost
 
 None.
+
+## Review
+
+The first case passes. In Chromium, peaks up to 2^63 - 1 and their negatives were exact on the pages of a run and a batch, and in the captions of the trends.

@@ -19,3 +19,7 @@ The sum began at the old value. A string of durable names was searched for subst
 ## Cost
 
 None.
+
+## Review
+
+The first case passes, but for the enum, which is as documented. The change was read, and nothing more was found.

@@ -43,3 +43,6 @@ Somebody else tried to refute the earlier argument that no fix is possible.
   It was tried on three real nodes of 54240ace, two of them upgraded, with no restore at all. The third was stopped, a batch was deleted, and it was started again. It set the run aside, as it would a pinned one.
   Another batch was deleted, and a rebuild then brought both runs back, where otherwise it brings back none. The older node imports by itself, and nothing but the nonce stops it.
   That undoes a sound cluster's deletions in an ordinary upgrade, so it was not kept. Withholding the nonce only while no older node is a member was not built: the first of those runs was deleted at such a time.
+
+The fix was then played on real nodes by somebody who did not write it, with 54240ace, on five disks and with a bucket. In both the run was lost without the fix, and kept with it.
+A deletion held with a bucket whose last owner was upgraded, and on disks 9 s and 74 s after a rolling upgrade. The cost is real: with two disks away since the upgrade and no repeat, the deleted run returned, which it did not before.
