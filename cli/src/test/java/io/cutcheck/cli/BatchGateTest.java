@@ -247,6 +247,30 @@ class BatchGateTest {
   }
 
   @Test
+  void norIfItsRunIsAddedToAnOlderBatch() throws Exception {
+    for (String name : List.of("unasked", "asked")) {
+      Path suite = suite(name, "y");
+      if (name.equals("asked")) {
+        submit(suite, name + "-1", run(name + "-a"));
+      } else {
+        api.put("/v1/runs/unasked-a?batch=unasked-1", packed(run("unasked-a"))).is(201);
+      }
+      Path failing = run(name + "-b", "y");
+      assertThat(submit(suite, name + "-2", failing, GATE).exit()).isOne();
+
+      api.put("/v1/runs/%s-b?batch=%1$s-1".formatted(name), packed(failing)).is(200);
+
+      assertThat(submit(suite, name + "-2", failing, GATE).exit()).as(name).isOne();
+    }
+  }
+
+  private static byte[] packed(Path run) throws Exception {
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.of(run), tar);
+    return tar.toByteArray();
+  }
+
+  @Test
   void aNightThatIsDividedBetweenTwoVersionsHasTheIssuesOfBoth() throws Exception {
     submit(suite("divided", "x"), "divided-1", run("divided-a", "x"));
     submit(suite("divided", "x", "y"), "divided-1", run("divided-b", "y"));

@@ -1,11 +1,14 @@
 package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.common.Unavailable;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * When a run got a check, beside when it joined a batch. A check belongs to its run, so for a run
@@ -16,7 +19,8 @@ import java.util.TreeMap;
  *
  * @param batches all that the run is in
  * @param isEarlier whether the run had the check before it joined the batch, or may have had it
- * @param isLater whether it got the check only when it was in a later batch too, or may have
+ * @param isLater whether it got the check only when it was in a later batch too, or may have. A
+ *     batch is also later if it began later, though the run joined it first
  * @param nextJoinedAt when it joined the batch after this one, or the largest value
  */
 public record CheckTiming(
@@ -74,6 +78,10 @@ public record CheckTiming(
         shared.stream().anyMatch(CheckTiming::hasLeftABatch)
             ? catalog.bindings().askedByLaterSince(batch, suite)
             : Long.MAX_VALUE;
+    Set<String> fromLater = fromLaterBatches(catalog, batch, shared);
+    boolean isUnbound =
+        shared.stream().anyMatch(CheckTiming::hasLeftABatch)
+            && catalog.bindings().to(Set.of(suite), List.of(batch)).isEmpty();
     var timings = new ArrayList<CheckTiming>();
     for (RunEntry run : shared) {
       List<String> batches = run.record().batches();
@@ -90,9 +98,38 @@ public record CheckTiming(
       boolean unordered = !batches.getFirst().equals(batch) && own.isUnorderedBeside(previous);
       boolean isEarlier =
           own.follows(suite, askedAt) || unordered && askedAt == own.at() && !isLater;
-      timings.add(new CheckTiming(run.name(), batches, isEarlier, isLater, own.at(), next.at()));
+      // A batch that it has left may have begun later too.
+      boolean isBorrowed =
+          fromLater.contains(run.name()) || isEarlier && isUnbound && hasLeftABatch(run);
+      timings.add(
+          isBorrowed && !isLater
+              ? new CheckTiming(run.name(), batches, false, true, own.at(), own.at())
+              : new CheckTiming(run.name(), batches, isEarlier, isLater, own.at(), next.at()));
     }
     return timings;
+  }
+
+  /**
+   * Those of these runs that have come, or are about to, from a batch that began after this one.
+   */
+  public static Set<String> fromLaterBatches(Catalog catalog, String batch, List<RunEntry> runs)
+      throws Unavailable {
+    var before = new TreeMap<String, List<String>>();
+    var names = new TreeSet<String>();
+    for (RunEntry run : runs) {
+      var earlier = run.record().batches().stream().takeWhile(it -> !it.equals(batch)).toList();
+      before.put(run.name(), earlier);
+      names.addAll(earlier);
+    }
+    if (names.isEmpty()) {
+      return Set.of();
+    }
+    names.add(batch);
+    SortedMap<String, String> starts = catalog.batches().starts(List.copyOf(names));
+    Instant own = starts.containsKey(batch) ? Instant.parse(starts.get(batch)) : Instant.MAX;
+    starts.values().removeIf(start -> !Instant.parse(start).isAfter(own));
+    before.values().removeIf(batches -> batches.stream().noneMatch(starts::containsKey));
+    return before.keySet();
   }
 
   /** What {@link RunManifest#askedBefore} is to say of the run. */

@@ -113,6 +113,9 @@ public final class UploadRoutes {
       if (suite != null) {
         new BatchSuites(lookup.catalog()).beforeAsking(List.of(run), suite, batch);
       }
+      if (batch != null) {
+        new BatchSuites(lookup.catalog()).beforeJoining(run, batch, suite);
+      }
       var upload = new UploadRequest(run, suite, batch, tags, call.arrival().nonce(), state, null);
       receipt =
           call.store(

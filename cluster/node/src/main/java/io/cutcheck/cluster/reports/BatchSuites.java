@@ -138,6 +138,23 @@ public record BatchSuites(Catalog catalog) {
     }
   }
 
+  /**
+   * Comes before a stored run joins the batch, which is to ask it that version, or none if that is
+   * null. The other checks that it brings from a later batch are not this one's.
+   */
+  public void beforeJoining(String name, String batch, String stored) throws Unavailable {
+    RunEntry run = catalog.runs().read(name);
+    if (run.exists()
+        && !run.record().batches().contains(batch)
+        && !CheckTiming.fromLaterBatches(catalog, batch, List.of(run)).isEmpty()) {
+      for (String other : new TreeSet<>(bound(batch, catalog.checks().suitesOf(name)).keySet())) {
+        if (!other.equals(stored)) {
+          catalog.bindings().noteAskedInPart(batch, other);
+        }
+      }
+    }
+  }
+
   private Map<String, List<String>> runsBySuite(String batch) throws Unavailable {
     return catalog.checks().runsBySuite(catalog.batches().runs(batch));
   }

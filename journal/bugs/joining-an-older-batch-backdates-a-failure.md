@@ -1,0 +1,26 @@
+# Adding a failing run to an older batch made its failure old
+
+Status: fixed. WRONG: a false pass of `--fail-on-new`.
+
+## How it showed
+
+A tester of the core found it on a real cluster. Tuesday had a new failure. Its run was added, with no suite, to an old batch in which people collect runs. That batch became the issue's first night, and Tuesday passed.
+
+## Cause
+
+Nights are in the order in which their batches began, but `CheckTiming` told earlier from later by the order in which the run had joined them.
+
+## Fix
+
+If a run has come from a batch that began later, its checks count for this one only by a binding. So do those that it brought along if it has left a batch, whose start is unknown.
+If the older batch has bound a version that the run brings, and the upload does not ask that, the batch first gets the entry [`+part`](new-failure-backdated-by-shared-run.md), and then such runs don't count for it either.
+
+By reading, one order is left: the older batch has bound the version, the run joins it still without that check, and the later batch asks it afterwards.
+
+## Test
+
+`BatchGateTest.norIfItsRunIsAddedToAnOlderBatch`, which fails without the fix.
+
+## Cost
+
+An upload into a batch reads its run's record once more, and counting a night reads the starts of its runs' earlier batches. Not timed. A failure that only such runs show in the older batch may be new once more.
