@@ -188,12 +188,29 @@ public final class BatchTable {
   /** Those of them that had joined when the call arrived: it is not meant for the others. */
   public List<String> runs(String batch, CallArrival arrival) throws Unavailable {
     List<String> runs = runs(batch);
-    List<Optional<Znode>> members =
-        znodes.readAll(runs.stream().map(run -> CatalogPaths.member(batch, run)).toList());
+    List<Optional<Znode>> members = members(batch, runs);
     return IntStream.range(0, runs.size())
         .filter(i -> members.get(i).filter(it -> it.created() <= arrival.latest()).isPresent())
         .mapToObj(runs::get)
         .toList();
+  }
+
+  /**
+   * Fails if a rebuild has given the batch a run since the call arrived, which would pass for one
+   * that has joined later. The caller has found the batch whole, so no other is on its way.
+   */
+  public void requireNoneBackSince(String batch, CallArrival arrival) throws Unavailable {
+    if (members(batch, runs(batch)).stream()
+        .flatMap(Optional::stream)
+        .anyMatch(member -> member.data().length > 0 && member.created() > arrival.latest())) {
+      throw MarkTable.tooLate(
+          "a rebuild has given runs back to batch %s while this call was under way; repeat it"
+              .formatted(batch));
+    }
+  }
+
+  private List<Optional<Znode>> members(String batch, List<String> runs) throws Unavailable {
+    return znodes.readAll(runs.stream().map(run -> CatalogPaths.member(batch, run)).toList());
   }
 
   /**

@@ -42,7 +42,8 @@ public record CheckTiming(
           createdAt(entry),
           entry
               .filter(found -> found.data().length > 0)
-              .map(found -> List.of(found.as(String[].class)))
+              .map(found -> found.as(String[].class))
+              .map(List::of)
               .orElse(null));
     }
 

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * One transaction on one run. It keeps the indexes (queues and batches) in step with the records,
@@ -46,11 +48,19 @@ public final class RunTransaction {
 
   /** Creates the run, or replaces its record. It joins and leaves batches as the record says. */
   public RunTransaction put(RunRecord record) throws Unavailable {
-    return put(record, Map.of());
+    return join(record, _ -> null);
   }
 
-  /** The same in a rebuild, with the {@linkplain RunManifest#askedBefore order} that was lost. */
+  /**
+   * The same in a rebuild, with the {@linkplain RunManifest#askedBefore order} that was lost. Its
+   * entries in batches are never empty, which tells them from those of runs that join only now.
+   */
   RunTransaction put(RunRecord record, Map<String, List<String>> askedBefore) throws Unavailable {
+    return join(record, batch -> CatalogJson.MAPPER.valueToTree(askedBefore.get(batch)));
+  }
+
+  private RunTransaction join(RunRecord record, Function<String, JsonNode> entry)
+      throws Unavailable {
     putsRecord = true;
     if (run.isDoomed()) {
       runs.clear(run.name()); // That raises the fence, so it is the next attempt that succeeds.
@@ -62,7 +72,7 @@ public final class RunTransaction {
       if (!run.exists() || !run.record().batches().contains(batch)) {
         batchesUsed.add(batch);
         operations.add(
-            znodes.create(CatalogPaths.member(batch, run.name()), askedBefore.get(batch)));
+            znodes.create(CatalogPaths.member(batch, run.name()), entry.apply(batch)));
       }
     }
     for (String batch : run.exists() ? run.record().batches() : List.<String>of()) {

@@ -101,7 +101,7 @@ public record BatchRoutes(
   }
 
   private void check(HttpCall call) throws IOException {
-    String batch = lookup.batch(call).name();
+    String batch = wholeOnArrival(call);
     String name = call.name("suite");
     var intent = CallIntent.askBatch(batch, SuiteVersion.bareName(name));
     String stored = call.change(intent, () -> lookup.suiteToCheck(name, batch)).storedName();
@@ -114,7 +114,7 @@ public record BatchRoutes(
   }
 
   private void cancel(HttpCall call) throws IOException {
-    String batch = lookup.batch(call).name();
+    String batch = wholeOnArrival(call);
     String name = call.name("suite");
     lookup.suiteOfBatch(batch, name);
     call.change(
@@ -134,6 +134,12 @@ public record BatchRoutes(
     String batch = lookup.batch(call).name();
     NamedSuite suite = lookup.suiteOfBatch(batch, call.name("suite"));
     call.reply(200, BatchSummary.of(lookup.catalog(), batch, suite, limit));
+  }
+
+  private String wholeOnArrival(HttpCall call) throws IOException {
+    String batch = lookup.batch(call).name();
+    batches().requireNoneBackSince(batch, call.arrival());
+    return batch;
   }
 
   private BatchTable batches() {

@@ -52,6 +52,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
    */
   public BatchDeletion deleteBatch(String batch, CallArrival arrival) throws IOException {
     catalog.missing().requireAllRunsOf(batch); // The rebuild would bring the rest back.
+    catalog.batches().requireNoneBackSince(batch, arrival);
     store.requireLastingDeletions();
     catalog.batchDeletions().decide(batch, arrival);
     return finishDeletion(batch, arrival);

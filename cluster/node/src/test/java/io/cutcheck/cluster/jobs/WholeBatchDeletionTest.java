@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.RunAnnotations;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.ZnodeTree;
 import io.cutcheck.cluster.common.Clock;
@@ -22,6 +23,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
@@ -144,6 +146,25 @@ class WholeBatchDeletionTest {
     assertThat(rebuilder.rebuild(Optional.empty(), false).problems()).isEmpty();
 
     assertThat(catalog.batches().read(batch)).isEmpty();
+  }
+
+  @Test
+  void aCallThatARebuildHasOvertakenIsRefusedAndSkipsNoRun() throws IOException {
+    String batch = fill("batch");
+    RunManifest lost = RunManifest.of("lost", catalog.runs().read("batch-0").record());
+    CallArrival overtaken = arrival();
+    RunEntry none = catalog.runs().read("lost");
+    catalog.archive().restoreSome(none, lost, Set.of(), "n").orElseThrow().commit();
+    var service = new PinAndDeleteService(catalog, node.store());
+
+    assertThatThrownBy(() -> service.deleteBatch(batch, overtaken))
+        .hasMessageContaining("a rebuild has given runs back");
+    assertThat(catalog.batches().runs(batch)).hasSize(RUNS + 1);
+
+    CallArrival repeated = arrival();
+    store("new", batch);
+    catalog.batches().requireNoneBackSince(batch, repeated);
+    assertThat(service.deleteBatch(batch, arrival()).deleted()).isEqualTo(RUNS + 2);
   }
 
   /** The event comes before each of the node's transactions but the first so many. */
