@@ -55,6 +55,16 @@ public final class BatchDeletionTable {
     return znodes.read(path(batch)).map(record -> record.as(CallArrival.class));
   }
 
+  /** The condition that this call's deletion is still on the list, if it is now. */
+  Optional<ZnodeOp> stillHas(CallArrival call) throws Unavailable {
+    for (String batch : batches()) {
+      if (read(batch).filter(call::equals).isPresent()) {
+        return Optional.of(znodes.expect(path(batch), -1));
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Fails while the batch is being deleted. The result is for {@link #requireNoneSince}. */
   public long requireNone(String batch) throws Unavailable {
     long last = lastStep(batch);

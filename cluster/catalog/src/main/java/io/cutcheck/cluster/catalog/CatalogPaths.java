@@ -22,6 +22,7 @@ final class CatalogPaths {
   static final String CLOCK = "/clock";
   static final String BARRIER = "/barrier";
   static final String ID = "/id";
+  static final String ERA = "/era";
   static final String DRAINING = "/draining";
   static final String TERMS = "/terms";
   static final String LIMITS = "/limits";

@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
  * finds nothing to change, and commits only while it is the newest of those that could undo each
  * other. {@link CallIntent} says which those are.
  *
- * <p>Marks are forgotten after some hours, and a call that is older than that is refused.
+ * <p>Marks are forgotten after some hours, and a call that is older than that is refused. So is one
+ * of an earlier {@link CatalogEra}, since a restore may have lost the marks that it must yield to.
  */
 public final class MarkTable {
   private static final Duration KEPT = Duration.ofHours(6);
@@ -40,16 +41,26 @@ public final class MarkTable {
   record Horizon(long transaction, long clock) {}
 
   private final Znodes znodes;
+  private final CatalogEra eras;
   private int shardsSwept;
 
   MarkTable(Znodes znodes) {
     this.znodes = znodes;
+    eras = new CatalogEra(znodes);
+  }
+
+  /** A node that takes clients' calls does this before it asks for their {@link #arrival}. */
+  public void noteConnection() throws Unavailable {
+    eras.noteConnection();
   }
 
   /** That of a call which comes in now. The caller has caught up with the catalog. */
   public CallArrival arrival(long nonce) throws Unavailable {
-    long now = existing(CatalogPaths.BARRIER).changed();
-    return new CallArrival(nonce, existing(CatalogPaths.ID).as(String.class), now, now, List.of());
+    String id = existing(CatalogPaths.ID).as(String.class);
+    // In one request, or they could be of two histories.
+    List<Optional<Znode>> found = znodes.readAll(List.of(CatalogPaths.BARRIER, CatalogPaths.ERA));
+    long now = found.getFirst().orElseThrow(MarkTable::notLaidOut).changed();
+    return new CallArrival(nonce, id, eras.current(now, found.getLast()), now, now, List.of());
   }
 
   /**
@@ -161,7 +172,19 @@ public final class MarkTable {
     if (!now.catalog().equals(arrival.catalog()) || now.latest() < arrival.latest()) {
       throw tooLate("the catalog was replaced while this call was under way; repeat it");
     }
-    return List.of(znodes.expect(CatalogPaths.MARKS, table.version()));
+    ZnodeOp unexpired = znodes.expect(CatalogPaths.MARKS, table.version());
+    if (arrival.era() == null) {
+      return List.of(unexpired);
+    }
+    if (arrival.era().equals(now.era())) {
+      return List.of(unexpired, eras.stillIs(arrival.era()));
+    }
+    // A catalog that has the decision has all that came before, and half a batch must not stay.
+    Optional<ZnodeOp> decided = new BatchDeletionTable(znodes).stillHas(arrival);
+    if (decided.isEmpty()) {
+      throw CallGuard.overtaken("the catalog was restored, or has elected a leader");
+    }
+    return List.of(unexpired, decided.get());
   }
 
   /** Whether a guard has refused the call, and would do so on every further attempt. */
@@ -182,6 +205,10 @@ public final class MarkTable {
   }
 
   private Znode existing(String path) throws Unavailable {
-    return znodes.read(path).orElseThrow(() -> new Unavailable("the catalog is not laid out"));
+    return znodes.read(path).orElseThrow(MarkTable::notLaidOut);
+  }
+
+  private static Unavailable notLaidOut() {
+    return new Unavailable("the catalog is not laid out");
   }
 }

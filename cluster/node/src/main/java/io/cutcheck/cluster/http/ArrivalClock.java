@@ -94,10 +94,12 @@ public final class ArrivalClock implements AutoCloseable {
 
   CallArrival arrivalOf(long beganAtNanos) throws Unavailable {
     catalog.catchUp();
+    catalog.marks().noteConnection();
     return dated(catalog.marks().arrival(ThreadLocalRandom.current().nextLong()), beganAtNanos);
   }
 
   void look() throws Unavailable {
+    catalog.marks().noteConnection();
     sighted(catalog.marks().arrival(0));
   }
 

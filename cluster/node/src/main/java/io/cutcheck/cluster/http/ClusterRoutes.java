@@ -49,6 +49,7 @@ public record ClusterRoutes(
 
   private void position(HttpCall call) throws IOException {
     catalog.catchUp();
+    catalog.marks().noteConnection();
     call.header("Cache-Control", "no-store")
         .reply(200, Map.of("position", catalog.marks().arrival(0).position()));
   }

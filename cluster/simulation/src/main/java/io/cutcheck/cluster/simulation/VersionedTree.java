@@ -108,6 +108,12 @@ public final class VersionedTree {
     revisions.values().removeIf(Objects::isNull);
   }
 
+  /** As a new leader that has all up to that transaction, and numbers the next by its epoch. */
+  public void electAt(long transaction) {
+    rollBack(transaction);
+    latest = ((transaction >> 32) + 1) << 32;
+  }
+
   private static boolean isAllowed(ZnodeOp op, Znode old, Znode parent) {
     if (op.type() == ZnodeOp.Type.CREATE) {
       return old == null && parent != null;

@@ -12,11 +12,14 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call is held up on one node, while its client goes on at another. */
 class MarkTableTest {
   private static final CheckId CHECK = new CheckId("run", "suite");
 
+  private VersionedTree tree;
   private InterruptedNode slow;
   private Catalog other;
   private long nonces;
@@ -27,7 +30,7 @@ class MarkTableTest {
 
   @BeforeEach
   void open() throws Unavailable {
-    var tree = new VersionedTree();
+    tree = new VersionedTree();
     slow = new InterruptedNode(tree);
     other = LaggingSession.open(tree);
   }
@@ -121,6 +124,75 @@ class MarkTableTest {
   void aCallFromAnotherCatalogIsRefused() throws IOException {
     CallArrival foreign = arrive(LaggingSession.open(new VersionedTree()));
     assertThatThrownBy(() -> upload(other, foreign)).hasMessageContaining("replaced");
+  }
+
+  @Test
+  void aDeletionFromALostHistorySparesARunOfTheNewOneHoweverLongThatGets() throws IOException {
+    tree.electAt(tree.latest());
+    arrive(other);
+    long copy = tree.latest();
+    tree.electAt(copy);
+    for (int i = 0; i < 20; i++) {
+      other.catchUp();
+    }
+    CallArrival late = sentNow();
+
+    tree.electAt(copy);
+    call(other, MarkTableTest::upload);
+    for (int i = 0; i < 40; i++) {
+      slow.catalog().catchUp();
+      assertThatThrownBy(() -> delete(slow.catalog(), late)).isInstanceOf(Unavailable.class);
+    }
+    delete(slow.catalog(), sentNow());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUploadUndoesNoDeletionWhoseMarkARestoreHasLost(boolean sentBeforeTheCopy)
+      throws IOException {
+    tree.electAt(tree.latest());
+    CallArrival early = sentNow();
+    long copy = tree.latest();
+    CallArrival late = sentBeforeTheCopy ? early : sentNow();
+    call(other, MarkTableTest::upload);
+    call(other, MarkTableTest::delete);
+
+    tree.electAt(copy);
+    slow.catalog().catchUp();
+    assertThatThrownBy(() -> upload(slow.catalog(), late)).hasMessageContaining("restored");
+    upload(slow.catalog(), sentNow());
+  }
+
+  @Test
+  void withoutEpochsANewConnectionTellsOfTheRestore() throws IOException {
+    other.marks().noteConnection();
+    long copy = tree.latest();
+    CallArrival late = sentNow();
+    call(other, MarkTableTest::delete);
+
+    tree.rollBack(copy);
+    Catalog restarted = LaggingSession.open(tree);
+    restarted.catchUp();
+    restarted.marks().noteConnection();
+    assertThatThrownBy(() -> upload(restarted, late)).hasMessageContaining("restored");
+    CallArrival next = sentNow();
+    restarted.marks().noteConnection();
+    upload(restarted, next);
+  }
+
+  @Test
+  void aDeletionOfABatchThatIsDecidedOutlastsAnElection() throws IOException {
+    tree.electAt(tree.latest());
+    CallArrival decided = sentNow();
+    other.batchDeletions().decide("night", decided);
+
+    tree.electAt(tree.latest());
+    other.catchUp();
+    other.marks().announce(decided, CallIntent.deleteBatch("night"));
+  }
+
+  private CallArrival sentNow() throws Unavailable {
+    return CallArrival.sentAt(arrive(other).position(), ++nonces);
   }
 
   @Test
