@@ -138,6 +138,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [loss-is-unknown-until-a-disk-shows-it](bugs/loss-is-unknown-until-a-disk-shows-it.md), [replaced-tree-is-believed-for-a-moment](bugs/replaced-tree-is-believed-for-a-moment.md) | P8, P52, P53, P56, P84 |
 | [blank-nodes-pass-for-a-new-cluster](bugs/blank-nodes-pass-for-a-new-cluster.md) | P8, P52, P80 |
 | [unseen-older-versions-lose-a-run](bugs/unseen-older-versions-lose-a-run.md) | P9, P56, P58, P84 |
+| [restore-hides-runs-of-an-upgrades-last-minute](bugs/restore-hides-runs-of-an-upgrades-last-minute.md) | P8, P50, P52, P61 |
 | [lost-witness-is-not-found-again](bugs/lost-witness-is-not-found-again.md) | P5, P25, P79 |
 | [old-node-cannot-read-newer-forms](bugs/old-node-cannot-read-newer-forms.md) | P55, P87 |
 | [unseen-heap-is-not-guarded](bugs/unseen-heap-is-not-guarded.md) | P74 |

@@ -47,6 +47,13 @@ public final class ClusterClock {
     seenAtNanos = time.nanoTime();
   }
 
+  /** Adds a millisecond, so that what is recorded from now on can be told from all before. */
+  public void step() throws Unavailable {
+    Znode clock = read(znodes);
+    // If that fails, another node has just moved it.
+    znodes.commit(znodes.set(CatalogPaths.CLOCK, clock.as(Long.class) + 1, clock.version()));
+  }
+
   static Znode read(Znodes znodes) throws Unavailable {
     return znodes
         .read(CatalogPaths.CLOCK)

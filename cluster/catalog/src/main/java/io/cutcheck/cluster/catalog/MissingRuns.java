@@ -54,6 +54,7 @@ public final class MissingRuns {
    * @param overflowed the clock when there was no room for an entry, or null
    * @param surveyed the bucket's count as of which it was read through; negative while it is read
    * @param mixedUntil the clock when a node of an older version was last seen, or null
+   * @param tombstonesLeft whether all such nodes that were seen at that reading leave tombstones
    * @param unheard null until a disk has shown a loss. Then the holders whose disks have not been
    *     compared since, or none once those are too few to know more than the others
    */
@@ -62,6 +63,7 @@ public final class MissingRuns {
       Long overflowed,
       long surveyed,
       Long mixedUntil,
+      boolean tombstonesLeft,
       List<NotedCall> calls,
       List<String> unheard) {
     Known {
@@ -69,23 +71,32 @@ public final class MissingRuns {
     }
 
     Known with(SortedMap<String, Entry> entries, Long overflow) {
-      return new Known(entries, overflow, surveyed, mixedUntil, calls, unheard);
+      return new Known(entries, overflow, surveyed, mixedUntil, tombstonesLeft, calls, unheard);
     }
 
     Known withSurvey(long count) {
-      return new Known(runs, overflowed, count, mixedUntil, calls, unheard);
+      return new Known(runs, overflowed, count, mixedUntil, tombstonesLeft, calls, unheard);
     }
 
-    Known withMixed(long until) {
-      return new Known(runs, overflowed, surveyed, until, calls, unheard);
+    Known withMixed(long now, boolean leaveTombstones) {
+      if (mixedUntil != null && mixedUntil > now) {
+        return this;
+      }
+      boolean all = leaveTombstones && (tombstonesLeft || mixedUntil == null || mixedUntil < now);
+      return new Known(runs, overflowed, surveyed, now, all, calls, unheard);
+    }
+
+    /** Version 2.0 may have a shorter retention, but forgets no tombstone within one tick. */
+    long deletionsKnownSince() {
+      return mixedUntil == null ? Long.MIN_VALUE : mixedUntil + (tombstonesLeft ? 0 : 1);
     }
 
     Known withCalls(List<NotedCall> lost) {
-      return new Known(runs, overflowed, surveyed, mixedUntil, lost, unheard);
+      return new Known(runs, overflowed, surveyed, mixedUntil, tombstonesLeft, lost, unheard);
     }
 
     Known withUnheard(List<String> nodes) {
-      return new Known(runs, overflowed, surveyed, mixedUntil, calls, nodes);
+      return new Known(runs, overflowed, surveyed, mixedUntil, tombstonesLeft, calls, nodes);
     }
 
     List<Entry> entriesOf(String run) {
@@ -123,7 +134,7 @@ public final class MissingRuns {
     }
     catalog.catchUp();
     long now = catalog.clock().now();
-    long rememberedSince = Math.max(now - retention.toMillis(), unmixedSince());
+    long rememberedSince = Math.max(now - retention.toMillis(), read().deletionsKnownSince());
     var found = new TreeMap<String, Entry>();
     var calls = new ArrayList<LostCall>();
     for (RunManifest manifest : stored) {
@@ -232,13 +243,24 @@ public final class MissingRuns {
     }
   }
 
-  /** Says that a node of an older version is about. Version 1.0 deletes without a tombstone. */
+  /** Says that a node of an older version is about, which may be 1.0. */
   public void noteOlderVersion() throws Unavailable {
+    noteOlderVersion(false);
+  }
+
+  /** Version 1.0 deletes without a tombstone, and 2.0 leaves one. */
+  public void noteOlderVersion(boolean leavesTombstones) throws Unavailable {
     new OlderVersions(znodes).see(catalog.random().nextLong());
     long now = catalog.clock().now();
-    update(
-        known ->
-            known.mixedUntil() != null && known.mixedUntil() >= now ? known : known.withMixed(now));
+    update(known -> known.withMixed(now, leavesTombstones));
+    catalog.listeners().forEach(CatalogListener::olderVersionSeen);
+  }
+
+  /**
+   * Says that one was here a moment ago, perhaps before a restore, and has deleted nothing since.
+   */
+  public void noteDepartedVersion() throws Unavailable {
+    new OlderVersions(znodes).see(catalog.random().nextLong());
     catalog.listeners().forEach(CatalogListener::olderVersionSeen);
   }
 
@@ -626,6 +648,6 @@ public final class MissingRuns {
   private static Known parse(Optional<Znode> znode) {
     return znode
         .map(found -> found.as(Known.class))
-        .orElse(new Known(new TreeMap<>(), null, 0, null, null, null));
+        .orElse(new Known(new TreeMap<>(), null, 0, null, false, null, null));
   }
 }

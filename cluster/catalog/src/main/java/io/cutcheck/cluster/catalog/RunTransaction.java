@@ -71,8 +71,7 @@ public final class RunTransaction {
     for (String batch : record.batches()) {
       if (!run.exists() || !run.record().batches().contains(batch)) {
         batchesUsed.add(batch);
-        operations.add(
-            znodes.create(CatalogPaths.member(batch, run.name()), entry.apply(batch)));
+        operations.add(znodes.create(CatalogPaths.member(batch, run.name()), entry.apply(batch)));
       }
     }
     for (String batch : run.exists() ? run.record().batches() : List.<String>of()) {

@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterTerms {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTerms.class);
   private static final String PATH = "/peer/terms";
+  private static final String NEW_IN_2_0 = "/peer/jobs/activity";
   private static final int USUAL_COPIES = 3;
   private static final int MOST_NAMED = 5;
   private static final int MOST_ASKED = 50;
@@ -51,8 +52,12 @@ public final class ClusterTerms {
   private static final Duration A_RESTART = Duration.ofMinutes(1);
   private static final Duration FOR_EVER = Duration.ofDays(1_000_000);
 
-  /** What one node's flags say. */
-  record Terms(int copies, long retentionMillis) {
+  /**
+   * What one node's flags say.
+   *
+   * @param leavesTombstones null unless it is of an older version
+   */
+  record Terms(int copies, long retentionMillis, Boolean leavesTombstones) {
     boolean areOfAnOlderVersion() {
       return retentionMillis == FOR_EVER.toMillis();
     }
@@ -69,13 +74,14 @@ public final class ClusterTerms {
   private final ReentrantLock reading = new ReentrantLock();
   private volatile Promises recorded = Promises.NONE;
   private volatile String promisedTo;
+  private List<Member> departed = List.of();
   private List<Promise> reported = List.of();
 
   public ClusterTerms(Catalog catalog, Peers peers, StoreSettings settings, BackgroundTasks tasks) {
     this.catalog = catalog;
     this.peers = peers;
     this.tasks = tasks;
-    own = new Terms(settings.copies(), settings.retention().toMillis());
+    own = new Terms(settings.copies(), settings.retention().toMillis(), null);
   }
 
   /** One node's flag raises them no further than the cluster can go, or it would stop uploads. */
@@ -186,16 +192,39 @@ public final class ClusterTerms {
   private void keepCurrent() throws Unavailable, InterruptedException {
     changes.drainPermits();
     unasked().forEach(this::ask);
+    noteOlderVersions();
     answers.entrySet().removeIf(answer -> !counts(answer.getKey(), answer.getValue()));
     if (catalog.id().equals(promisedTo)) {
       record();
     }
-    if (answers.values().stream().anyMatch(Terms::areOfAnOlderVersion)) {
-      catalog.missing().noteOlderVersion();
-    }
     refresh();
     report();
     tasks.clock().<Boolean>await(unasked().isEmpty() ? LOOK_AGAIN : ASK_AGAIN, changes::tryAcquire);
+  }
+
+  /** Each is noted once more when it has left. What is stored after the last is beyond doubt. */
+  private void noteOlderVersions() throws Unavailable {
+    List<Member> older = answers.keySet().stream().filter(this::isOfAnOlderVersion).toList();
+    List<Member> gone = older.stream().filter(node -> !isMember(node)).toList();
+    List<Member> recent =
+        older.stream().filter(node -> !gone.contains(node) || !departed.contains(node)).toList();
+    if (!recent.isEmpty()) {
+      catalog.missing().noteOlderVersion(recent.stream().allMatch(this::leavesTombstones));
+      if (gone.size() == older.size()) {
+        catalog.clock().step();
+      }
+    } else if (!older.isEmpty()) {
+      catalog.missing().noteDepartedVersion();
+    }
+    departed = gone;
+  }
+
+  private boolean leavesTombstones(Member node) {
+    return Boolean.TRUE.equals(answers.get(node).leavesTombstones());
+  }
+
+  private boolean isMember(Member node) {
+    return peers.find(node.id()).equals(Optional.of(node));
   }
 
   private List<Member> unasked() {
@@ -226,12 +255,21 @@ public final class ClusterTerms {
         own.copies() < USUAL_COPIES
             ? peers.get(node, "/v1/cluster", JsonNode.class, SILENCE).at("/replicas/wanted").asInt()
             : 0;
-    return new Terms(copies, FOR_EVER.toMillis());
+    return new Terms(copies, FOR_EVER.toMillis(), isKnownToBeOf20(node));
+  }
+
+  private boolean isKnownToBeOf20(Member node) {
+    try {
+      peers.post(node, NEW_IN_2_0, List.of(), JsonNode.class, SILENCE);
+      return true;
+    } catch (IOException e) {
+      LOG.debug("{} counts as a node of version 1.0", node.id(), e);
+      return false;
+    }
   }
 
   private boolean counts(Member node, Terms terms) {
-    return peers.find(node.id()).equals(Optional.of(node))
-        || terms.areOfAnOlderVersion() && peers.leftWithin(node.id(), A_RESTART);
+    return isMember(node) || terms.areOfAnOlderVersion() && peers.leftWithin(node.id(), A_RESTART);
   }
 
   private long longestRetention() {

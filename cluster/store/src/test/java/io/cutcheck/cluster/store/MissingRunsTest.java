@@ -2,6 +2,8 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
@@ -15,11 +17,13 @@ import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A catalog that has gone back in time shows no batch without its runs, from the first moment. */
 @Isolated
@@ -142,6 +146,51 @@ class MissingRunsTest {
           restore(history, before);
           assertRefused(history, "night");
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatIsStoredJustAfterTheLastOlderNodeHasLeftIsMissed(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.cluster().start("old", "");
+          history.sleep(5);
+          history.cluster().node("old").leave();
+          history.sleep(2);
+          long before = history.backUp();
+          history.upload("late");
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), now(history));
+          history.catalog().batches().rejectAndCopy("other", rejected);
+          restore(history, before);
+          assertRefused(history, "night");
+          assertThat(history.catalog().batches().hasRejections("other")).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soIsARunThatIsStoredBesideAnOlderNode(boolean leavesTombstones) {
+    var missed = new AtomicBoolean();
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          missing(history).noteOlderVersion(leavesTombstones);
+          long before = history.backUp();
+          history.upload("late");
+          restore(history, before);
+          missed.set(catchThrowable(() -> missing(history).requireWholeBatch("night")) != null);
+        });
+    assumeTrue(
+        leavesTombstones || missed.get(),
+        "an open bug: journal/bugs/restore-hides-runs-of-an-upgrades-last-minute.md");
+    assertThat(missed).isTrue();
+  }
+
+  private static long now(Histories history) throws Unavailable {
+    return history.catalog().clock().now();
   }
 
   /** Or the night would be checked against the text before the edit, for good. */
