@@ -55,8 +55,10 @@ public final class RunImporter {
       if (run.exists() && !run.record().trace().equals(manifest.record().trace())) {
         return RebuildReport.problem(
             name
-                + ": the catalog has other logs under this name. To get the stored ones back,"
-                + " delete that run and rebuild again");
+                + ": the catalog has other logs under this name, and keeps them. The stored ones"
+                + " are of a run that a restore has lost, or that was deleted through a node of"
+                + " version 1.0. Only if you want those back: download the current logs, delete"
+                + " that run and rebuild again");
       }
       Set<String> clashes = catalog.archive().restoreSuites(manifest.suites());
       if (catalog.archive().restoreSome(run, manifest, clashes, self).isEmpty()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.cluster.catalog.ZnodeOp;
+import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -36,6 +37,32 @@ class OpenBugsTest {
           }
           history.sleep(60);
           return !history.stores().isReady(history.cluster().node("n0"));
+        });
+  }
+
+  @Test
+  void aRebuildSeesNoClashWithARunThatVersionOneHasDeleted() {
+    expectedToFail(
+        "rebuild-advises-deleting-the-current-run",
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          Blob first = run.entry().record().trace();
+          while (run.entry().record().trace().equals(first)) {
+            history.sleep(5);
+            while (!history.catalog().runs().delete(run.entry())) {
+              history.sleep(1);
+            }
+            // Version 1.0 leaves none.
+            var tombstone = new ZnodeOp(ZnodeOp.Type.DELETE, "/deleted/8b/run", null, -1);
+            assertThat(history.cluster().node("n0").tree().commit(List.of(tombstone))).isTrue();
+            run.upload();
+          }
+          history.sleep(5);
+          List<String> problems = history.stores().rebuild().problems();
+          run.assertReadable();
+          assertThat(problems).allMatch(problem -> problem.contains("version 1.0"));
+          return problems.isEmpty();
         });
   }
 
