@@ -143,6 +143,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [old-node-cannot-read-newer-forms](bugs/old-node-cannot-read-newer-forms.md) | P55, P87 |
 | [unseen-heap-is-not-guarded](bugs/unseen-heap-is-not-guarded.md) | P74 |
 | [slowest-nodes-miss-a-stops-limit](bugs/slowest-nodes-miss-a-stops-limit.md) | P87 |
+| [older-versions-changes-stay-unordered](bugs/older-versions-changes-stay-unordered.md) | P9, P49, P84 |
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 

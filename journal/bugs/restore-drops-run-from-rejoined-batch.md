@@ -33,4 +33,4 @@ Pins are ordered by `pinChanges`, which needs no tokens, and were not affected.
 A record has a new field, `acks.times`, of 35 bytes for each repeated upload that is still the last to have set a tag or joined a batch. Other versions drop it.
 Without it, a copy that has run out of tokens counts as later than a record that has not.
 
-What an older version has itself answered after the copy is still not always ordered: a tag's new value, and a joining within the tick of the run's last upload, since it leaves nothing that a stale copy would lack.
+What an older version has itself answered after the copy is [still not always ordered](older-versions-changes-stay-unordered.md): a tag's new value, and a joining within the tick of the run's last upload, since it leaves nothing that a stale copy would lack.

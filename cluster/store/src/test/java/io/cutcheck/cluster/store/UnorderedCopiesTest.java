@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -11,6 +12,7 @@ import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,6 +100,27 @@ class UnorderedCopiesTest {
           assertThat(run.entry().record().batches()).contains("other");
           assertThat(stale.isCoveredBy(manifest(history))).isTrue();
         });
+  }
+
+  /** Expected to fail. */
+  @Test
+  void alsoWithinTheTickOfItsLastUpload() {
+    var kept = new ArrayList<Boolean>();
+    play(
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          run.uploadAgainTo("other");
+          run.leave("other");
+          writeAsOlderVersion(history, record -> record);
+          long before = history.backUp();
+          writeAsOlderVersion(history, record -> record.renewed(0, "other"));
+          history.restore(before);
+          history.rebuild();
+          kept.add(run.entry().record().batches().contains("other"));
+        });
+    assumeFalse(
+        kept.contains(false), "an open bug: journal/bugs/older-versions-changes-stay-unordered.md");
   }
 
   /** All in one tick of the clock. */
