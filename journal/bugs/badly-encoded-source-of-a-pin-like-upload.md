@@ -19,3 +19,9 @@ A parameter that can't be read may be a source, so the call counts as an upload.
 ## Cost
 
 A real pin or check that names a batch, and is badly encoded, leaves a rejection there.
+
+## Review
+
+On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
+Eight more spellings each got 400 and left a rejection: among them bad UTF-8, a bad key, an empty or repeated `from`, and a check's path.
+A sound pin that names a batch got 204 and left none, and so did a badly encoded one that names no batch.

@@ -19,3 +19,9 @@ A tester of the core found it, on the real programs. Monday passed a draft, and 
 ## Cost
 
 After a question is reworded, a known failure is new once more if an experiment on each earlier night lacked it. A digest waits for the reports of all of a night's versions.
+
+## Review
+
+On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
+A suite that was edited, asked of the earlier night and edited back made no failure old. An experiment still did in two cases, each twice, and before the fix too:
+if it brought a run of its own into the earlier batch, and if that batch's real checks had been asked run by run, so that only the experiment was bound.

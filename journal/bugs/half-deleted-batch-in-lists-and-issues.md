@@ -19,3 +19,9 @@ The list of a batch's runs, and a digest whose `since` names it, get 503 as thos
 ## Cost
 
 Three more reads of the catalog for each night of a digest; not measured. A batch whose pinned runs will stay is missing from the list until the others are gone.
+
+## Review
+
+On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
+On three nodes, the one that was deleting 300 runs, one of them pinned, was killed midway. The others were asked about 2,400 times for the batch's runs, the batches, the issues, and the next night's digest
+with and without `since`. Each answer had all 300, only the pinned one, no such batch, or 503. Older nodes were not tried.

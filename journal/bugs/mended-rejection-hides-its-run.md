@@ -19,3 +19,8 @@ All readers go through `BatchTable.contents`, which reads the rejections before 
 ## Cost
 
 A batch's rejections are read twice; not measured.
+
+## Review
+
+On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
+The other callers of a batch's runs and rejections were only read. None that judges a batch goes around `contents`. Older nodes, which answer as before, were not tried.

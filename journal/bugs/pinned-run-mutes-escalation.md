@@ -20,3 +20,9 @@ If nothing else is left of the earlier nights, their rate is unknown, and nothin
 ## Cost
 
 A rate that only a much smaller night has had before can raise an alarm.
+
+## Review
+
+On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
+By reading, whatever escalated before still does. The pins of several nights still excused a surge, twice on a real node: with one failed run left of each of ten nights, and three whole nights
+that failed 2 of 60, a night that failed 14 of 60 passed. Without the pins it escalates.

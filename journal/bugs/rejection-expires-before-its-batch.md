@@ -19,3 +19,9 @@ What a batch shows of either stays until it has no runs. Mended rejections, and 
 ## Cost
 
 A batch that is filled for ever keeps its rejections, at most 25,000, until they are mended or it is deleted. An older coordinator still expires them.
+
+## Review
+
+On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
+On a real node with a retention of 10 s, a rejection of 80 s still gave 2. So it did after the catalog was lost and rebuilt, and 30 s later. One that was mended at that age stayed mended,
+and the batch went once its run was unpinned. Warnings were only read, and a bucket and older coordinators were not tried.

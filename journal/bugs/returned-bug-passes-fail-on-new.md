@@ -20,3 +20,32 @@ and is `back` on the first that shows the absence to have been real.
 ## Cost
 
 An issue whose rate swings can raise one more alarm after each absence.
+
+`bench/false-alarms.py` ran on a real node before and after this fix and those of [pins](pinned-run-mutes-escalation.md), [stored issues](dormant-fingerprint-never-escalates.md) and
+[experiments](experiment-is-taken-for-the-nearest-version.md), on the same seeds. Tollgate had 20 nights of 30 runs, of 32 processes and 5,000 events, with `no_dedupe`, `hasty_evict` and `self_promote`.
+Its 45 questions were those without parameters, less 7, 20, 24, 29 and 58, which healthy runs of that size fail.
+
+| nights | seed | false alarms in 17 nights, before and after | of those nights, how many exited with 2 | issues | added bugs that were flagged |
+| --- | --- | --- | --- | --- | --- |
+| one bug a run | 1 | 2, 2 | 6 | 11, 11 | 1 of 2, both times |
+| one bug a run | 5001 | 3, 3 | 4 | 11, 11 | 1 of 2, both times |
+| all three bugs in every run | 1 | 2, 2 | 3 | 12, 12 | 1 of 2, both times |
+| all three bugs in every run | 5001 | 2, 3 | 4 | 10, 10 | 1 of 2, both times |
+
+The outputs differ in just that one alarm: a rare issue was back, in two runs. A night that exits with 2 can't count as an alarm; where that was looked into, a question was invalid in a run that lacked its map.
+Of five added bugs only `trim_early` and `early_ack` failed three runs. The second was missed, as it was [over `self_promote`](../issues.md#on-seeds-that-were-not-tuned-on) before.
+
+A copy of the rule in a script, not the program, was given 3,000 histories of 20 nights of 30 runs, with one issue whose rate never changes:
+
+| its failed runs a night, on average | 0.1 | 0.3 | 1 | 2 | 3 | 5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| false returns in 1,000 nights, before | 0.0 | 0.4 | 1.3 | 2.1 | 1.6 | 3.3 |
+| after | 0.0 | 0.9 | 4.6 | 5.4 | 3.0 | 3.9 |
+
+## Review
+
+On real nodes the first case no longer shows the bug. Both tests fail on the code before the fix, and no older test was weakened.
+Two further histories of 10 runs a night passed, each twice, on a real node:
+
+- 3 failed runs, seven clean nights, 1, 0, and then 4 on four nights. None raised an alarm, though the first 4 does without the 1. Only the last absence was judged.
+- 1, seven clean nights, 3, 0, 0, 3, 6. The 6 raises an alarm, but not if the first night is deleted just before it. The alarm then belongs to the night before, which has already passed.

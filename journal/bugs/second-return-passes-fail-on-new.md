@@ -19,3 +19,8 @@ Its rate was taken over all nights since it was first seen. Those of the first f
 ## Cost
 
 None of its own.
+
+## Review
+
+On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
+The rule is that of [the first return](returned-bug-passes-fail-on-new.md#review), where two histories got past it.
