@@ -16,6 +16,7 @@ With such a record, a batch that was deleted after the copy also came back. Tags
 
 - The tokens that follow an older version's record have its state as their origin. So all copies that began there are ordered, also with the record itself and with what it becomes between the restore and the rebuild.
   The first token moves the record's clock by a millisecond, so an older version that drops the tokens can't bring that state about again.
+  That made a run which 1.0 then deleted count as missing, so only a clock 100 ms beyond that version's last sighting now counts as later.
 - `leftBatches` counts how often a batch was left after a joining without a token. Of two copies with one origin, the one that has left it more often is the later.
 - The call that has last set a tag or joined a batch has a time of day, which is later than all that the record had before. It decides where the tokens have run out or have different origins.
   A wrong clock can't misorder two calls of one history.

@@ -14,7 +14,7 @@ That went by the cluster's clock, which ticks once a minute, and a node counted 
 
 ## Fix
 
-A node notes an older one for the last time when that has left. If none is left then, it adds a millisecond to the clock, so all that is stored afterwards is later (`ClusterTerms.noteOlderVersions`).
+A node notes an older one for the last time when that has left. If none is left then, it adds 100 ms to the clock, so all that is stored afterwards is later (`ClusterTerms.noteOlderVersions`).
 
 A 2.0 node is told from a 1.0 node by a call that only it knows. It leaves tombstones, and can't forget one within a tick, whatever its retention. So the runs of the tick in which it was last seen are missed like any other.
 

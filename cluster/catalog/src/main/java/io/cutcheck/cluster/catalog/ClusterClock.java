@@ -10,6 +10,9 @@ import java.time.Instant;
  * time of day, so no jump of a machine's clock can expire a run early. It can only fall behind.
  */
 public final class ClusterClock {
+  /** A record's clock gains one with each {@linkplain RunRecord#withOrigin origin}, so more. */
+  static final long STEP = 100;
+
   private final Znodes znodes;
   private final Clock time;
   private int versionSeen = -1;
@@ -47,11 +50,11 @@ public final class ClusterClock {
     seenAtNanos = time.nanoTime();
   }
 
-  /** Adds a millisecond, so that what is recorded from now on can be told from all before. */
+  /** Adds a step, so that what is recorded from now on can be told from all before. */
   public void step() throws Unavailable {
     Znode clock = read(znodes);
     // If that fails, another node has just moved it.
-    znodes.commit(znodes.set(CatalogPaths.CLOCK, clock.as(Long.class) + 1, clock.version()));
+    znodes.commit(znodes.set(CatalogPaths.CLOCK, clock.as(Long.class) + STEP, clock.version()));
   }
 
   static Znode read(Znodes znodes) throws Unavailable {

@@ -88,7 +88,8 @@ public final class MissingRuns {
 
     /** Version 2.0 may have a shorter retention, but forgets no tombstone within one tick. */
     long deletionsKnownSince() {
-      return mixedUntil == null ? Long.MIN_VALUE : mixedUntil + (tombstonesLeft ? 0 : 1);
+      long step = tombstonesLeft ? 0 : ClusterClock.STEP;
+      return mixedUntil == null ? Long.MIN_VALUE : mixedUntil + step;
     }
 
     Known withCalls(List<NotedCall> lost) {

@@ -102,6 +102,38 @@ class UnorderedCopiesTest {
         });
   }
 
+  /** Its first token has moved its clock beyond the time at which that version was last seen. */
+  @Test
+  void aRunThatVersionOneHasDeletedIsNotMissed() {
+    play(
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          writeAsOlderVersion(history, record -> record);
+          run.uploadAgain();
+          RunManifest stored = manifest(history);
+          Catalog catalog = history.catalog();
+          catalog.missing().noteOlderVersion();
+          // No record and no tombstone has this name.
+          var gone =
+              new RunManifest(
+                  "gone",
+                  stored.record(),
+                  stored.checks(),
+                  stored.suites(),
+                  List.of(),
+                  0,
+                  stored.catalog(),
+                  null,
+                  null,
+                  null,
+                  null);
+          catalog.missing().note(List.of(gone), Histories.FORTNIGHT);
+
+          catalog.missing().requireAllRunsOf("night");
+        });
+  }
+
   /** Expected to fail. */
   @Test
   void alsoWithinTheTickOfItsLastUpload() {
