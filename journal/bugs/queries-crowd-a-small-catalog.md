@@ -22,3 +22,8 @@ That server now runs the gauge, as a node's does.
 
 One more read for each new query. Below about 2 GiB of heap, fewer queries fit than before, and a higher `--query-space` needs more heap too. Those asked already stay.
 Older nodes neither tell their room nor heed it. An external ensemble, and a server that is down, are [not guarded](unseen-heap-is-not-guarded.md).
+
+## Review
+
+Run once with a real server of 80 MiB and a larger node, with 16 callers of long and then short queries. They were refused after about 1,750, the catalog was never crowded, an upload was taken,
+and deleting runs made room again. The changed test is as strict as before: the same loop and bound, now asserted. It fails without the quota's change. Nothing was found.

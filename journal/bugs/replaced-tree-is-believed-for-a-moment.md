@@ -42,3 +42,16 @@ Without the leader's part of the fix, eight answers showed it without its late r
 
 Each election takes one more call to the servers' status ports, which is not measured. It waits for a silent server only if that decides it, and for 6 s at most.
 All nodes join again after most servers have rebooted, or don't answer that call, even if nothing was lost. A read that waits gets 503 when its node has a new session. No format or protocol changes.
+
+## Review
+
+Run with real nodes, by someone who did not write the fix. **It was broken in two ways**, each with 200 answers that showed a batch without its five failed runs:
+
+- Of five servers, two had old folders, two lagged, and the fifth was paused. It woke while the new leader waited for its word, and counted as current though the leader lacked its writes.
+  The sessions were kept in four runs of four, with wrong answers in three. When it woke later they ended.
+- All three folders were restored, and the first leader was killed as it started. With a plain kill 2 ms after its warning, or a stalled file access, the session was kept in five runs of six, with wrong answers in three.
+  Kills at five other moments did no harm, nor did four after two servers were emptied beside one that lagged.
+
+Nine ordinary elections under TLS and light load (kill, pause, stop, reboot, an emptied disk, all processes killed) made no leader end the sessions, nor did rolling upgrades from 1.0 and 2.0.
+Uploads and long polls went on across three forced ends: 282 runs, none lost, and all verdicts right. The `LearnerHandler` errors of these runs were closed connections, and twice a fall back to a snapshot.
+An odd tree that gives way, and a bucket, were not run.
