@@ -26,3 +26,5 @@ It asks Jetty's internal `HttpConnection` for its parser. Metrics that keep arri
 The first case passes. So do SIGTERM with eight unanswered exports over HTTP/1 and gRPC, and eight gRPC calls on one connection. Idle connections don't hold up the end.
 
 Exports were still lost in silence if their sender exited before the listener had written to it: a gRPC call on a new connection, and six of eight pipelined requests. The run was sealed. A closed connection counts as quiet, whatever was left unparsed.
+
+Since fixed: [otlp-export-of-a-closed-connection-is-dropped](otlp-export-of-a-closed-connection-is-dropped.md).

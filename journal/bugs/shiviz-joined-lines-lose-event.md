@@ -23,3 +23,5 @@ A few more texts that only look so leave a run unsealed.
 ## Review
 
 The first case passes, and two clocks on one line stop the import. With a pattern that matches an event's text without capturing it, mixed or joined lines still lost the last event, and the run was sealed: only captured text is looked at.
+
+Since fixed: [shiviz-uncaptured-text-swallows-event](shiviz-uncaptured-text-swallows-event.md).

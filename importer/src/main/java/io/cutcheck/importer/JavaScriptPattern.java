@@ -1,5 +1,6 @@
 package io.cutcheck.importer;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,17 @@ final class JavaScriptPattern {
   /** Null if there is no such group, or it took no part in the match. */
   String group(MatchResult match, String name) {
     return javaNames.containsKey(name) ? match.group(javaNames.get(name)) : null;
+  }
+
+  /** The matched text, with blanks in place of these groups. */
+  String without(MatchResult match, String... names) {
+    char[] text = match.group().toCharArray();
+    for (String name : names) {
+      int start = Math.clamp(match.start(javaNames.get(name)) - match.start(), 0, text.length);
+      int end = Math.clamp(match.end(javaNames.get(name)) - match.start(), start, text.length);
+      Arrays.fill(text, start, end, ' ');
+    }
+    return new String(text);
   }
 
   private String translateNext() {

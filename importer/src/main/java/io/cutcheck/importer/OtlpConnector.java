@@ -3,12 +3,14 @@ package io.cutcheck.importer;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http2.HTTP2Connection;
 import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
 import org.eclipse.jetty.io.EndPoint;
@@ -45,7 +47,20 @@ final class OtlpConnector extends ServerConnector {
   @Override
   protected SocketChannelEndPoint newEndPoint(
       SocketChannel channel, ManagedSelector selector, SelectionKey key) throws IOException {
-    SocketChannelEndPoint end = super.newEndPoint(channel, selector, key);
+    var end =
+        new SocketChannelEndPoint(channel, selector, key, getScheduler()) {
+          /** What a sender that has gone did send must still be read. */
+          @Override
+          public boolean flush(ByteBuffer... buffers) {
+            try {
+              return super.flush(buffers);
+            } catch (IOException _) {
+              Stream.of(buffers).forEach(buffer -> buffer.position(buffer.limit()));
+              return true;
+            }
+          }
+        };
+    end.setIdleTimeout(getIdleTimeout());
     accepted.put(channel, Optional.of(end));
     return end;
   }

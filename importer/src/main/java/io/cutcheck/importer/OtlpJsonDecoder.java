@@ -82,6 +82,13 @@ final class OtlpJsonDecoder {
   private static void addSpans(String source, JsonNode resource, List<OtlpSpan> spans)
       throws ImportException {
     Map<String, Object> about = attributes(resource.path("resource"));
+    // Lists and the like make no variables, but tell instances apart.
+    for (JsonNode attribute : resource.path("resource").path("attributes")) {
+      JsonNode value = attribute.path("value");
+      if (value.has("arrayValue") || value.has("kvlistValue") || value.has("bytesValue")) {
+        about.putIfAbsent(attribute.path("key").asText(), value.toString());
+      }
+    }
     String old = "instrumentationLibrarySpans";
     boolean isOld = resource.has(old) && resource.path("scopeSpans").isEmpty();
     for (JsonNode scope : parts(source, resource, isOld ? old : "scopeSpans")) {

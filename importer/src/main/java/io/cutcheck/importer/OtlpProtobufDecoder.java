@@ -98,6 +98,13 @@ final class OtlpProtobufDecoder {
             source + ": its spans are in no field of OTLP 1; use a newer exporter");
       }
       Map<String, Object> about = attributes(resource.getResource().getAttributesList());
+      // Lists and the like make no variables, but tell instances apart.
+      for (KeyValue pair : resource.getResource().getAttributesList()) {
+        AnyValue value = pair.getValue();
+        if (value.hasArrayValue() || value.hasKvlistValue() || value.hasBytesValue()) {
+          about.putIfAbsent(pair.getKey(), HexFormat.of().formatHex(value.toByteArray()));
+        }
+      }
       for (ScopeSpans scope : resource.getScopeSpansList()) {
         SpanOrigin origin = SpanOrigin.of(about, scope.getScope().getName());
         scope.getSpansList().forEach(span -> spans.add(span(origin, span)));

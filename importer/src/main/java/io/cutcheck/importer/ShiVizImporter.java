@@ -13,6 +13,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,19 +81,20 @@ public final class ShiVizImporter {
     for (int index = 0; index <= delimiters.size(); index++) {
       MatchResult before = index == 0 ? null : delimiters.get(index - 1);
       int end = index == delimiters.size() ? text.length() : delimiters.get(index).start();
-      VectorClockLog events = events(before == null ? 0 : before.end(), end);
+      var withClocks = new TreeMap<Integer, String>();
+      VectorClockLog events = events(before == null ? 0 : before.end(), end, withClocks);
       if (!events.isEmpty()) {
         String title = before == null ? null : delimiter.group(before, "trace");
         String name =
             title == null || title.isBlank() ? "execution-" + (runs.size() + 1) : title.strip();
         builders.add(events.toRun());
-        if (events.firstThat(entry -> hasSwallowedAnother(entry, events)).orElse(null)
-            instanceof VectorClockLog.ClockedEvent greedy) {
+        withClocks.values().removeIf(rest -> !hasSwallowedAnother(rest, events));
+        if (!withClocks.isEmpty()) {
           builders.getLast().markIncomplete();
           warnings.add(
               ("%s:%d: this event's text looks like the entry of an event that is missing, so the"
                       + " run is not sealed; see whether writers have mixed their lines")
-                  .formatted(file, greedy.line()));
+                  .formatted(file, withClocks.firstKey()));
         }
         runs.add(builders.getLast().finish(names.claim(name), initialValues, notes));
       }
@@ -158,44 +161,44 @@ public final class ShiVizImporter {
     return hosts.contains(event.host()) && event.clock().getOrDefault(event.host(), 0L) <= 1;
   }
 
-  private VectorClockLog events(int start, int end) throws ImportException {
+  /**
+   * @param withClocks gets, by its line, the text of each event that has a further clock
+   */
+  private VectorClockLog events(int start, int end, Map<Integer, String> withClocks)
+      throws ImportException {
     VectorClockLog events = new VectorClockLog(file);
     int read = start;
     for (Matcher match = pattern.matcher(text).region(start, end);
         match.find();
         read = match.end()) {
       skip(read, match.start());
-      events.add(entry(match));
+      VectorClockLog.ClockedEvent entry = entry(match);
+      events.add(entry);
+      // A group may also capture what lies beyond the match.
+      var rest = new StringJoiner(" ").add(pattern.without(match, "host", "clock"));
+      entry.variables().values().forEach(value -> rest.add(value.toString()));
+      if (LIKE_A_CLOCK.matcher(rest.toString()).find()) {
+        withClocks.merge(entry.line(), rest.toString(), (one, other) -> one + " " + other);
+      }
     }
     skip(read, end);
     return events;
   }
 
   /**
-   * Whether its text has a host's name, and a clock that counts one more event of that host than
-   * there are. Any but a host's last entry would be missed by its count.
+   * Whether an event's text has a host's name, and a clock that counts one more event of that host
+   * than there are. Any but a host's last entry would be missed by its count.
    */
-  private static boolean hasSwallowedAnother(
-      VectorClockLog.ClockedEvent entry, VectorClockLog all) {
-    for (Object value : entry.variables().values()) {
-      Matcher clock = LIKE_A_CLOCK.matcher(value.toString());
-      if (clock.find()) {
-        // Where the first writer's line break is missing, the name is only the end of a word.
-        List<String> words = List.of(clock.replaceAll(" ").split("\\s+"));
-        if (COUNT
-            .matcher(value.toString())
-            .results()
-            .anyMatch(
-                count ->
-                    words.stream().anyMatch(word -> word.endsWith(count.group(1)))
-                        && count
-                            .group(2)
-                            .equals(Integer.toString(all.countOf(count.group(1)) + 1)))) {
-          return true;
-        }
-      }
-    }
-    return false;
+  private static boolean hasSwallowedAnother(String text, VectorClockLog all) {
+    // Where the first writer's line break is missing, the name is only the end of a word.
+    List<String> words = List.of(LIKE_A_CLOCK.matcher(text).replaceAll(" ").split("\\s+"));
+    return COUNT
+        .matcher(text)
+        .results()
+        .anyMatch(
+            count ->
+                count.group(2).equals(Integer.toString(all.countOf(count.group(1)) + 1))
+                    && words.stream().anyMatch(word -> word.endsWith(count.group(1))));
   }
 
   /** Real logs have other output between their events, but a skipped clock is a lost event. */

@@ -4,10 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The events of one execution, each with a vector clock. Converts the clocks into the fewest
@@ -52,13 +49,6 @@ final class VectorClockLog {
 
   int countOf(String host) {
     return byHost.getOrDefault(host, List.of()).size();
-  }
-
-  Optional<ClockedEvent> firstThat(Predicate<ClockedEvent> test) {
-    return Stream.concat(
-            initialStates.values().stream(), byHost.values().stream().flatMap(List::stream))
-        .filter(test)
-        .min(Comparator.comparingInt(ClockedEvent::line));
   }
 
   boolean isEmpty() {

@@ -174,6 +174,12 @@ class OtlpImporterTest {
         .asString()
         .startsWith("web: 2 instances, which differ in k8s.pod.name, are merged");
     assertThat(merged.notes()).anyMatch(note -> note.contains("service.instance.id"));
+
+    String lists =
+        twoPods
+            .replace("service.instance.id", "process.command_args")
+            .replaceAll("\"stringValue\":\"\\d\"", "\"arrayValue\":{\"values\":[{$0}]}");
+    assertThat(read(lists).warnings()).singleElement().asString().contains("process.command_args");
   }
 
   @Test

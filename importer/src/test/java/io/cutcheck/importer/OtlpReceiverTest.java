@@ -241,6 +241,23 @@ class OtlpReceiverTest {
     assertThat(importer.finish(List.of()).runs().getFirst().events()).isEqualTo(2 * exports);
   }
 
+  @Test
+  void soAreSeveralOnOneConnection() throws Exception {
+    int exports = 8;
+    var all = new StringBuilder();
+    for (int i = 1; i <= exports; i++) {
+      String body = ONE_SPAN.replace("\"1\"", "\"" + i + "\"");
+      all.append(
+              "POST /v1/traces HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n")
+          .append("Content-Length: %d\r\n\r\n%s".formatted(body.length(), body));
+    }
+    try (OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer);
+        var socket = new Socket("127.0.0.1", receiver.endpoint().getPort())) {
+      socket.getOutputStream().write(all.toString().getBytes(UTF_8));
+    }
+    assertThat(importer.finish(List.of()).runs().getFirst().events()).isEqualTo(2 * exports);
+  }
+
   private void assertOneSpanIsKeptAndOneExportLost() throws Exception {
     ImportResult imported = importer.finish(List.of());
     assertThat(imported.runs().getFirst().events()).isEqualTo(2);

@@ -194,6 +194,14 @@ class ShiVizImporterTest {
   }
 
   @Test
+  void alsoWhereNoGroupCapturesThatText() throws Exception {
+    String log = "b {\"b\":1}\nenter\na {\"a\":1}\nb {\"b\":2}\nenter\n";
+    ImportResult imported = read(log, "(?<host>\\S*) (?<clock>{.*})\\n((?<state>enter|leave)$|.*)");
+    assertThat(imported.warnings()).singleElement().asString().startsWith("app.log:3:");
+    assertThat(trace(imported).sealed()).isFalse();
+  }
+
+  @Test
   void anInitialStateDoesNotReplaceAnother() {
     String log = "a {\"a\":0}\nenter\na {\"a\":0}\nleave\nb {\"b\":1}\nenter\n";
     assertThatThrownBy(() -> read(log, ShiVizImporter.GOVECTOR_PATTERN))

@@ -9,11 +9,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.Method;
+import java.lang.reflect.Parameter;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,8 +133,7 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
   private static Set<Cutcheck> ofMethod(Method method, Class<?> type) {
     Set<Cutcheck> found = new LinkedHashSet<>();
     for (Method same : type.getDeclaredMethods()) {
-      if (same.getName().equals(method.getName())
-          && Arrays.equals(same.getParameterTypes(), method.getParameterTypes())) {
+      if (same.getName().equals(method.getName()) && takesTheSame(same, method)) {
         collect(same, new HashSet<>(), found);
       }
     }
@@ -139,6 +142,21 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
           .forEach(above -> found.addAll(ofMethod(method, above)));
     }
     return found;
+  }
+
+  /** A parameter whose type is a variable takes whatever the overriding method has put for it. */
+  private static boolean takesTheSame(Method above, Method method) {
+    Class<?>[] own = method.getParameterTypes();
+    Parameter[] theirs = above.getParameters();
+    return own.length == theirs.length
+        && IntStream.range(0, own.length)
+            .allMatch(
+                at -> {
+                  Type type = theirs[at].getParameterizedType();
+                  return type instanceof TypeVariable || type instanceof GenericArrayType
+                      ? theirs[at].getType().isAssignableFrom(own[at])
+                      : theirs[at].getType() == own[at];
+                });
   }
 
   /** JUnit's own search would stop at the nearest. */

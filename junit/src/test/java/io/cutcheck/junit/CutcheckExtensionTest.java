@@ -84,6 +84,11 @@ class CutcheckExtensionTest {
   }
 
   @Test
+  void alsoIfThatMethodIsGeneric() {
+    assertThat(outcomes(run(Specialised.class)).get("typed(TestInfo, RunLog)")).contains("x == 2");
+  }
+
+  @Test
   void anExpectationBesideASuiteIsRefused() {
     assertThat(outcomes(run(ExpectationBesideSuite.class)).get("planted(RunLog)"))
         .contains("expect of @Cutcheck needs a query");
@@ -187,6 +192,20 @@ class CutcheckExtensionTest {
     @Cutcheck(query = "possibly proc(\"a\").x > 8")
     public void replaces(RunLog run) {
       inherits(run);
+    }
+  }
+
+  interface GenericScenario<V> {
+    @NeverTwo
+    void typed(V value, RunLog run);
+  }
+
+  @Cutcheck(query = "possibly proc(\"a\").x > 9")
+  static class Specialised implements GenericScenario<TestInfo> {
+    @Test
+    @Override
+    public void typed(TestInfo test, RunLog run) {
+      run.process("a").event(test.getDisplayName()).set("x", 2).log();
     }
   }
 
