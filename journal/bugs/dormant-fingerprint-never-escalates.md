@@ -24,3 +24,5 @@ None.
 
 On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
 It was still so for an issue that a person had merged into another: with `--since`, or once its night was deleted, it failed 37 of 40 runs and the gate passed. That showed twice, and before the fix too.
+
+Since fixed: [merged-dormant-issue-never-escalates](merged-dormant-issue-never-escalates.md).

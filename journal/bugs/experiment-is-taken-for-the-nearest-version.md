@@ -25,3 +25,5 @@ After a question is reworded, a known failure is new once more if an experiment 
 On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
 A suite that was edited, asked of the earlier night and edited back made no failure old. An experiment still did in two cases, each twice, and before the fix too:
 if it brought a run of its own into the earlier batch, and if that batch's real checks had been asked run by run, so that only the experiment was bound.
+
+Since fixed: [experiment-on-its-own-run-makes-failure-old](experiment-on-its-own-run-makes-failure-old.md).

@@ -26,3 +26,5 @@ A rate that only a much smaller night has had before can raise an alarm.
 On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
 By reading, whatever escalated before still does. The pins of several nights still excused a surge, twice on a real node: with one failed run left of each of ten nights, and three whole nights
 that failed 2 of 60, a night that failed 14 of 60 passed. Without the pins it escalates.
+
+Since fixed: [pins-of-several-nights-excuse-a-surge](pins-of-several-nights-excuse-a-surge.md).

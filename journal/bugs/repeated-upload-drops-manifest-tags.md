@@ -18,10 +18,12 @@ A repeated upload whose tar differs from the stored one adds them, as it does th
 
 ## Cost
 
-Such a tag replaces one with the same key, as a parameter does.
+None, [since](repeated-manifest-overwrites-a-parameter-tag.md) it replaces no tag.
 
 ## Review
 
 On real nodes the first case no longer shows the bug. Its test fails on the code before the fix, and no older test was weakened.
 The fix brought a new loss, seen twice on a real node. A parameter had won over the manifest's tag. The same manifest came again in a tar with a further file, and its tag replaced the parameter's.
 And of manifests with `aaa`, `bbb` and `aaa` again, the last was dropped, since its tar was the stored one.
+
+Since fixed: [repeated-manifest-overwrites-a-parameter-tag](repeated-manifest-overwrites-a-parameter-tag.md).

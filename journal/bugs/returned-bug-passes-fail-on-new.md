@@ -49,3 +49,5 @@ Two further histories of 10 runs a night passed, each twice, on a real node:
 
 - 3 failed runs, seven clean nights, 1, 0, and then 4 on four nights. None raised an alarm, though the first 4 does without the 1. Only the last absence was judged.
 - 1, seven clean nights, 3, 0, 0, 3, 6. The 6 raises an alarm, but not if the first night is deleted just before it. The alarm then belongs to the night before, which has already passed.
+
+Since fixed: [excused-return-is-forgotten-after-a-clean-night](excused-return-is-forgotten-after-a-clean-night.md), [expiry-moves-a-returns-alarm-into-the-past](expiry-moves-a-returns-alarm-into-the-past.md).

@@ -23,11 +23,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nights that must not pass, on a real node. Each question is named after a variable, and fails in
@@ -611,6 +615,73 @@ class BatchGateTest {
     // With no such wording among the earlier night's, a failure is old only if all have it.
     Files.writeString(suite, "[x]\nquery = 'possibly count(p.w for p in procs) > -9'\n");
     assertThat(submit(suite, "tried-3", run("tried-3"), GATE, "--since=tried-1").exit()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"extra", "apart"})
+  void norOneThatBringsARunOfItsOwnOrIsAllThatTheBatchWasAsked(String name) throws Exception {
+    String text = "[params]\ncap = 100\n[over]\nquery = 'possibly any(p.n > cap for p in procs)'\n";
+    Path suite = Files.writeString(folder.resolve(name + ".toml"), text);
+    api.put("/v1/suites/" + name, text);
+    if ("extra".equals(name)) {
+      submit(suite, "extra-1", counting("extra-a", 50));
+      submit(suite, "extra-1", counting("extra-b", 60), "--param=cap=1");
+    } else {
+      api.put("/v1/runs/apart-a?batch=apart-1", tar(counting("apart-a", 50))).is(201);
+      api.put("/v1/runs/apart-a/checks/apart", "");
+      submit(suite, "apart-1", "--param=cap=1");
+    }
+    assertThat(submit(suite, name + "-2", counting(name + "-c", 500), GATE).exit()).isOne();
+  }
+
+  private static Path counting(String name, int upTo) throws IOException {
+    Path run = Files.createDirectories(folder.resolve(name));
+    Files.writeString(
+        run.resolve("a.jsonl"), "{\"set\":{\"n\":%d}}\n{\"end\":1}\n".formatted(upTo));
+    return run;
+  }
+
+  private static byte[] tar(Path run) throws Exception {
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.of(run), tar);
+    return tar.toByteArray();
+  }
+
+  @Test
+  void anIssueThatWasMergedOnAnEarlierNightCanEscalate() throws Exception {
+    Path suite = suite("joined", "x", "y");
+    for (int night = 1; night <= 3; night++) {
+      var runs = new ArrayList<Object>(List.of(run("joined-x" + night, "x")));
+      for (int i = 0; i < 12; i++) {
+        String name = "joined-" + night + "-" + i;
+        runs.add(night == 3 || night + i == 1 ? run(name, "y") : run(name));
+      }
+      submit(suite, "joined-" + night, runs.toArray());
+      if (night == 1) {
+        List<String> ids = api.get("/v1/suites/joined/issues").json().findValuesAsText("id");
+        int x = failing("joined").indexOf("x");
+        String into = "{\"into\": \"%s\"}".formatted(ids.get(x));
+        api.put("/v1/suites/joined/issues/" + ids.get(1 - x) + "/merge", into).is(204);
+      }
+    }
+    assertThat(digest("joined-3", GATE, "--since=joined-2").exit()).isOne();
+  }
+
+  @Test
+  void aBatchHearsOfARunThatHasNoRoomForMoreTags() throws Exception {
+    byte[] tar = tar(run("crowded"));
+    for (int upload = 0; upload < 4; upload++) {
+      String tags =
+          IntStream.range(25 * upload, 25 * upload + 25)
+              .mapToObj(i -> "tag=t" + i + "=1")
+              .collect(Collectors.joining("&"));
+      api.put("/v1/runs/crowded?" + tags, tar).is(upload == 0 ? 201 : 200);
+    }
+    api.put("/v1/runs/crowded?batch=crowded&tag=more=1", tar).is(503);
+    assertThat(api.get("/v1/batches/crowded").is(200).json().path("rejected")).hasSize(1);
+
+    api.put("/v1/runs/crowded?batch=crowded", tar).is(200);
+    assertThat(api.get("/v1/batches/crowded").is(200).json().path("rejected")).isEmpty();
   }
 
   /** The answer's status line. Java's client would not send every such target. */

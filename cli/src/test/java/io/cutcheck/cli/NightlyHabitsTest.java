@@ -175,6 +175,8 @@ class NightlyHabitsTest {
     assertThat(names("runs", "--tag=flaky=true", "--tag=seed=2")).containsExactly("tagged-2");
     submit(run("tagged-2", 1, "\"tags\":{\"seed\":2,\"ticket\":7},"));
     assertThat(names("runs", "--tag=ticket=7", "--tag=flaky=true")).containsExactly("tagged-2");
+    submit(run("tagged-1", 1, "\"tags\":{\"commit\":\"old\"},"));
+    assertThat(names("runs", "--tag=commit=a b&c")).containsExactly("tagged-1", "tagged-2");
     assertThat(submit(run("tagged-3", 1, "\"tags\":{\"seed\":[]},")).out()).contains("malformed");
     a.put("/v1/runs/tagged-4?tag=seed", "").is(400);
     a.put("/v1/runs/tagged-4?tag=seed=" + "9".repeat(2000), "").is(400);

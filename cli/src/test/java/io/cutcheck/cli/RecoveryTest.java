@@ -55,6 +55,7 @@ class RecoveryTest {
       }
       api.get("/v1/runs/early").is(200);
       api.get("/v1/runs/never").is(404);
+      assertThat(api.get("/v1/cluster/backup").is(503).text()).contains("cluster rebuild");
       api.put("/v1/runs/late", early.bytes()).is(503);
       // The run that the rebuild brings back would pass for the upload that mends this one.
       api.put("/v1/runs/late?batch=night", "no tar").is(503);

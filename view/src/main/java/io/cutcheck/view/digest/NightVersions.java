@@ -8,16 +8,17 @@ import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures;
 import io.cutcheck.view.issues.NightFailures.Failure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.Predicate;
 
 /**
  * Joins the failures that a night's runs have under several versions of one suite. Each run counts
@@ -50,6 +51,11 @@ public final class NightVersions {
                   question.query().text())
               .toString();
       return UUID.nameUUIDFromBytes(all.getBytes(UTF_8)).toString();
+    }
+
+    /** Short, and the same for equal ones. */
+    public UUID hash() {
+      return UUID.nameUUIDFromBytes(String.valueOf(preferred).getBytes(UTF_8));
     }
 
     public boolean areAll() {
@@ -87,6 +93,7 @@ public final class NightVersions {
 
     var night = new NightFailures(batch, parts.isEmpty() ? "" : parts.getFirst().suite(), asked);
     parts.forEach(part -> part.open().forEach(night::addOpen));
+    Map<List<Object>, Boolean> counted = new HashMap<>();
     for (String run : runs) {
       Set<String> unasked = new HashSet<>(asked);
       Map<Fingerprint, Failure> found = new LinkedHashMap<>();
@@ -94,7 +101,10 @@ public final class NightVersions {
       List<Part> ofRun = parts.stream().filter(part -> part.failures().containsKey(run)).toList();
       for (Part part : ofRun) {
         for (Failure failure : part.failures().get(run)) {
-          if (wordings.areAll() || counts(failure.fingerprint(), run, ofRun, wordings)) {
+          if (wordings.areAll()
+              || counted.computeIfAbsent(
+                  List.of(part.suite(), failure.fingerprint()),
+                  _ -> counts(failure.fingerprint(), part, wordings, night))) {
             found.putIfAbsent(failure.fingerprint(), failure);
             versions.putIfAbsent(failure.fingerprint(), part.suite());
           }
@@ -107,20 +117,24 @@ public final class NightVersions {
     return night;
   }
 
-  private static boolean counts(
-      Fingerprint print, String run, List<Part> ofRun, Wordings wordings) {
+  /** Whether a failure that this version found counts for the night. */
+  private boolean counts(Fingerprint print, Part finder, Wordings wordings, NightFailures night) {
+    String question = print.question();
     // A report that is not read yet keeps the night from being judged, so it always counts.
-    if (print.key() == null) {
+    if (print.key() == null || wordings.preferred().contains(finder.asked().get(question))) {
       return true;
     }
-    Predicate<Part> hasIt =
-        part -> part.failures().get(run).stream().anyMatch(it -> it.fingerprint().equals(print));
-    List<Part> asking =
-        ofRun.stream().filter(part -> part.asked().containsKey(print.question())).toList();
-    List<Part> alike =
-        asking.stream()
-            .filter(part -> wordings.preferred().contains(part.asked().get(print.question())))
-            .toList();
-    return alike.isEmpty() ? asking.stream().allMatch(hasIt) : alike.stream().anyMatch(hasIt);
+    night.noteOtherWording();
+    return parts.stream()
+        .map(part -> part.asked().get(question))
+        .filter(Objects::nonNull)
+        .allMatch(
+            wording ->
+                !wordings.preferred().contains(wording)
+                    && parts.stream()
+                        .filter(part -> wording.equals(part.asked().get(question)))
+                        .flatMap(part -> part.failures().values().stream())
+                        .flatMap(List::stream)
+                        .anyMatch(failure -> failure.fingerprint().equals(print)));
   }
 }

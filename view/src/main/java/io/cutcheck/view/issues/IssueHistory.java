@@ -36,7 +36,7 @@ record IssueHistory(
     int[] seen = IntStream.rangeClosed(0, last).filter(at -> counts.get(at).failed() > 0).toArray();
     int runs = counts.getLast().failed();
     int previous = seen.length > 1 ? seen[seen.length - 2] : -1;
-    boolean regressed = runs > 0 && nightOfRegression(asked, counts, seen) == last;
+    boolean regressed = runs > 0 && isRegression(asked, counts, seen);
     String state;
     if (runs == 0) {
       // It is not gone while a verdict that may show it is missing.
@@ -68,37 +68,48 @@ record IssueHistory(
   }
 
   /**
-   * The first night since its last absence that showed it to be back after a fix, or -1. A return
-   * in a few runs may not tell, and is judged again on each night that goes on to have it.
+   * Nights in a row that lack the issue.
+   *
+   * @param since the first of the nights in a row before those that have it
+   * @param wasFixed whether they are too many for a rate that it has had
+   */
+  private record Absence(int since, List<Issue.Night> nights, boolean wasFixed) {}
+
+  /**
+   * Whether the last night is the first to show that it is back after a fix. A return in a few runs
+   * may not tell, so each absence is judged on every later night, until one raises an alarm.
    *
    * @param seen the nights that have it, among them the last
    */
-  private static int nightOfRegression(
+  private static boolean isRegression(
       List<NightFailures> asked, List<Issue.Night> counts, int... seen) {
-    int back = startOfStreak(seen.length - 1, seen);
-    if (back == 0) {
-      return -1;
+    List<Integer> starts = new ArrayList<>(List.of(seen[0]));
+    List<Absence> excused = new ArrayList<>();
+    boolean alarm = false;
+    for (int i = 1; i < seen.length; i++) {
+      int at = seen[i];
+      int gone = seen[i - 1] + 1;
+      if (gone < at) {
+        List<Issue.Night> absent = counts.subList(gone, at);
+        // Its rate since any of its appearances counts. So neither an earlier fix makes it look
+        // rare, nor does an old night's expiry move an alarm to a night that is past.
+        boolean wasFixed =
+            starts.stream().anyMatch(start -> wasFixed(counts.subList(start, gone), absent));
+        excused.add(new Absence(starts.getLast(), absent, wasFixed));
+        starts.add(at);
+      }
+      boolean isRare = asked.get(at).isRare(counts.get(at).failed());
+      alarm =
+          excused.stream()
+              .anyMatch(
+                  absence ->
+                      absence.wasFixed() && !isRare
+                          || isTooLong(absence.nights(), counts.subList(absence.since(), at + 1)));
+      if (alarm) {
+        excused.clear();
+      }
     }
-    List<Issue.Night> absent = counts.subList(seen[back - 1] + 1, seen[back]);
-    boolean wasFixed = wasFixed(counts.subList(seen[0], seen[back - 1] + 1), absent);
-    // Before that it may have been fixed once already, which would make it look rare.
-    int lastTime = seen[startOfStreak(back - 1, seen)];
-    return IntStream.range(seen[back], counts.size())
-        .filter(
-            at ->
-                wasFixed && !asked.get(at).isRare(counts.get(at).failed())
-                    || isTooLong(absent, counts.subList(lastTime, at + 1)))
-        .findFirst()
-        .orElse(-1);
-  }
-
-  /** Where in {@code seen} the nights in a row begin that lead up to this one. */
-  private static int startOfStreak(int end, int... seen) {
-    int start = end;
-    while (start > 0 && seen[start - 1] == seen[start] - 1) {
-      start--;
-    }
-    return start;
+    return alarm;
   }
 
   /**
@@ -125,7 +136,7 @@ record IssueHistory(
   /**
    * Whether a fingerprint is over twice as common as on any earlier night, and not by chance. That
    * is how a new bug shows if it fails a question in a way that an old one sometimes does. A much
-   * smaller night may be only the failed runs that were pinned, so it counts just towards the sum.
+   * smaller night may be only the failed runs that were pinned, so it can't excuse a surge.
    */
   private boolean surges(Fingerprint print) {
     NightFailures tonight = tonight();
@@ -133,16 +144,22 @@ record IssueHistory(
         nights.subList(0, nights.size() - 1).stream()
             .filter(night -> night.asked.contains(print.question()))
             .toList();
+    List<NightFailures> whole =
+        earlier.stream().filter(night -> 2 * night.runs >= tonight.runs).toList();
     int now = tonight.count(print);
-    int before = earlier.stream().mapToInt(night -> night.count(print)).sum();
-    int earlierRuns = earlier.stream().mapToInt(night -> night.runs).sum();
-    double share = (double) tonight.runs / (tonight.runs + earlierRuns);
-    return (before > 0 || awakened.contains(print))
+    return (awakened.contains(print) || earlier.stream().anyMatch(it -> it.count(print) > 0))
         && !tonight.isRare(now)
-        && (long) now * earlierRuns > 2L * before * tonight.runs
-        && earlier.stream()
-            .filter(night -> 2 * night.runs >= tonight.runs)
+        && whole.stream()
             .allMatch(night -> (long) now * night.runs > 2L * night.count(print) * tonight.runs)
+        && (exceedsSum(print, whole) || exceedsSum(print, earlier));
+  }
+
+  private boolean exceedsSum(Fingerprint print, List<NightFailures> earlier) {
+    int now = tonight().count(print);
+    int before = earlier.stream().mapToInt(night -> night.count(print)).sum();
+    int runs = earlier.stream().mapToInt(night -> night.runs).sum();
+    double share = (double) tonight().runs / (tonight().runs + runs);
+    return (long) now * runs > 2L * before * tonight().runs
         && Binomial.tail(now, now + before, share) < CHANCE_OF_SURGE;
   }
 

@@ -39,11 +39,20 @@ public final class IssueTracker {
   /** Those that only the last of them has failed. */
   private Set<String> firstFailed = Set.of();
 
-  /** Those that only the last has, and that their stored issue, which an earlier has, lists. */
+  /** Those that only the last has, and that belong to an issue which is not new. */
   private final Set<Fingerprint> awakened = new HashSet<>();
 
   /** The nights are the oldest first. */
   public IssueTracker(List<KnownIssue> stored, List<NightFailures> nights) {
+    this(stored, nights, Set.of());
+  }
+
+  /**
+   * @param mergedEarlier the ids of issues that were merged before the last night began. Whoever
+   *     merged another may have seen that night's failures
+   */
+  public IssueTracker(
+      List<KnownIssue> stored, List<NightFailures> nights, Set<String> mergedEarlier) {
     this.nights = nights;
     stored.forEach(this::register);
     Set<Fingerprint> seen = new HashSet<>();
@@ -55,7 +64,9 @@ public final class IssueTracker {
         if (seen.add(print)) {
           String issue = issueIds.get(print.id());
           (issue == null ? unassigned : membersOf(issue)).add(print);
-          if (issue != null && earlierIssues.contains(issue)) {
+          if (issue != null
+              && (earlierIssues.contains(issue)
+                  || night == nights.getLast() && mergedEarlier.contains(issue))) {
             awakened.add(print);
           }
         }

@@ -54,6 +54,7 @@ public final class NightFailures {
   private final String suite;
   int runs;
   private int unread;
+  private boolean hasOtherWordings;
 
   /** The suite goes by the name of the version that this batch was checked against. */
   public NightFailures(String batch, String suite, Set<String> asked) {
@@ -100,6 +101,15 @@ public final class NightFailures {
   /** Notes that some run has no verdicts at all. */
   public void leaveAllOpen() {
     open.addAll(asked);
+  }
+
+  /** Notes a failure of a question that the night with which this is compared words otherwise. */
+  public void noteOtherWording() {
+    hasOtherWordings = true;
+  }
+
+  public boolean hasOtherWordings() {
+    return hasOtherWordings;
   }
 
   public String batch() {

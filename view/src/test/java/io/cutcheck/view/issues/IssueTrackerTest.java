@@ -96,6 +96,19 @@ class IssueTrackerTest {
   }
 
   @Test
+  void anAbsenceThatWasExcusedIsStillJudgedAfterAnother() {
+    assertThat(alarms(3, 0, 0, 0, 0, 0, 0, 0, 1, 0, 4, 4).subList(8, 12))
+        .containsExactly("back", "gone", "back!", "ongoing");
+  }
+
+  @Test
+  void anOldNightsExpiryDoesNotMoveAnAlarmIntoThePast() {
+    List<String> then = alarms(1, 0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 3);
+    nights.removeFirst();
+    assertThat(List.of(then.getLast(), alarms(6).getFirst())).contains("back!");
+  }
+
+  @Test
   void theNightsOfAnEarlierFixDoNotMakeAnIssueRare() {
     for (int fixedFor : List.of(100, 2)) {
       alarms(30);
@@ -113,6 +126,17 @@ class IssueTrackerTest {
     night(twoRuns);
     night(twoRuns);
     assertThat(alarms(2, 30)).containsExactly("ongoing", "ongoing!");
+  }
+
+  @Test
+  void norDoThePinsOfManyNights() {
+    Failing twoRuns = new Failing("vote_once", "second vote", 0, 2, 1);
+    for (int i = 0; i < 30; i++) {
+      var pinned = new NightFailures("pinned" + i, "s", Set.of("vote_once"));
+      pinned.add("r0", List.of(failure(twoRuns)));
+      nights.add(pinned);
+    }
+    assertThat(alarms(2, 2, 2, 14).getLast()).isEqualTo("ongoing!");
   }
 
   /** The one issue's state on further nights, on which so many runs have it. */

@@ -33,10 +33,10 @@ public final class IssueTable {
   }
 
   /** The entries of the suite with this bare name, by their own names. */
-  public SortedMap<String, JsonNode> of(String suite) throws Unavailable {
-    var entries = new TreeMap<String, JsonNode>();
+  public SortedMap<String, StoredIssue> of(String suite) throws Unavailable {
+    var entries = new TreeMap<String, StoredIssue>();
     read(key(suite, ""))
-        .forEach((key, entry) -> entries.put(key.substring(suite.length() + 1), entry.issue()));
+        .forEach((key, entry) -> entries.put(key.substring(suite.length() + 1), entry));
     return entries;
   }
 

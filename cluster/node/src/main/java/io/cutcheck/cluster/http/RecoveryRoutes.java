@@ -24,6 +24,9 @@ public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, Scratc
 
   private void backUp(HttpCall call) throws IOException {
     catalog.catchUp();
+    // It would replace a file that has what this catalog has lost.
+    catalog.missing().requireAllRuns();
+    catalog.missing().requireWholeBatches();
     call.stream("text/plain; charset=utf-8", -1, out -> CatalogBackup.write(catalog, out));
   }
 

@@ -119,7 +119,7 @@ public final class BatchHistory {
       Wordings wordings,
       Duration patience)
       throws Unavailable, InterruptedException {
-    String counting = versions.size() > 1 ? " " + wordings : "";
+    String counting = " " + wordings.hash();
     return reused(
         NightFailures.class,
         batch,

@@ -14,7 +14,9 @@ import io.cutcheck.view.issues.IssueTracker;
 import io.cutcheck.view.issues.KnownIssue;
 import io.cutcheck.view.issues.NightFailures;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +78,8 @@ public record IssueService(
 
   /**
    * To tell what is new, the runs' other checks matter only if the versions that the batch has
-   * bound leave some out. To overlook one can only make more failures new.
+   * bound leave some out, or have failed a question that tonight's words otherwise. To overlook one
+   * can then only make more failures new.
    */
   private Optional<NightFailures> night(
       Batch batch, List<String> preferredFirst, Wordings wordings, Supplier<Duration> patience)
@@ -89,7 +92,7 @@ public record IssueService(
       return failures(batch, all, bound, wordings, patience.get());
     }
     Optional<NightFailures> night = failures(batch, first, bound, wordings, patience.get());
-    if (night.filter(it -> it.runs() >= batch.runs()).isPresent()) {
+    if (night.filter(it -> it.runs() >= batch.runs() && !it.hasOtherWordings()).isPresent()) {
       return night;
     }
     List<String> all = asked.ofNight(batch.name(), preferredFirst);
@@ -117,8 +120,18 @@ public record IssueService(
 
   public IssueTracker track(String suite, List<NightFailures> nights) throws Unavailable {
     Map<String, KnownIssue> known = new LinkedHashMap<>();
+    var mergedEarlier = new HashSet<String>();
+    Optional<Batch> last =
+        nights.isEmpty() ? Optional.empty() : catalog.batches().read(nights.getLast().batch());
+    long began = last.map(batch -> Instant.parse(batch.created()).toEpochMilli()).orElse(0L);
     for (var entry : catalog.issues().of(bareName(suite)).entrySet()) {
-      KnownIssue issue = CatalogJson.MAPPER.convertValue(entry.getValue(), KnownIssue.class);
+      KnownIssue issue =
+          CatalogJson.MAPPER.convertValue(entry.getValue().issue(), KnownIssue.class);
+      if (entry.getKey().endsWith(MERGE)
+          && issue.mergedInto() != null
+          && entry.getValue().changed() < began) {
+        mergedEarlier.add(issue.id());
+      }
       // Each entry is a whole issue, but counts only for its own part.
       KnownIssue rest =
           known.getOrDefault(issue.id(), issue.withMuted(false, null).withMergedInto(null, null));
@@ -130,7 +143,7 @@ public record IssueService(
                   ? rest.withMergedInto(issue.mergedInto(), issue.mergeNote())
                   : rest);
     }
-    return new IssueTracker(List.copyOf(known.values()), nights);
+    return new IssueTracker(List.copyOf(known.values()), nights, mergedEarlier);
   }
 
   /**

@@ -22,6 +22,7 @@ import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.UploadReceipt.Kind;
+import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.RunTags;
@@ -134,7 +135,14 @@ public record UploadRecorder(
           return UploadReceipt.of(Kind.CONFLICT);
         }
         warnings = validator.validateRepeat(logs, run);
-        RunTags.of(RunSource.of(tar.file()), TraceLoader.ADMITTED).forEach(tags::putIfAbsent);
+        RunTags.of(RunSource.of(tar.file()), TraceLoader.ADMITTED)
+            .forEach(
+                (key, value) -> {
+                  // The one that it has may be a parameter's, which wins.
+                  if (!run.record().annotations().tags().containsKey(key)) {
+                    tags.putIfAbsent(key, value);
+                  }
+                });
         sameLogs = run.record().trace();
       }
       RunRecord confirmed = store.confirmTrace(run, tar);
@@ -156,17 +164,9 @@ public record UploadRecorder(
     RunRecord record =
         confirmed.uploadedAgain(
             catalog.clock().now(), clock.now().toEpochMilli(), upload.batch(), tags);
-    if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {
-      throw new Unavailable(run.name() + " has " + MOST_TAGS_A_RUN + " tags already");
-    }
-    if (record.annotations().tagBytes()
-        > Math.max(MOST_TAG_BYTES, run.record().annotations().tagBytes())) {
-      throw new Unavailable(
-          "the tags of %s would take more than %d bytes; send fewer or shorter ones"
-              .formatted(run.name(), MOST_TAG_BYTES));
-    }
-    if (record.batches().size() > MOST_BATCHES_A_RUN) {
-      throw new Unavailable(run.name() + " is in " + MOST_BATCHES_A_RUN + " batches already");
+    if (limitPassed(run, record).orElse(null) instanceof String why) {
+      tellBatch(upload, why);
+      throw new Unavailable(why);
     }
     var intent = CallIntent.upload(upload.run(), upload.batch());
     if (!record
@@ -188,14 +188,54 @@ public record UploadRecorder(
     return commit(change, upload, intent);
   }
 
-  /** An upload from an older node counts as arriving now. It still leaves its marks. */
+  private static Optional<String> limitPassed(RunEntry run, RunRecord record) {
+    if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {
+      return Optional.of(run.name() + " has " + MOST_TAGS_A_RUN + " tags already");
+    }
+    if (record.annotations().tagBytes()
+        > Math.max(MOST_TAG_BYTES, run.record().annotations().tagBytes())) {
+      return Optional.of(
+          "the tags of %s would take more than %d bytes; send fewer or shorter ones"
+              .formatted(run.name(), MOST_TAG_BYTES));
+    }
+    return record.batches().size() > MOST_BATCHES_A_RUN
+        ? Optional.of(run.name() + " is in " + MOST_BATCHES_A_RUN + " batches already")
+        : Optional.empty();
+  }
+
+  /** No repetition gets past a run's limits, and the batch must not pass without that run. */
+  private void tellBatch(UploadRequest upload, String why) throws IOException {
+    String run = upload.run();
+    String batch = upload.batch();
+    if (batch == null
+        || catalog.batches().has(batch, run)
+        || !catalog.batches().rejectionVersions(batch, List.of(run)).isEmpty()) {
+      return;
+    }
+    var problem = new Problem(Problem.Code.TOO_LARGE, why, null, 0);
+    UploadReceipt receipt = UploadReceipt.rejected(run, new RejectedRun(List.of(problem)));
+    catalog
+        .marks()
+        .guarded(
+            arrivalOf(upload),
+            CallIntent.refusal(run, batch, true).rejecting(batch, run),
+            () -> {
+              new BatchRefusals(catalog).rejected(run, batch, receipt);
+              return null;
+            });
+  }
+
   private boolean commit(RunTransaction change, UploadRequest upload, CallIntent intent)
       throws IOException {
-    CallArrival arrival = upload.arrival().orElse(null);
-    if (arrival == null) {
-      catalog.catchUp();
-      arrival = catalog.marks().arrival(upload.nonce());
+    return catalog.marks().guarded(arrivalOf(upload), intent, change::commit);
+  }
+
+  /** An upload from an older node counts as arriving now. It still leaves its marks. */
+  private CallArrival arrivalOf(UploadRequest upload) throws IOException {
+    if (upload.arrival().orElse(null) instanceof CallArrival arrival) {
+      return arrival;
     }
-    return catalog.marks().guarded(arrival, intent, change::commit);
+    catalog.catchUp();
+    return catalog.marks().arrival(upload.nonce());
   }
 }

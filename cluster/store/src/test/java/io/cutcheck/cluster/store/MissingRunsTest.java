@@ -242,7 +242,7 @@ class MissingRunsTest {
           history.sleep(5);
           history.catalog().issues().change("suite", "issue.mute", TextNode.valueOf("not"), 2);
           restore(history, before);
-          assertThat(history.catalog().issues().of("suite").get("issue.mute").asText())
+          assertThat(history.catalog().issues().of("suite").get("issue.mute").issue().asText())
               .isEqualTo("not");
         });
   }

@@ -1,0 +1,21 @@
+# A repeated manifest overwrote a parameter's tag
+
+## How it showed
+
+A tester of [an earlier fix](repeated-upload-drops-manifest-tags.md#review) found it, on the real programs. A parameter had won over the manifest's `commit=unknown`. The same logs came again in another tar, and the tag was `unknown`. That fix had caused it.
+
+## Cause
+
+The manifest's tags replaced the run's whenever the tar's bytes differed.
+
+## Fix
+
+A repeated manifest adds only keys that the run lacks.
+
+## Test
+
+`NightlyHabitsTest.tagsComeFromTheManifestAndTheUpload`. That fails without the fix. The tester's case no longer shows the bug.
+
+## Cost
+
+Only a parameter can change a tag.
