@@ -20,3 +20,8 @@ A stored manifest of a run without logs and without a batch is named too.
 ## Cost
 
 A run without a batch is named by every rebuild that meets its manifest, until it is uploaded again. A run that an earlier version has deleted since the backup, without a note, counts as lost once the catalog is.
+
+## Review
+
+The first case passes on real nodes, and the test fails without the fix. On three nodes with a lost catalog, runs and a batch that were deleted since the backup were neither named nor brought back. A run without a batch or sound logs was named.
+As said under Cost, every later rebuild names it and exits with 4; a `DELETE` of its name does not end that. Expired runs and buckets were only read.

@@ -22,3 +22,14 @@ A restored catalog, whose nodes serve during the rebuild, can still show the hal
 ## Cost
 
 Two more notes for the deletion of a batch, one with 16 bytes a run, and three more reads a run, in bulk (not measured). No run goes until the first note is stored; single runs can still be deleted then. A rebuild has one more call, `/peer/rebuild-deletions`.
+
+## Review
+
+Run on real nodes. The first case passes with a lost catalog. Without the rebuild's new step, four of the six cases of `HalfDeletedBatchTest` fail.
+Four deletions of 240 runs raced pins, uploads and rejections, and all nodes were killed (one to three nodes, once with a bucket). The catalog was lost or restored, the batch begun anew, and the catalog replaced again. No rebuild took an acknowledged run, pin or rejection, or left a run that was to go.
+
+Three faults were found, and were open at the time of this review:
+
+- Runs that 2.0 has stored stay, so half of such a batch still passes once the catalog is lost (3 of 3). By reading, their ids in the note include the clock, which the rebuild sets anew.
+- A catalog that was copied during the deletion does it again when it is restored, and destroys the runs that were uploaded again meanwhile. The batch then passes without them. By reading, that is the work of the restored decision, and not of the notes.
+- With a `store` folder that is full to the last byte, the batch is hidden and nothing is freed until a single run is deleted. Before this fix the deletion made its own room.

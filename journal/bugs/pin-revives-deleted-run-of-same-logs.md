@@ -20,3 +20,7 @@ A manifest gives no pin to a record that it names as deleted (`RunManifest.hasPi
 ## Cost
 
 None.
+
+## Review
+
+The change was read, the first case passes on real nodes, and the test fails without the fix. Nothing was found. No other case was built for it.

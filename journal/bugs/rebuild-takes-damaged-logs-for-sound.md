@@ -21,3 +21,7 @@ In a bucket the rebuild still goes by listings. One node does all of it there, a
 ## Cost
 
 A rebuild reads and syncs one to three copies of each run that the catalog lacks, and again for every ten checks beyond the first ten (not measured). A healthy cluster's reads nothing more.
+
+## Review
+
+The first case passes on real nodes, and the test fails without the fix. On three nodes, each in turn had the only sound copy of a run, and the rebuild brought all of them back. A run with three damaged copies was listed as `lost`, and an upload mended it. One whose reports were all damaged kept its verdict. Nothing was found. The cost was not measured.

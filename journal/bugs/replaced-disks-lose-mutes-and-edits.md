@@ -24,3 +24,7 @@ From 50 nodes on it does not wait for notes, as it does not for runs. There, and
 ## Cost
 
 Each start costs two readings of the shared records, which nodes that start together share, and a call to each peer (the new `/peer/repair-notes`). With silent peers a node is ready later. Not measured.
+
+## Review
+
+The first case passes on real nodes, and all three tests fail without the fix. One of four nodes was restarted beside a paused peer, with its disk and with an empty one: it was ready in 7 s, no later than without the pause. Upgrades from 2.0, node by node, were not held up. Nothing was found. Drains and clusters of 50 nodes were only read.
