@@ -24,3 +24,14 @@ By reading, one order is left: the older batch has bound the version, the run jo
 ## Cost
 
 An upload into a batch reads its run's record once more, and counting a night reads the starts of its runs' earlier batches. Not timed. A failure that only such runs show in the older batch may be new once more.
+
+## Review
+
+Read, and run on real nodes. The first case now passes. These gave a false pass of `--fail-on-new` when they were tried:
+
+- **New with this fix.** A clean night's runs were checked in a staging batch, and added to the night with no suite. Once that batch is deleted, the night does not count, and a bug that is back after it is ongoing.
+- The older batch has the run, and is then sent another run with the suite. That binding makes the check its own.
+- The run joins the older batch, and the later one is deleted and sent again. The older batch has bound the version, or the run got the check after it had joined.
+- The run joins a bound batch through a 2.0 node, which writes no `+part`.
+
+Also new: a run from a later batch that is uploaded to the older one with each of two suites in turn does not count there for the second. The test was not run without the fix.

@@ -32,3 +32,10 @@ to before and to after the deletion. The other tests of that class show that a s
 ## Cost
 
 A new binding reads two more znodes. Where it gets a receipt, that takes two more writes and one more znode. Not timed.
+
+## Review
+
+Read, and run on real nodes. Beside two current nodes, a 2.0 node met receipts, `+later` and `+part`: it served their batches, took uploads, deleted a batch, and did one of three rebuilds after a loss of the catalog.
+A 1.0 node served them and took uploads, and was upgraded before the loss. Every batch kept its version.
+On one node, 65 random histories of uploads, rejections, edits and deletions (about 770 calls) went through two restores on a disk, or two losses with a bucket. No batch that had a run or a rejection changed its version.
+Five batches whose runs had all been deleted gave 404 after a loss. The tests were not run without the fix.

@@ -29,3 +29,13 @@ On a real node, with each version asked of the run itself, both summaries stayed
 ## Cost
 
 The manifest of a shared run reads its znodes in its batches, and its checks once more. A summary of an unbound batch may read the bindings of its runs' other batches. Neither was timed. Older versions ignore and drop the field.
+
+## Review
+
+Read, and run in the [mixed clusters and random histories](later-batch-loses-an-unasked-binding.md#review) of the receipts. A 2.0 node rebuilt from the new manifests without an error.
+No bare name changed its meaning there. In 2 of 35 histories with restores, a night's count of shared runs changed by one.
+In one of them a batch that was deleted and begun again kept its run's old znode, and became a night. A run of about 400 random calls on three nodes that were upgraded from 2.0 showed such changes in an issue's nights too,
+and once a batch's list of suites lost a version. Those were not traced.
+
+`withoutOneItsBareNameIsNotThatWhichAnotherNightHasBound` is as strict as before. It has all its old assertions, on the same information that a manifest used to have, and repeats them after a second rebuild.
+It fails if `likeliest` ignores the other batches' bindings, and no other test of its class does.

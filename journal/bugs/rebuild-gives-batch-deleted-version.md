@@ -24,3 +24,8 @@ not shared, or the manifest is an older version's and can say no better. Manifes
 
 A manifest or a copy of the shared records reads one more znode for each binding. Not timed.
 A later batch's binding is freed if it has no receipt and only manifests of 2.0, which lack the batch's start, show it.
+
+## Review
+
+Read, and run. The first case now passes. The [random histories and mixed clusters](later-batch-loses-an-unasked-binding.md#review), in which nights were deleted and sent again after an edit, gave no batch a deleted one's version.
+A restore beside an older node was not tried, nor the test without the fix.

@@ -25,3 +25,8 @@ An older node writes no such entry, so checks that it has added fare as before.
 
 One znode, and one copy of it before the answer, for each earlier batch and version. Each further request for a shared run reads it. Not timed.
 The entry is the batch's and not the run's. So a check of the earlier night's own may not count for it, if its run has left a batch, the night has not bound the version, and the check came after the entry or through a rebuild. Its failure is then new once more.
+
+## Review
+
+Read, and run on real nodes. The first case now passes, and the entry came through rebuilds by a current and by a 2.0 node.
+It still passes falsely if the run has joined the older batch after the later one, as [that fix's review](joining-an-older-batch-backdates-a-failure.md#review) says. The test was not run without the fix.

@@ -22,3 +22,7 @@ A copy of the shared records is believed about a batch's bindings if its start o
 ## Cost
 
 While a copy is mixed like that, only manifests and the notes of rejections have that batch's start. A copy that an earlier version has mixed already is still believed.
+
+## Review
+
+Read, and run. The first case now passes. In the [random histories](later-batch-loses-an-unasked-binding.md#review) each rebuild was followed by a second, which changed nothing. The tests were not run without the fix.

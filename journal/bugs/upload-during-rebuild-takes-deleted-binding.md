@@ -23,3 +23,7 @@ and an upload binds the name in their place, to the version of a [receipt](later
 ## Cost
 
 Each look at a binding reads its batch's znode too. Not timed. Such an upload may bind the last edit before the rebuild has brought back a binding that none of the later batch's runs shows.
+
+## Review
+
+Read, and the first case was run again: it passes. No other race with a rebuild was tried, nor an older node during one, nor the test without the fix.
