@@ -67,6 +67,33 @@ Runs 24 to 27 shared their cores with run 23, and run 29 with run 30. Run 32 was
 Runs 39 and 40 ran side by side, on 4 cores each, and were started by somebody who wrote none of the product. Their commit has the same program as `85ce3651`.
 Runs 34 and 35 shared their cores with run 33, and a build and the start of run 37 with the last minute of run 36. There was no time for the long form of `--recovery`, which has **no pass** on disks since the fixes began, nor for `--expiry`, which has none since run 12.
 
+Run 41 was started by one of the authors. Runs 42 to 57 were made by a new tester, who wrote none of the product, on 5 cores, mostly two clusters at a time. All are of `429873c2`.
+`ledger` is that tester's own load and judge, which are not in the repository. On the audit's test hosts, six writers and four readers race on runs and batches, and three users edit suites. Writes carry `Cutcheck-Sent-At`, and a share of them (`--ghosts`) is delivered
+again up to 60 s late. Clients go on through losses and rebuilds. The judge looks for a linearization of each run's calls, and holds verdicts against a visit of every cut. Its bucket is in memory. The last words of a command are its faults.
+
+| | command | load | calls | result |
+| --- | --- | --- | --- | --- |
+| 41 | `check --seed 38304` | not kept | not kept | none broken |
+| 42 | `check --seed 42001` | 1, 108 | 13,071 | none broken |
+| 43 | `ledger --seed 42002 idle` | 41, 93 | 1,164 | none broken |
+| 44 | `ledger --seed 42003 --retention 40 --zones 3 --nodes 6 zone clock long_pause lost kill_leader restored zone_wiped power` | 95, 90 | 9,689 | 7 alarms, by the judge's mistake: a pinned run stays in its deleted batch. Judged again, none |
+| 45 | `ledger --seed 42004 --bucket b_flaky pause lost b_hang restored plain_destroyed all_destroyed b_down` | 106, 92 | 1,600 | **no pass**: stopped for a bug in the tester's bucket |
+| 46 | `ledger --seed 42005 --old 54240ace --zones 3 upgrade upgrade kill upgrade upgrade upgrade lost restored` | 90, 88 | 6,361 | **broken**: [restore-drops-run-from-rejoined-batch](bugs/restore-drops-run-from-rejoined-batch.md). And a 2.0 node's summary showed half a batch |
+| 47 | run 45 with seed 42006, and that bucket mended | 85, 95 | 6,908 | 1 alarm, by the judge's mistake: a 404 leaves a rejection too. Judged again, none |
+| 48 | `ledger --seed 42007 --pace 0.7 --ghosts 0.3 restored pause lost restored rebuild lost_and_disk` | 94, 95 | 9,559 | **broken**: [late-call-passes-after-a-restore](bugs/late-call-passes-after-a-restore.md), [upload-during-rebuild-takes-deleted-binding](bugs/upload-during-rebuild-takes-deleted-binding.md) |
+| 49 | `ledger --seed 42008 --bucket --retention 40 long_pause b_flaky restored clock lost b_hang` | 95, 99 | 7,096 | 1 alarm: a read saw an unanswered upload's check before its tag, which nothing forbids. So did runs 50 and 51 |
+| 50 | `ledger --seed 42009 --old 1.0 upgrade upgrade upgrade upgrade upgrade idle restored lost` | 93, 76 | 12,368 | **broken**: [restore-hides-runs-of-an-upgrades-last-minute](bugs/restore-hides-runs-of-an-upgrades-last-minute.md), and runs that were deleted beside 1.0 nodes [came back](bugs/rebuild-advises-deleting-the-current-run.md) |
+| 51 | `ledger --seed 42011 --ghosts 0 --pace 0.6 restored restored restored` | 91, 87 | 7,701 | **broken**: [batch-call-skips-runs-that-a-rebuild-returns](bugs/batch-call-skips-runs-that-a-rebuild-returns.md) |
+| 52 | `ledger --seed 42012 --bucket --ghosts 0 --old 54240ace upgrade upgrade upgrade upgrade upgrade restored all_destroyed` | 76, 91 | 5,035 | **broken**, by its times as run 50 first was |
+| 53 | `ledger --seed 42013 --retention 40 --zones 3 --nodes 6 --ghosts 0 old_disk restored stall cut empty lost_and_disk` | 97, 81 | 7,086 | **broken**: expired runs came back, which led to [replaced-disks-lose-manifests](bugs/replaced-disks-lose-manifests.md) |
+| 54 | `ledger --seed 42014 --bucket --ghosts 0 --pace 0.7 restored b_flaky restored kill_leader power` | 87, 103 | 6,332 | none broken |
+| 55 | `ledger --seed 42016 --pace 0.5 --ghosts 0.3 pause stall cut kill_leader power old_disk lost` | 70, 53 | 6,090 | none broken |
+| 56 | 12 full-size payments runs of seed 42010 on three nodes, through a kill, a pause, a wiped disk and a lost catalog | 78, 95 | 588 verdicts | none wrong, and the same after the rebuild |
+| 57 | `alone --seed 42015`, twelve of its trials | 86, 111 | 3,334 cases | none broken |
+
+On an idle machine that tester's payments runs took 13.1 s (12.4 to 13.6), against 11.3 s (11.1 to 13.7) at `54240ace`, three times each in turn. So **P48's time is broken**, as a cost of the fixes, and its memory kept.
+Other testers took the core, the clients and the operator's tools at the same commit, and each fix was then given to a new one. Their finds are among [the bugs](bugs), each of which says who found it.
+
 ## What they found
 
 - **Run 1, P84.** Five names were deleted while their uploads waited on a stalled disk, and came back after the catalog was lost:
