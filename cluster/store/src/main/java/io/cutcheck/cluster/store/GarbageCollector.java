@@ -122,6 +122,37 @@ final class GarbageCollector {
     }
   }
 
+  boolean hasManifest(String run) throws IOException {
+    return manifests.read(run).isPresent();
+  }
+
+  Optional<RunManifest> latestManifest(String run) throws Unavailable {
+    catalog.catchUp();
+    return catalog.archive().manifest(run);
+  }
+
+  /**
+   * Gives a new copy its manifest.
+   *
+   * @param before the run's when the copying began. If it was deleted meanwhile, bare logs would
+   *     pass for a run of version 1.0
+   */
+  void addManifest(String run, Optional<RunManifest> before) throws IOException {
+    ReentrantLock lock = manifests.lock(run);
+    lock.lock();
+    try {
+      catalog.catchUp(); // A change that came before the logs has found nothing here to describe.
+      renewManifest(run);
+      if (before.isPresent()
+          && !hasManifest(run)
+          && replicas.files(run).contains(before.get().record().trace())) {
+        manifests.write(before.get());
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Whether this node has an acknowledged run, or a record of one, that the catalog lacks. */
   boolean holdsUnrecorded() throws IOException {
     catalog.catchUp();

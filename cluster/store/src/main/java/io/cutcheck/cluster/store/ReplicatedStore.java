@@ -95,7 +95,13 @@ public final class ReplicatedStore implements RunStore {
     copies = new ReplicaFetcher(folders, scratch, peers, throttle, clock);
     replicator =
         new Replicator(
-            peers, copies, repairs, terms, new StallGuard(scratch.activity(), tasks), tasks);
+            peers,
+            copies,
+            collector,
+            repairs,
+            terms,
+            new StallGuard(scratch.activity(), tasks),
+            tasks);
     repair = new ReplicaRepair(catalog, peers, replicator, repairs, settings.repairAfter());
   }
 
@@ -255,13 +261,14 @@ public final class ReplicatedStore implements RunStore {
     return Optional.of(run);
   }
 
-  private boolean owes(RunEntry run) {
+  private boolean owes(RunEntry run) throws IOException {
     RunRecord record = run.record();
     if (!run.exists() || scratch.freeBytes() < record.trace().bytes()) {
       return false;
     }
     return record.replicas().contains(peers.self().id())
         ? !disk.files(run.name()).contains(record.trace())
+            || startedEmpty && !collector.hasManifest(run.name())
         : record.replicas().size() < terms.copies();
   }
 

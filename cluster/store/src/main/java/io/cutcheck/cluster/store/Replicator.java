@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
@@ -45,6 +46,7 @@ public final class Replicator {
 
   private final Peers peers;
   private final ReplicaFetcher copies;
+  private final GarbageCollector collector;
   private final RepairQueue repairs;
   private final ClusterTerms terms;
   private final StallGuard guard;
@@ -54,6 +56,7 @@ public final class Replicator {
   Replicator(
       Peers peers,
       ReplicaFetcher copies,
+      GarbageCollector collector,
       RepairQueue repairs,
       ClusterTerms terms,
       StallGuard guard,
@@ -67,6 +70,7 @@ public final class Replicator {
             .build();
     this.peers = peers;
     this.copies = copies;
+    this.collector = collector;
     this.repairs = repairs;
     this.terms = terms;
     this.guard = guard;
@@ -135,7 +139,18 @@ public final class Replicator {
     // A writer does not wait for one node anyway, and may have no other.
     return request.thorough()
         ? holdHere(request)
-        : guard.call(copies.lacksAny(request), () -> holdHere(request));
+        : guard.call(copies.lacksAny(request), () -> holdWithManifest(request));
+  }
+
+  /** A writer sends the manifest itself. A repaired copy does not count until it has one. */
+  private Held holdWithManifest(Hold request) throws IOException, InterruptedException {
+    if (collector.hasManifest(request.run())) {
+      return holdHere(request);
+    }
+    Optional<RunManifest> before = collector.latestManifest(request.run());
+    Held held = holdHere(request);
+    collector.addManifest(request.run(), before);
+    return held;
   }
 
   private Held holdHere(Hold request) throws IOException, InterruptedException {

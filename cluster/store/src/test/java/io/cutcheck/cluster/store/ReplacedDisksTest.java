@@ -2,9 +2,12 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -13,7 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * What belongs to no run outlives all the disks that it was on, if those go as soon as they may.
+ * What is stored beside the logs outlives all the disks that it was on, if those go as soon as they
+ * may.
  */
 @Isolated
 class ReplacedDisksTest {
@@ -76,6 +80,63 @@ class ReplacedDisksTest {
 
           assertThat(history.catalog().suites().read("suite")).contains("text");
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"catch-up", "repair", "drain"})
+  void aCopyComesWithItsManifest(String how) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          var runs = new ArrayList<RunClient>();
+          for (int i = 0; i < 5; i++) {
+            runs.add(history.upload("run" + i));
+            runs.getLast().pin(true);
+          }
+          if ("catch-up".equals(how)) {
+            for (String id : FIRST) {
+              history.cluster().node(id).kill();
+              history.stores().wipe(id);
+              history.stores().start(id);
+              history.stores().awaitReady();
+              catchUp(history, history.cluster().node(id));
+              assertThat(history.stores().diskOf(history.cluster().node(id)).manifests().runs())
+                  .hasSameSizeAs(runs);
+            }
+          } else {
+            history.stores().start("n3");
+            history.stores().awaitReady();
+            if ("drain".equals(how)) {
+              history.catalog().draining().update(_ -> Set.of("n2"));
+            } else {
+              history.cluster().node("n2").kill();
+            }
+            NodeDisk recruit = history.stores().diskOf(history.cluster().node("n3"));
+            while (runs.size() > recordedOn(history, "n3", recruit)) {
+              history.cluster().clock().sleep(Duration.ofMillis(2));
+            }
+            history.stores().start("n2");
+          }
+          history.loseCatalog();
+          history.rebuild();
+
+          for (RunClient run : runs) {
+            run.assertAsAcknowledged();
+          }
+        });
+  }
+
+  /** Counts the runs that count on the node, which must have their manifests by then. */
+  private static int recordedOn(Histories history, String node, NodeDisk disk) throws IOException {
+    int count = 0;
+    for (RunEntry run : history.catalog().runs().readAll(history.catalog().runs().names())) {
+      if (run.record().replicas().contains(node)) {
+        assertThat(disk.manifests().read(run.name())).isPresent();
+        count++;
+      }
+    }
+    return count;
   }
 
   private static void catchUp(Histories history, SimulatedNode node)
