@@ -12,15 +12,16 @@ The rebuild went by the file's size.
 
 A node reads a run's files through before it puts the run back (`DiskRebuildSource.secure`). It fetches another copy of one that differs, and if there is none the run is listed as `lost`.
 
-In a bucket the rebuild still goes by listings. One node does all of it there, and would have to download every run while the cluster is closed.
+In a bucket it went by listings. It now downloads and hashes the logs (`BucketReader.hasSound`), up to three times if the bytes are wrong.
 
 ## Test
 
-`IncompleteRebuildTest.logsThatWereOverwrittenWithAsManyBytesDoNotPassForSound`.
+`IncompleteRebuildTest.logsThatWereOverwrittenWithAsManyBytesDoNotPassForSound` and `norDoTheyInABucket`.
 
 ## Cost
 
 A rebuild reads and syncs one to three copies of each run that the catalog lacks, and again for every ten checks beyond the first ten (not measured). A healthy cluster's reads nothing more.
+With a bucket one node downloads all those logs, eight at a time, while the cluster is closed. So its rebuild takes as long as that download (not measured).
 
 ## Review
 

@@ -67,6 +67,11 @@ public interface RebuildSource {
    */
   Optional<List<String>> secure(RunManifest manifest) throws IOException, InterruptedException;
 
+  /** The same question, where a wrong no would delete the run. */
+  default boolean mayHaveLogs(RunManifest manifest) throws IOException, InterruptedException {
+    return secure(manifest).isPresent();
+  }
+
   /**
    * Makes the stored manifest of the run say all that the catalog now says, which may have come
    * from a backup or from another node. It removes nothing.

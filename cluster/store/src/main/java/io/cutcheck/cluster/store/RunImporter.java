@@ -91,7 +91,7 @@ public final class RunImporter {
 
   boolean hasLogs(RunEntry run) throws IOException {
     try {
-      return source.secure(RunManifest.of(run.name(), run.record())).isPresent();
+      return source.mayHaveLogs(RunManifest.of(run.name(), run.record()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("it was interrupted", e);

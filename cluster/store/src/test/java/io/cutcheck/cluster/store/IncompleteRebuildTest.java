@@ -149,6 +149,26 @@ class IncompleteRebuildTest {
         });
   }
 
+  @Test
+  void norDoTheyInABucket() {
+    Histories.play(
+        Medium.BUCKET,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          RunClient sound = history.upload("sound");
+          history.bucket().overwrite("runs/run/" + run.entry().record().trace().hash());
+          history.loseCatalog();
+
+          RebuildReport report = history.stores().rebuild();
+
+          assertThat(report.failures()).isZero();
+          assertThat(report.problems()).singleElement().asString().contains("no sound copy");
+          assertThat(notPassing(history)).containsExactly("run");
+          sound.assertReadable();
+        });
+  }
+
   private static void destroyLogs(Histories history, RunClient run, String how) throws Exception {
     String hash = run.entry().record().trace().hash();
     if ("bucket".equals(how)) {

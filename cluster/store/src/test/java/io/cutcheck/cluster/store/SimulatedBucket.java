@@ -75,6 +75,13 @@ final class SimulatedBucket {
     objects.keySet().removeIf(key -> key.startsWith(prefix));
   }
 
+  /** The objects keep their sizes. */
+  void overwrite(String prefix) {
+    objects
+        .subMap(prefix, prefix + "~")
+        .replaceAll((_, old) -> new Stored(new byte[old.bytes().length], old.modified()));
+  }
+
   /** What the keys of the run's objects begin with: a hash, or "manifest". */
   List<String> contentsOf(String run) {
     String folder = "runs/" + run + "/";

@@ -138,6 +138,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     return new BucketRebuildSource(
         catalog,
         layout,
+        reader,
         index,
         ownership,
         collector.aside(),

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.cluster.store.bucket.BucketLayout.RunObject;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -48,6 +49,25 @@ final class BucketReader {
           byte[] bytes = in.readNBytes(Math.toIntExact(file.bytes() + 1));
           return Sha256.of(bytes).equals(file) ? bytes : null;
         });
+  }
+
+  /** Needs no room on the disk. It lists the run in another way too before it says no. */
+  boolean hasSound(String run, Blob file) throws IOException {
+    Bucket.ObjectReader<Blob> checker =
+        in ->
+            Sha256.copy(in, OutputStream.nullOutputStream(), Long.MAX_VALUE).equals(file)
+                ? file
+                : null;
+    if (firstSound(run, file, checker).isPresent()) {
+      return true;
+    }
+    for (RunObject object : layout.objectsOf(run)) {
+      if (object.content().equals(file.hash())
+          && layout.bucket().get(object.key(), checker).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** How often it was given wrong bytes. */

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 record BucketRebuildSource(
     Catalog catalog,
     BucketLayout layout,
+    BucketReader reader,
     ManifestIndex index,
     BucketOwnership ownership,
     SetAsideLogs aside,
@@ -88,16 +89,22 @@ record BucketRebuildSource(
     return Optional.empty();
   }
 
-  /** The manifest protects its files. */
+  /** The manifest protects its files. The logs are read, since no listing shows damage. */
   @Override
   public Optional<List<String>> secure(RunManifest manifest) throws IOException {
     Blob trace = manifest.record().trace();
     boolean usable =
-        !layout.copiesOf(manifest.run(), trace).isEmpty()
-            || layout.objectsOf(manifest.run()).stream()
-                .anyMatch(object -> object.content().equals(trace.hash()))
-            || aside.bringBack(manifest.run(), trace);
+        reader.hasSound(manifest.run(), trace) || aside.bringBack(manifest.run(), trace);
     return usable ? Optional.of(List.of()) : Optional.empty();
+  }
+
+  @Override
+  public boolean mayHaveLogs(RunManifest manifest) throws IOException {
+    Blob trace = manifest.record().trace();
+    return !layout.copiesOf(manifest.run(), trace).isEmpty()
+        || layout.objectsOf(manifest.run()).stream()
+            .anyMatch(object -> object.content().equals(trace.hash()))
+        || aside.bringBack(manifest.run(), trace);
   }
 
   @Override
