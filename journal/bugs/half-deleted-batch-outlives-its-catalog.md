@@ -13,7 +13,7 @@ The decision was only a znode. The rebuild repeated the deletions of the runs th
 After the decision, and before any run goes, one note says what is to go: each run by its last call and its pin, the rejections, the bindings and the start (`BatchDeletionNotes`). It leaves out what later calls have touched. A second note says that the deletion has ended.
 Once a rebuild has all manifests, it finishes those that have not. Runs that are pinned, or were uploaded again since, stay, and shared ones only leave the batch. A deletion that has ended is never taken up.
 
-A restored catalog, whose nodes serve during the rebuild, can still show the half between the rebuild's first step and this one. A rebuild that a node of an earlier version leads does not take the step; a later one does.
+The nodes of a restored catalog serve during the rebuild, and showed the half between its first step and this one. So the first step enters each such deletion in `/missing`, and its batch gets 503 until the rebuild ends. A rebuild that a node of an earlier version leads does not take the step; a later one does.
 
 ## Test
 
@@ -22,6 +22,7 @@ A restored catalog, whose nodes serve during the rebuild, can still show the hal
 ## Cost
 
 Two more notes for the deletion of a batch, one with 16 bytes a run, and three more reads a run, in bulk (not measured). No run goes until the first note is stored; single runs can still be deleted then. A rebuild has one more call, `/peer/rebuild-deletions`.
+It reads the notes of batches once more. The batch of a deletion that never ended, and the lists of batches, get 503 during each rebuild while that note is kept, and after one that fails, until it is repeated.
 
 ## Review
 

@@ -65,6 +65,18 @@ public final class BatchDeletionNotes {
   }
 
   /**
+   * Comes before a rebuild changes anything. Until its end, nobody is shown what it will finish.
+   */
+  public void hideUnfinished(String batch, List<Note> notes) throws Unavailable {
+    for (Note note : notes) {
+      if (note.beginsDeletion()
+          && notes.stream().noneMatch(end -> end.ids().equals(note.ids().subList(1, 2)))) {
+        catalog.missing().noteUnfinished(Note.of(note.kind(), batch, note.ids().subList(0, 2)));
+      }
+    }
+  }
+
+  /**
    * Does the rest of those that have begun and not ended.
    *
    * @param notes the batch's {@link Note.Kind#BATCH_CLEARED}. The catalog has got those back, and

@@ -73,6 +73,9 @@ record LostCall(String name, Note deletion, RunRecord record, SavedCheck check) 
   }
 
   boolean isLackingIn(Catalog catalog) throws Unavailable {
+    if (beginsDeletion()) {
+      return !catalog.tombstones().clearedOf(name).contains(deletion.ids().get(1));
+    }
     if (clearsBatch()) {
       return !uncleared(deletion, catalog).isEmpty();
     }
@@ -93,6 +96,11 @@ record LostCall(String name, Note deletion, RunRecord record, SavedCheck check) 
     return known.identities().contains(check.nonce())
         && isAhead(check.state(), catalog.checks().read(new CheckId(name, check.name())))
         && catalog.runs().isStill(run);
+  }
+
+  /** Whether it only hides a batch from the start of a rebuild until its end. */
+  boolean beginsDeletion() {
+    return deletion != null && deletion.beginsDeletion();
   }
 
   boolean deletesRun() {

@@ -176,6 +176,14 @@ public final class MissingRuns {
     add(new TreeMap<>(), calls, catalog.clock().now());
   }
 
+  /** Hides the batch of a deletion that has begun, until a rebuild has finished that. */
+  void noteUnfinished(Note begun) throws Unavailable {
+    var call = new LostCall(begun.name(), begun, null, null);
+    if (call.isLackingIn(catalog)) {
+      add(new TreeMap<>(), List.of(call), catalog.clock().now());
+    }
+  }
+
   /**
    * Says that this node's disk has been compared. Returns whether the others must be asked to do
    * that again, since it is the first to show a loss.
@@ -423,6 +431,7 @@ public final class MissingRuns {
           left.replaceAll((_, entry) -> entry.giveUp());
           List<NotedCall> calls =
               without(known.calls(), made).stream()
+                  .filter(lost -> !lost.call().beginsDeletion())
                   .map(lost -> new NotedCall(lost.call(), lost.noted(), true))
                   .toList();
           return known

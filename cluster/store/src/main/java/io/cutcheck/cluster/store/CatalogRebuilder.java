@@ -48,6 +48,10 @@ public final class CatalogRebuilder {
     RebuildReport run() throws IOException, InterruptedException;
   }
 
+  private interface BatchStep {
+    void take(String batch, List<Note> notes) throws IOException;
+  }
+
   private final Catalog catalog;
   private final Peers peers;
   private final RebuildSource source;
@@ -186,9 +190,13 @@ public final class CatalogRebuilder {
 
   private RebuildReport finishDeletions() throws IOException {
     catalog.catchUp();
+    BatchDeletionNotes deletions = catalog.notes().ofBatchDeletions();
+    return onEachBatch((batch, notes) -> deletions.finish(batch, notes, importer::hasLogs));
+  }
+
+  private RebuildReport onEachBatch(BatchStep step) throws IOException {
     StoredNotes notes = source.notes();
     Note.Kind kind = Note.Kind.BATCH_CLEARED;
-    BatchDeletionNotes deletions = catalog.notes().ofBatchDeletions();
     return all(
         notes.names(kind).stream(),
         RUNS_AT_ONCE,
@@ -196,7 +204,7 @@ public final class CatalogRebuilder {
             attempt(
                 batch,
                 () -> {
-                  deletions.finish(batch, notes.of(kind, batch), importer::hasLogs);
+                  step.take(batch, notes.of(kind, batch));
                   return RebuildReport.NOTHING;
                 }));
   }
@@ -205,6 +213,8 @@ public final class CatalogRebuilder {
     catalog.catchUp();
     if (kind == Note.Kind.DELETION_DOUBTED) {
       source.recallOlderVersions();
+      // What can't be read is reported by the later steps, which read it too.
+      onEachBatch(catalog.notes().ofBatchDeletions()::hideUnfinished);
     }
     StoredNotes notes = source.notes();
     return all(

@@ -7,9 +7,12 @@ import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -47,6 +50,55 @@ class HalfDeletedBatchTest {
               assertThat(shared.entry().record().batches()).containsExactly("other");
             }
           });
+    }
+  }
+
+  /** Nodes serve while a restored catalog is rebuilt. It may be older than the batch. */
+  @ParameterizedTest
+  @EnumSource
+  void nobodyIsShownTheHalfMeanwhile(Medium medium) {
+    for (boolean hasBatch : List.of(true, false)) {
+      Histories.play(
+          medium,
+          Histories.FORTNIGHT,
+          history -> {
+            new RunClient(history.cluster(), history.stores(), "earlier").uploadInto("other");
+            long earlier = history.backUp();
+            RunClient first = history.upload("first");
+            history.upload("second");
+            long before = hasBatch ? history.backUp() : earlier;
+            begin(history, arrival(history));
+            Catalog catalog = history.catalog();
+            assertThat(catalog.runs().deleteForClient(first.entry(), List.of())).isTrue();
+            catalog.notes().awaitDeletions();
+            history.restore(before);
+            history.sleep(30);
+            var halves = new AtomicInteger();
+            history
+                .cluster()
+                .node("n0")
+                .tasks()
+                .repeat(
+                    "a reader",
+                    Duration.ofMillis(1),
+                    () -> halves.addAndGet(showsHalf(catalog) ? 1 : 0));
+
+            history.rebuild();
+
+            assertThat(halves).hasValue(0);
+            history.catalog().missing().requireWholeBatches();
+          });
+    }
+  }
+
+  private static boolean showsHalf(Catalog catalog) {
+    try {
+      catalog.catchUp();
+      List<String> runs = catalog.batches().runs("night");
+      catalog.missing().requireWholeBatch("night");
+      return runs.size() == 1 && runs.equals(catalog.batches().runs("night"));
+    } catch (Unavailable refused) {
+      return false;
     }
   }
 
