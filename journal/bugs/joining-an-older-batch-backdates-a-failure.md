@@ -15,15 +15,17 @@ Nights are in the order in which their batches began, but `CheckTiming` told ear
 If a run has come from a batch that began later, its checks count for this one only by a binding. So do those that it brought along if it has left a batch, whose start is unknown.
 If the older batch has bound a version that the run brings, and the upload does not ask that, the batch first gets the entry [`+part`](new-failure-backdated-by-shared-run.md), and then such runs don't count for it either.
 
-By reading, one order is left: the older batch has bound the version, the run joins it still without that check, and the later batch asks it afterwards.
+That left one order, which a developer then showed on a real node in four ways: the run joins the older batch still without the check, that batch has bound the version, and the later one asks it afterwards.
+Now a check also tells each batch that the run has joined coming from a later one, which gets `+part` if it has bound the version.
+[A check and a join at the same moment](check-races-with-a-join.md) can still miss each other.
 
 ## Test
 
-`BatchGateTest.norIfItsRunIsAddedToAnOlderBatch`, which fails without the fix.
+`BatchGateTest.norIfItsRunIsAddedToAnOlderBatch` and `norIfItIsAskedOnlyOnceItHasJoinedTheOlderBatch`, which fail without the fix.
 
 ## Cost
 
-An upload into a batch reads its run's record once more, and counting a night reads the starts of its runs' earlier batches. Not timed. A failure that only such runs show in the older batch may be new once more.
+An upload into a batch reads its run's record once more, and counting a night reads the starts of its runs' earlier batches. So does a check of a run that is in several batches. Not timed. A failure that only such runs show in the older batch may be new once more.
 
 ## Review
 

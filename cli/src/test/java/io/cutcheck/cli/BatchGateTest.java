@@ -268,6 +268,31 @@ class BatchGateTest {
     }
   }
 
+  @Test
+  void norIfItIsAskedOnlyOnceItHasJoinedTheOlderBatch() throws Exception {
+    for (String name : List.of("bound-before", "bound-after", "asked-alone")) {
+      Path suite = suite(name, "y");
+      Path sound = run(name + "-a");
+      if (name.equals("bound-before")) {
+        submit(suite, name + "-1", sound);
+      } else {
+        api.put("/v1/runs/%s-a?batch=%1$s-1".formatted(name), packed(sound)).is(201);
+      }
+      Path failing = run(name + "-b", "y");
+      api.put("/v1/runs/%s-b?batch=%1$s-2".formatted(name), packed(failing)).is(201);
+      api.put("/v1/runs/%s-b?batch=%1$s-1".formatted(name), packed(failing)).is(200);
+      if (!name.equals("bound-before")) {
+        api.put("/v1/suites/" + name, Files.readString(suite)).is(201);
+        api.put("/v1/runs/%s-a?batch=%1$s-1&suite=%1$s".formatted(name), packed(sound)).is(200);
+      }
+      if (name.equals("asked-alone")) {
+        api.put("/v1/runs/%s-b/checks/%1$s".formatted(name), "").is(202);
+      }
+
+      assertThat(submit(suite, name + "-2", failing, GATE).exit()).as(name).isOne();
+    }
+  }
+
   private static byte[] packed(Path run) throws Exception {
     var tar = new ByteArrayOutputStream();
     Traces.writeTar(RunSource.of(run), tar);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -116,19 +117,16 @@ public record BatchSuites(Catalog catalog) {
   public void beforeAsking(List<String> runs, String stored, String batch) throws Unavailable {
     var earlier = new TreeSet<String>();
     for (List<String> some : runs.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
-      var lacking = new HashMap<CheckId, List<String>>();
+      var lacking = new HashMap<CheckId, RunEntry>();
       for (RunEntry run : catalog.runs().readAll(some)) {
-        List<String> batches = run.exists() ? run.record().batches() : List.of();
-        int place = batch == null ? batches.size() - 1 : batches.indexOf(batch);
-        List<String> before = batches.subList(0, place < 0 ? batches.size() : place);
-        if (!before.isEmpty()) {
-          lacking.put(new CheckId(run.name(), stored), before);
+        if (run.exists() && !run.record().batches().stream().allMatch(it -> it.equals(batch))) {
+          lacking.put(new CheckId(run.name(), stored), run);
         }
       }
       catalog.checks().readAll(List.copyOf(lacking.keySet())).stream()
           .flatMap(Optional::stream)
           .forEach(check -> lacking.remove(check.id()));
-      lacking.values().forEach(earlier::addAll);
+      earlier.addAll(earlierThan(batch, lacking.values()));
     }
     for (String other : earlier) {
       catalog.bindings().noteAskedByLater(other, stored);
@@ -136,6 +134,29 @@ public record BatchSuites(Catalog catalog) {
         catalog.bindings().noteAskedInPart(other, stored);
       }
     }
+  }
+
+  /** Those that the runs joined before it, or joined afterwards coming from a later batch. */
+  private Set<String> earlierThan(String batch, Collection<RunEntry> runs) throws Unavailable {
+    var earlier = new HashSet<String>();
+    var afterwards = new TreeMap<String, List<RunEntry>>();
+    for (RunEntry run : runs) {
+      List<String> batches = run.record().batches();
+      int place = batch == null ? batches.size() - 1 : batches.indexOf(batch);
+      for (int i = 0; i < batches.size(); i++) {
+        if (place < 0 || i < place) {
+          earlier.add(batches.get(i));
+        } else if (!batches.get(i).equals(batch)) {
+          afterwards.computeIfAbsent(batches.get(i), _ -> new ArrayList<>()).add(run);
+        }
+      }
+    }
+    for (var other : afterwards.entrySet()) {
+      if (!CheckTiming.fromLaterBatches(catalog, other.getKey(), other.getValue()).isEmpty()) {
+        earlier.add(other.getKey());
+      }
+    }
+    return earlier;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -15,9 +16,11 @@ import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -152,6 +155,40 @@ class BatchSuitesTest {
             }
           }
         });
+  }
+
+  /** It is expected to fail, and then counts as skipped. */
+  @Test
+  void aCheckAndAJoinAtTheSameMomentDoNotMissEachOther() {
+    assertThat(isToldOfTheCheck(false)).isTrue();
+    assumeTrue(isToldOfTheCheck(true), "an open bug: journal/bugs/check-races-with-a-join.md");
+  }
+
+  private static boolean isToldOfTheCheck(boolean atOnce) {
+    var told = new AtomicBoolean();
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          var suites = new BatchSuites(catalog);
+          catalog.bindings().bind("mon", "s", "s");
+          upload(catalog, "first", "mon", "s");
+          cluster.clock().sleep(Duration.ofMinutes(1));
+          upload(catalog, "shared", "tue", "other");
+          suites.beforeJoining("shared", "mon", null);
+          if (atOnce) {
+            suites.beforeAsking(List.of("shared"), "s", "tue");
+          }
+          RunEntry run = catalog.runs().read("shared");
+          catalog.change(run).put(run.record().renewed(0, "mon")).commit();
+          if (!atOnce) {
+            suites.beforeAsking(List.of("shared"), "s", "tue");
+          }
+          upload(catalog, "shared", "tue", "s");
+          told.set(catalog.bindings().wasAskedInPart("mon", "s"));
+        });
+    return told.get();
   }
 
   @Test

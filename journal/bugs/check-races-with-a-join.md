@@ -1,0 +1,22 @@
+# A check that is asked just as its run joins an older batch counts for that batch
+
+Status: open. WRONG: a false pass of `--fail-on-new`.
+
+## How it showed
+
+The developer of [the fix for the orders one after another](joining-an-older-batch-backdates-a-failure.md) found it by reading, and showed it in simulation. It has not been seen on a real node.
+Tuesday asks a run a suite while an upload adds that run, with no suite, to Monday, which has bound the suite. The check then counts for Monday, so its failure is old on Tuesday.
+
+## Cause
+
+Each call looks for the other's effect before it commits its own (`BatchSuites.beforeAsking` and `beforeJoining`). If both look first, neither gives Monday the entry `+part`.
+
+## What was tried
+
+The join gave the older batch `+part` for every version that it had bound. That was built, and passed the four sequential cases on a real node. It was taken out, because the entry stays:
+by reading, the run would never count for that batch, even once the batch has asked it by name, and a clean night with fewer runs can hide that an issue is back.
+A second look after the commit was not built, since an upload's answer must not need the catalog once its run is safe.
+
+## Test
+
+`BatchSuitesTest.aCheckAndAJoinAtTheSameMomentDoNotMissEachOther`, which is expected to fail.
