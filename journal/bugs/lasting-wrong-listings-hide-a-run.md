@@ -17,7 +17,7 @@ So the index only says where to look: the key of a run that was deleted or has e
 
 A node weeds its old keys as it adds new ones, and mends its part within a minute if a late put has set it back. The sweep takes over the parts of nodes that are gone, and adds what older versions have stored, once after the upgrade.
 
-The index has no notes, suites or issues, so listings still find those alone. And nothing helps against a store whose gets deny the upload too, as a lagging copy's do: each answer is then that of a sound bucket without it.
+Notes, suites and issues [came later](wrong-listings-still-hide-a-rejection.md). Nothing helps against a store whose gets deny the upload too, as a lagging copy's do: each answer is then that of a sound bucket without it.
 
 ## Test
 

@@ -1,7 +1,11 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import io.cutcheck.cluster.store.bucket.Bucket;
@@ -122,7 +126,11 @@ class HiddenRunsTest {
           history.cluster().node("n1").leave();
           history.cluster().node("n2").leave();
           history.sleep(4500);
-          assertThat(bucket(history).list("index/heads/")).hasSize(1);
+          assertThat(
+                  bucket(history).list("index/heads/").stream()
+                      .map(it -> it.key().split("-")[0])
+                      .distinct())
+              .hasSize(1);
 
           hideRuns(history);
           history.loseCatalog();
@@ -133,6 +141,106 @@ class HiddenRunsTest {
             assertThat(String.join("\n", problems)).contains("runs/run" + i + "/manifest");
           }
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rebuilt", "restored", "older version"})
+  void notesAndIssuesThatEveryListingLeavesOutAreFound(String how) {
+    play(
+        history -> {
+          RunClient run = history.upload("run");
+          new RunClient(history.cluster(), history.stores(), "other").uploadInto("batch");
+          history.sleep(10);
+          long before = "restored".equals(how) ? history.backUp() : 0;
+          history.sleep(10);
+          var rejected = new Rejected("bad", TextNode.valueOf("why"), 0);
+          history.catalog().batches().rejectAndCopy("batch", rejected);
+          history.catalog().issues().change("suite", "issue.mute", TextNode.valueOf("muted"), 1);
+          run.ask();
+          if ("older version".equals(how)) {
+            history.bucket().lose("index/");
+            replaceNodes(history);
+            history.sleep(700);
+          }
+          history.upload("later");
+          history.sleep(10);
+          history.bucket().mixUpListings(prefix -> prefix.replaceFirst("^(notes|issues)/", "no/"));
+          history.bucket().lose("shared-records");
+          history.restore(before);
+          if (before == 0) {
+            history.rebuild();
+            run.assertAsAcknowledged();
+          } else {
+            history.sleep(60);
+          }
+          assertThat(history.catalog().batches().rejected("batch", List.of())).hasSize(1);
+          assertThat(history.catalog().issues().of("suite")).containsKey("issue.mute");
+        });
+  }
+
+  @Test
+  void aRestoredBatchDoesNotPassWithoutARunThatEveryListingLeavesOut() {
+    play(
+        history -> {
+          new RunClient(history.cluster(), history.stores(), "first").uploadInto("batch");
+          long before = history.backUp();
+          new RunClient(history.cluster(), history.stores(), "run").uploadInto("batch");
+          history.sleep(10);
+          hideRuns(history);
+          history.restore(before);
+          history.sleep(60);
+          assertThat(history.catalog().missing().awaitsSurvey()).isFalse();
+          assertThatThrownBy(() -> history.catalog().missing().requireAllRunsOf("batch"))
+              .isInstanceOf(Unavailable.class);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLatePutTakesNoRunOutOfTheIndex(boolean restarted) {
+    play(history -> assertThat(outlastsLatePuts(history, 1, restarted)).isTrue());
+  }
+
+  /** So many puts of a head time out, and land once a later run's node has gone. */
+  static boolean outlastsLatePuts(Histories history, int puts, boolean restarted) throws Exception {
+    history.cluster().node("n1").leave();
+    history.cluster().node("n2").leave();
+    history.upload("first");
+    history.sleep(5);
+    var late = new ArrayList<Runnable>();
+    history
+        .bucket()
+        .setGateway(
+            (verb, key, effect) -> {
+              if ("PUT".equals(verb) && key.startsWith("index/heads/") && late.size() < puts) {
+                late.add(effect);
+                throw new Unavailable("the request timed out");
+              }
+            });
+    while (late.size() < puts) {
+      new RunClient(history.cluster(), history.stores(), "failed" + late.size())
+          .tryUploadOn(history.cluster().node("n0"));
+    }
+    if (restarted) {
+      restart(history, () -> {});
+    }
+    history.upload("run");
+    restart(history, () -> late.forEach(Runnable::run));
+    hideRuns(history);
+    history.loseCatalog();
+    return history
+        .stores()
+        .rebuild(history.cluster().node("n0"), Optional.empty(), false)
+        .problems()
+        .stream()
+        .anyMatch(problem -> problem.contains("runs/run/manifest"));
+  }
+
+  private static void restart(Histories history, Runnable meanwhile) throws Exception {
+    history.cluster().node("n0").kill();
+    meanwhile.run();
+    history.stores().start("n0");
+    history.sleep(30);
   }
 
   private static void replaceNodes(Histories history) throws Exception {

@@ -101,6 +101,14 @@ class OpenBugsTest {
         });
   }
 
+  @Test
+  void theIndexOutlastsALatePutOfEachHead() {
+    expectedToFail(
+        "wrong-listings-outwit-the-index",
+        Medium.BUCKET,
+        history -> HiddenRunsTest.outlastsLatePuts(history, 4, false));
+  }
+
   private static void expectedToFail(String bug, Medium medium, Promise promise) {
     var kept = new AtomicBoolean();
     SimulatedCluster.play(

@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -28,7 +30,7 @@ import java.util.regex.Pattern;
  * runs/RUN/manifest-TIME-RANDOM   a copy of the run's records
  * set-aside/RUN/HASH              logs that nothing was seen to name
  * set-aside-since/CATALOG/…       the cluster's clock when a sweep first saw those
- * index/…                         the keys of those, for a rebuild that listings mislead
+ * index/…                         the keys of manifests, issues and notes, if listings mislead
  * shared-records                  suites and rejected uploads
  * issues/HASH                     one version of a suite, or one change to an issue
  * notes/KIND/NAME/…               a deletion, an ad-hoc query or a rejected upload
@@ -104,6 +106,10 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
 
   static String heartbeatOf(String catalog) {
     return HEARTBEATS + catalog;
+  }
+
+  static boolean isOfRun(String key) {
+    return key.startsWith(RUNS);
   }
 
   String newKeyOfLogs(String run, Blob file) {
@@ -200,6 +206,18 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
 
   private List<RunObject> list(String prefix) throws IOException {
     return checkedList(prefix).stream().map(BucketLayout::parse).flatMap(Optional::stream).toList();
+  }
+
+  /** Those that are listed, and those of the index's that a get finds. */
+  SortedSet<String> keysUnder(String prefix, NavigableSet<String> indexed) throws IOException {
+    var keys = new TreeSet<String>();
+    checkedList(prefix).forEach(object -> keys.add(object.key()));
+    for (String key : indexed.subSet(prefix, prefix + Character.MAX_VALUE)) {
+      if (!keys.contains(key) && bucket.get(key, _ -> true).isPresent()) {
+        keys.add(key);
+      }
+    }
+    return keys;
   }
 
   /** Fails if the answer was meant for another question. */

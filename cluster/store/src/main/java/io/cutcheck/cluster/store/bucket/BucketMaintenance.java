@@ -26,15 +26,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,7 +114,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     updater = ManifestUpdater.listening(catalog, this, tasks);
     merger = new SharedRecordsMerger(catalog, retention);
     sweeper = new BucketSweeper(collector);
-    notes = new StoredNotes(new BucketNotes(layout, ownership::isBehind));
+    notes = new StoredNotes(shelf(Collections.emptyNavigableSet()));
     sweepEvery = Collections.min(List.of(SWEEP_EVERY, terms.ownRetention().dividedBy(4)));
   }
 
@@ -134,12 +139,21 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
         });
   }
 
+  private BucketNotes shelf(NavigableSet<String> indexed) {
+    return new BucketNotes(layout, index, indexed, ownership::isBehind);
+  }
+
   RebuildSource rebuildSource() {
+    return rebuildSource(Collections.emptyNavigableSet());
+  }
+
+  private RebuildSource rebuildSource(NavigableSet<String> indexed) {
     return new BucketRebuildSource(
         catalog,
         layout,
         reader,
         index,
+        new AtomicReference<>(indexed),
         ownership,
         collector.aside(),
         retention,
@@ -283,7 +297,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     if (change.hasLastingRecords()) {
       byte[] bytes = RecordCodec.encode(change);
       ownership.require();
-      layout.bucket().put(BucketLayout.ISSUES + Sha256.of(bytes).hash(), bytes);
+      index.put(BucketLayout.ISSUES + Sha256.of(bytes).hash(), bytes);
     } else {
       write(catalog.archive().sharedRecords());
     }
@@ -295,14 +309,16 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     long session = catalog.session();
     if (!Objects.equals(recalledInSession, session)) {
       // The latest edits may have only their own objects.
-      Optional<SharedRecords> copy =
-          ownership.isBehind() ? rebuildSource().sharedRecords() : earlierShared();
-      ownership.require();
-      if (copy.isPresent()) {
-        catalog.archive().restoreSuites(copy.get().suites());
-        catalog.issues().revise(copy.get().issues());
-      }
+      recall(ownership.isBehind() ? rebuildSource().sharedRecords() : earlierShared());
       recalledInSession = session;
+    }
+  }
+
+  private void recall(Optional<SharedRecords> copy) throws IOException {
+    ownership.require();
+    if (copy.isPresent()) {
+      catalog.archive().restoreSuites(copy.get().suites());
+      catalog.issues().revise(copy.get().issues());
     }
   }
 
@@ -321,8 +337,13 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     tasks.clock().<Boolean>await(SURVEY_EVERY, surveysWanted::tryAcquire);
     surveysWanted.drainPermits();
     if (peers.isCoordinator() && catalog.missing().awaitsSurvey()) {
-      noteMissing(layout.runs());
-      notes.noteLostCalls(catalog, retention);
+      NavigableSet<String> indexed = noteUnlisted(noteMissing(layout.runs()));
+      var found = new StoredNotes(shelf(indexed));
+      found.noteLostCalls(catalog, retention);
+      found.restoreRejections(catalog, retention);
+      if (ownership.isBehind()) {
+        recall(rebuildSource(indexed).sharedRecords());
+      }
       catalog.missing().endSurvey();
     }
     if (seenConnection != catalog.connection()) {
@@ -330,15 +351,42 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
     }
   }
 
-  private void noteMissing(Collection<String> runs) throws IOException {
+  /** Returns the keys of their manifests. */
+  private Set<String> noteMissing(Collection<String> runs) throws IOException {
+    var keys = new HashSet<String>();
     for (var some : runs.stream().gather(Gatherers.windowFixed(SURVEYED_AT_ONCE)).toList()) {
       var reads = some.stream().map(run -> tasks.submit(() -> layout.allManifestsOf(run))).toList();
       var stored = new ArrayList<RunManifest>();
       for (var read : reads) {
         stored.addAll(result(read).values());
+        keys.addAll(result(read).keySet());
       }
       catalog.missing().note(stored, terms.ownRetention());
     }
+    return keys;
+  }
+
+  /** The same for the index's other manifests. Returns its keys of notes and issues. */
+  private NavigableSet<String> noteUnlisted(Set<String> seen) throws IOException {
+    var others = new TreeSet<String>();
+    var unlisted = new ArrayList<String>();
+    index.forEach(
+        keys ->
+            keys.stream()
+                .filter(seen::add)
+                .forEach(key -> (BucketLayout.isOfRun(key) ? unlisted : others).add(key)));
+    for (var some : unlisted.stream().gather(Gatherers.windowFixed(SURVEYED_AT_ONCE)).toList()) {
+      var reads =
+          some.stream()
+              .map(key -> tasks.submit(() -> layout.read(key, RunManifest.class)))
+              .toList();
+      var stored = new ArrayList<RunManifest>();
+      for (var read : reads) {
+        result(read).ifPresent(stored::add);
+      }
+      catalog.missing().note(stored, terms.ownRetention());
+    }
+    return others;
   }
 
   private static <T> T result(Future<T> read) throws Unavailable {
@@ -371,7 +419,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
       }
     }
     if (ownership.mayDestroy()) {
-      new BucketNotes(layout, ownership::isBehind).settle(catalog);
+      shelf(Collections.emptyNavigableSet()).settle(catalog);
       notes.sweep(catalog, retention);
       collector.aside().expire();
       index.sweep();

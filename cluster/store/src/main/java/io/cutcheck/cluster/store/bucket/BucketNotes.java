@@ -6,6 +6,7 @@ import io.cutcheck.cluster.store.RecordCodec;
 import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -17,10 +18,16 @@ import java.util.function.BooleanSupplier;
  * reach the owner's runs by a rebuild either. So those lie under {@code provisional/}, where only a
  * catalog looks that has itself lost something.
  *
+ * @param indexed keys to look for, besides those that are listed
  * @param recovering whether the catalog is behind, or is taking a lost one's place
  */
-record BucketNotes(BucketLayout layout, BooleanSupplier recovering) implements StoredNotes.Shelf {
-  private static final String NOTES = "notes/";
+record BucketNotes(
+    BucketLayout layout,
+    ManifestIndex index,
+    NavigableSet<String> indexed,
+    BooleanSupplier recovering)
+    implements StoredNotes.Shelf {
+  static final String NOTES = "notes/";
   private static final String PROVISIONAL = "provisional/";
 
   @Override
@@ -28,7 +35,7 @@ record BucketNotes(BucketLayout layout, BooleanSupplier recovering) implements S
     boolean provisional =
         (note.kind() == Note.Kind.RUN_DELETED || note.beginsDeletion())
             && recovering.getAsBoolean();
-    layout.bucket().put((provisional ? PROVISIONAL : NOTES) + key, RecordCodec.encode(note));
+    index.put((provisional ? PROVISIONAL : NOTES) + key, RecordCodec.encode(note));
   }
 
   @Override
@@ -59,7 +66,7 @@ record BucketNotes(BucketLayout layout, BooleanSupplier recovering) implements S
           && layout.read(PROVISIONAL + key, Note.class).orElse(null) instanceof Note note) {
         catalog.catchUp();
         if (catalog.tombstones().knowsOf(note)) {
-          layout.bucket().put(NOTES + key, RecordCodec.encode(note));
+          index.put(NOTES + key, RecordCodec.encode(note));
         } else if (recovering.getAsBoolean()) {
           return;
         }
@@ -69,8 +76,8 @@ record BucketNotes(BucketLayout layout, BooleanSupplier recovering) implements S
   }
 
   private List<String> keysIn(String folder, String prefix) throws IOException {
-    return layout.checkedList(folder + prefix).stream()
-        .map(object -> object.key().substring(folder.length()))
+    return layout.keysUnder(folder + prefix, indexed).stream()
+        .map(key -> key.substring(folder.length()))
         .toList();
   }
 }

@@ -11,17 +11,24 @@ import io.cutcheck.cluster.store.RetentionPolicy;
 import io.cutcheck.cluster.store.RunImporter;
 import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
-/** The bucket as a source for a rebuild. Every acknowledged run there has a manifest. */
+/**
+ * The bucket as a source for a rebuild. Every acknowledged run there has a manifest.
+ *
+ * @param indexed the keys of notes and issues, as the index had them when the rebuild began
+ */
 record BucketRebuildSource(
     Catalog catalog,
     BucketLayout layout,
     BucketReader reader,
     ManifestIndex index,
+    AtomicReference<NavigableSet<String>> indexed,
     BucketOwnership ownership,
     SetAsideLogs aside,
     RetentionPolicy retention,
@@ -35,6 +42,7 @@ record BucketRebuildSource(
   @Override
   public void beginRebuild(boolean force) throws IOException, InterruptedException {
     ownership.beginRebuild(force);
+    indexed.set(index.otherKeys());
   }
 
   @Override
@@ -53,7 +61,7 @@ record BucketRebuildSource(
 
   @Override
   public void forEachIndexed(Consumer<List<String>> visitor) throws IOException {
-    index.forEach(visitor::accept);
+    index.forEach(keys -> visitor.accept(keys.stream().filter(BucketLayout::isOfRun).toList()));
   }
 
   /** One that is not listed is not taken either: the note of its deletion may be hidden too. */
@@ -118,16 +126,17 @@ record BucketRebuildSource(
   @Override
   public Optional<SharedRecords> sharedRecords() throws IOException {
     Optional<SharedRecords> all = layout.read(BucketLayout.SHARED_RECORDS, SharedRecords.class);
-    var listed = new LinkedHashSet<>(layout.checkedList(BucketLayout.ISSUES));
-    listed.addAll(layout.checkedList(BucketLayout.ISSUES)); // One listing may be incomplete.
-    for (Bucket.ObjectInfo object : listed) {
-      if (!Blob.isHash(object.key().substring(BucketLayout.ISSUES.length()))) {
+    SortedSet<String> keys = layout.keysUnder(BucketLayout.ISSUES, indexed.get());
+    // One listing may be incomplete.
+    layout.checkedList(BucketLayout.ISSUES).forEach(object -> keys.add(object.key()));
+    for (String key : keys) {
+      if (!Blob.isHash(key.substring(BucketLayout.ISSUES.length()))) {
         continue; // Somebody else has put it there.
       }
-      Optional<SharedRecords> change = layout.read(object.key(), SharedRecords.class);
+      Optional<SharedRecords> change = layout.read(key, SharedRecords.class);
       if (change.isEmpty()) {
         throw new Unavailable(
-            layout.bucket().location() + " lists " + object.key() + " and does not have it");
+            layout.bucket().location() + " lists " + key + " and does not have it");
       }
       all = all.map(records -> records.withLastingOf(change.get())).or(() -> change);
     }
@@ -136,7 +145,7 @@ record BucketRebuildSource(
 
   @Override
   public StoredNotes notes() {
-    return new StoredNotes(new BucketNotes(layout, ownership::isRecovering));
+    return new StoredNotes(new BucketNotes(layout, index, indexed.get(), ownership::isRecovering));
   }
 
   @Override
