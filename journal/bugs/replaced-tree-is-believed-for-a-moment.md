@@ -17,8 +17,8 @@ Even then, a read that had been admitted before could go on in the new session, 
 
 The servers end all sessions where the tree may be another (`SessionEnder`).
 
-- Before a new leader serves, it asks the servers whether their disks are known to be current: they have kept running, or have a restart marker. If a majority is, no committed write can be missing, and the sessions go on.
-  Otherwise it renews none of them, and its first writes close them.
+- Before a new leader serves, it asks the servers whether their disks are known to be current: they have kept running, or have a restart marker. If a majority is, and [has nothing that the leader lacks](woken-server-vouches-for-a-stale-leader.md), no committed write can be missing, and the sessions go on.
+  Otherwise it renews none of them, and its first writes close them. If it dies first, [the next leader does](next-leader-keeps-doubted-sessions.md).
 - A server whose tree is outvoted takes no more clients, and closes all sessions before it gives way. If it can't, it starts again and is found out again.
 - A `GET` gets 503 if the node's session has changed before its answer is ready.
 
@@ -28,7 +28,7 @@ An external ensemble says nothing of its disks, and [guarding them is its operat
 It could refuse after every new connection until enough disks are compared. That was not built: it would stop a sound cluster after each election, for as long as nodes take to read all their manifests.
 
 By reading: with a bucket, a new session notices a loss by the bucket's count. The halves of a catalog that an earlier version had split have the same count, so there only the sweep finds the other half's runs. The half that stays had given the same answers all along.
-Also by reading: if that new leader dies in the milliseconds before its first writes are committed, the next one may keep the sessions. A leader of an older version ends none.
+A leader of an older version ends none.
 
 ## Test
 
@@ -48,9 +48,9 @@ All nodes join again after most servers have rebooted, or don't answer that call
 Run with real nodes, by someone who did not write the fix. **It was broken in two ways**, each with 200 answers that showed a batch without its five failed runs:
 
 - Of five servers, two had old folders, two lagged, and the fifth was paused. It woke while the new leader waited for its word, and counted as current though the leader lacked its writes.
-  The sessions were kept in four runs of four, with wrong answers in three. When it woke later they ended.
+  The sessions were kept in four runs of four, with wrong answers in three. When it woke later they ended. [Fixed since](woken-server-vouches-for-a-stale-leader.md).
 - All three folders were restored, and the first leader was killed as it started. With a plain kill 2 ms after its warning, or a stalled file access, the session was kept in five runs of six, with wrong answers in three.
-  Kills at five other moments did no harm, nor did four after two servers were emptied beside one that lagged.
+  Kills at five other moments did no harm, nor did four after two servers were emptied beside one that lagged. [Fixed since](next-leader-keeps-doubted-sessions.md).
 
 Nine ordinary elections under TLS and light load (kill, pause, stop, reboot, an emptied disk, all processes killed) made no leader end the sessions, nor did rolling upgrades from 1.0 and 2.0.
 Uploads and long polls went on across three forced ends: 282 runs, none lost, and all verdicts right. The `LearnerHandler` errors of these runs were closed connections, and twice a fall back to a snapshot.

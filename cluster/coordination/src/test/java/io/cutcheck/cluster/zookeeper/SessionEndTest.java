@@ -116,6 +116,27 @@ class SessionEndTest {
     }
   }
 
+  /** Such a leader leaves disks that count as current, in an epoch that has no write. */
+  @Test
+  void itEndsWhenTheFirstLeaderOfRestoredFoldersDiedAsItStarted() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        servers.killProcesses(0, 1, 2);
+        Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
+        for (int k = 0; k < 3; k++) {
+          Path keeper = servers.get(k).data().resolve("keeper");
+          try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
+            disk.updateEpochs(old -> old.inEpoch(100, old.epochZxid()));
+            disk.marker(servers.address(k)).issue();
+          }
+        }
+        servers.start(0, 1, 2);
+        assertThat(client.read()).isEmpty();
+      }
+    }
+  }
+
   @Test
   void itOutlastsTheLossOfEachLeadersDiskInTurn() throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {

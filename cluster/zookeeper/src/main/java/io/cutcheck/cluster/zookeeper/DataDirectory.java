@@ -224,6 +224,15 @@ final class DataDirectory implements AutoCloseable {
     return current;
   }
 
+  /**
+   * Whether the disk lacks the mark of its epoch's leader, and so perhaps the ends of sessions that
+   * come before it. A disk with no mark at all has only had leaders of earlier versions.
+   */
+  boolean lastLeaderLeftNoMark() {
+    DataNode marks = database.getNode(History.PATH);
+    return marks != null && getEpochFromZxid(marks.stat.getMzxid()) < epochs.currentEpoch();
+  }
+
   /** Whether a leader's history has turned out to lack writes that this disk can't take back. */
   boolean isForeign() {
     return foreign;

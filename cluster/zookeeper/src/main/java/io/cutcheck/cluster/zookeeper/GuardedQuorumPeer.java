@@ -3,6 +3,7 @@ package io.cutcheck.cluster.zookeeper;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Optional;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
@@ -31,6 +32,11 @@ final class GuardedQuorumPeer extends QuorumPeer {
   private final Ensemble founders;
   private volatile RecoveryCheck check;
   private volatile boolean wantsSnapshot;
+
+  /**
+   * Whether this leader is known to lack no committed write. Only the peer's own thread uses it.
+   */
+  private boolean whole;
 
   /** Those that this leader has not renewed. Only the peer's own thread uses it. */
   private Optional<SessionEnder> doubted = Optional.empty();
@@ -144,30 +150,36 @@ final class GuardedQuorumPeer extends QuorumPeer {
    */
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
-    return new Leader(
-        this,
-        new LeaderZooKeeperServer(log, this, disk.database()) {
-          @Override
-          public File takeSnapshot() throws IOException {
-            return Thread.currentThread() == GuardedQuorumPeer.this ? null : super.takeSnapshot();
-          }
+    Leader elected =
+        new Leader(
+            this,
+            new LeaderZooKeeperServer(log, this, disk.database()) {
+              @Override
+              public File takeSnapshot() throws IOException {
+                return Thread.currentThread() == GuardedQuorumPeer.this
+                    ? null
+                    : super.takeSnapshot();
+              }
 
-          /** No follower serves, or comes to count as current, before this returns. */
-          @Override
-          public synchronized void startup() {
-            boolean whole = mostAreCurrent();
-            super.startup();
-            doubted = whole ? Optional.empty() : Optional.of(new SessionEnder(this));
-            doubted.ifPresent(SessionEnder::refuseRenewal);
-          }
-        });
+              /** No follower serves before this returns. */
+              @Override
+              public synchronized void startup() {
+                super.startup();
+                doubted = whole ? Optional.empty() : Optional.of(new SessionEnder(this));
+                doubted.ifPresent(SessionEnder::refuseRenewal);
+              }
+            });
+    // Callers wait meanwhile. Once it takes them, it cuts their logs to fit its own.
+    whole = !disk.lastLeaderLeftNoMark() && mostAreCurrent();
+    return elected;
   }
 
   private boolean mostAreCurrent() {
     ServerStatus own = status();
     try {
       return SessionEnder.mostAreCurrent(
-          own.committed(),
+          own,
+          Math.max(own.position(), super.getLastLoggedZxid()),
           server -> server.equals(check.self()) ? Optional.of(own) : statuses.ask(server));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -208,7 +220,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
     }
     if (state == ZabState.BROADCAST && leader != null) {
       doubted.ifPresent(SessionEnder::end);
-      HistoryWriter.mark(getActiveServer());
+      HistoryWriter.mark(getActiveServer(), Duration.ofMillis(getTickTime()));
     }
     super.setZabState(state);
   }

@@ -38,13 +38,24 @@ final class HistoryWriter {
     session = leader.getSessionTracker().createSession(leader.getMaxSessionTimeout());
   }
 
-  /** For a leader that has just got its quorum, and so has committed all that it holds. */
-  static void mark(ZooKeeperServer leader) {
+  /**
+   * For a leader that has just got its quorum, and so has committed all that it holds. It waits a
+   * little for the commit, since a leader that is stopped before then costs all their sessions.
+   */
+  static void mark(ZooKeeperServer leader, Duration longestWait) {
     HistoryWriter writer = new HistoryWriter(leader);
     List<Mark> marks = writer.committed(new Stat());
     marks.add(new Mark(writer.id, 0, System.currentTimeMillis()));
     writer.write(marks.subList(Math.max(0, marks.size() - MARKS_KEPT), marks.size()));
-    Thread.ofPlatform().name("zookeeper-history").daemon().start(writer::confirm);
+    try {
+      Thread.ofPlatform()
+          .name("zookeeper-history")
+          .daemon()
+          .start(writer::confirm)
+          .join(longestWait);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /**

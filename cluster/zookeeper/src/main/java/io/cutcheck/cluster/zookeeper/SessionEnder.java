@@ -35,12 +35,17 @@ final class SessionEnder {
   }
 
   /**
-   * Whether most servers know that their disks have all that they have acknowledged, so that no
-   * committed write can be missing. It waits for a silent server only if that decides it.
+   * Whether most servers know that their disks have all that they have acknowledged, and have
+   * nothing that the leader lacks, so that no committed write can be missing. It waits for a silent
+   * server only if that decides it.
+   *
+   * @param leader one that has not begun its epoch, and so has changed no disk
+   * @param end the position at which its history ends
    */
   static boolean mostAreCurrent(
-      Ensemble ensemble, Function<ServerAddress, Optional<ServerStatus>> ask)
+      ServerStatus leader, long end, Function<ServerAddress, Optional<ServerStatus>> ask)
       throws InterruptedException {
+    Ensemble ensemble = leader.committed();
     record Answer(ServerAddress server, boolean current) {}
     var answers = new LinkedBlockingQueue<Answer>();
     for (ServerAddress server : ensemble.addresses()) {
@@ -53,6 +58,7 @@ final class SessionEnder {
                   ask.apply(server)
                       .or(() -> ask.apply(server))
                       .filter(SessionEnder::passesForCurrent)
+                      .filter(other -> other.position() <= end && !other.contradicts(leader))
                       .isPresent();
             } finally {
               answers.add(new Answer(server, current));

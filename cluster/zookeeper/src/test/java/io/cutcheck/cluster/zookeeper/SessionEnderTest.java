@@ -11,7 +11,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whether a new leader keeps the sessions. */
 class SessionEnderTest {
-  /** A letter for each server: current, unsure, of an older version, blank, or down. */
+  /**
+   * A letter for each server: current, unsure, of an older version, blank, or down. Or current, but
+   * ahead of the leader, or of a history that forked from its.
+   */
   @ParameterizedTest
   @CsvSource({
     "c, true",
@@ -25,7 +28,11 @@ class SessionEnderTest {
     "uuu, false",
     "cccdd, true",
     "ccudd, false",
-    "ccbbb, false"
+    "ccbbb, false",
+    "cca, true",
+    "cua, false",
+    "ccuua, false",
+    "ccuuf, false"
   })
   void onlyIfMostDisksAreKnownToBeCurrent(String disks, boolean kept) throws Exception {
     var ensemble =
@@ -35,18 +42,21 @@ class SessionEnderTest {
                 .toList());
     assertThat(
             SessionEnder.mostAreCurrent(
-                ensemble, server -> status(disks.charAt(server.port() - 1), ensemble)))
+                status('c', ensemble).orElseThrow(),
+                1,
+                server -> status(disks.charAt(server.port() - 1), ensemble)))
         .isEqualTo(kept);
   }
 
   private static Optional<ServerStatus> status(char disk, Ensemble all) {
-    var history = new History(List.of(), 1);
+    var history = new History(List.of(new History.Mark(disk == 'f' ? 2 : 1, 1, 0)), 1);
     return Optional.ofNullable(
         switch (disk) {
           case 'd' -> null;
           case 'b' -> ServerStatus.blank(Phase.DAMAGED, all);
           case 'o' -> new ServerStatus(Phase.JOINING, 1, 1, all, all, 1);
-          default -> new ServerStatus(Phase.JOINING, 1, 1, all, all, 1, history, disk == 'c', null);
+          case 'a' -> new ServerStatus(Phase.FOLLOWING, 2, 1, all, all, 1, history, true, null);
+          default -> new ServerStatus(Phase.JOINING, 1, 1, all, all, 1, history, disk != 'u', null);
         });
   }
 }

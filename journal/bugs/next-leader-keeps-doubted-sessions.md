@@ -1,0 +1,28 @@
+# If a leader died before it had ended the sessions, the next one kept them
+
+Status: fixed. WRONG for a moment, after several faults.
+
+## How it showed
+
+A tester of [the sessions' end](replaced-tree-is-believed-for-a-moment.md) found it with real nodes. All three `keeper` folders were restored, and the first leader was killed as it started.
+A fourth node kept its session, and showed a batch without its five failed runs until it had compared its disk.
+
+## Cause
+
+Followers count as current once they have caught up, which is before their leader's first writes. That the sessions must end was only in that leader's memory.
+
+## Fix
+
+A leader's mark in the history follows the ends of the sessions in its log. So a new leader whose disk lacks the mark of its last epoch ends all sessions, whatever the others say (`DataDirectory.lastLeaderLeftNoMark`).
+A majority enters an epoch before anyone counts as current in it, so the next leader's disk shows that epoch. This also holds if all processes were killed in between.
+
+A disk without any mark is exempt, or every upgrade would end all sessions. By reading, the gap therefore stays for folders that were copied under a version that wrote no marks, like [the other gaps of older versions](replaced-tree-is-believed-for-a-moment.md).
+
+## Test
+
+`SessionEndTest.itEndsWhenTheFirstLeaderOfRestoredFoldersDiedAsItStarted` starts real servers on the disks that such a leader leaves. It fails without the fix.
+
+## Cost
+
+All nodes join again if any leader fails between the start of its epoch and its mark, though nothing may be lost. So they do if a leader of a version without marks came between two upgraded ones.
+A leader waits for its mark's commit, for 500 ms at most, before it reports that it leads; its clients don't wait. No format or protocol changes.
