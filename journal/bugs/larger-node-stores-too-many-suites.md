@@ -24,4 +24,4 @@ One more read for each text that is stored. Those stored already stay. A server 
 ## Review
 
 Run with a real server of 128 MiB and a node of 1 GiB. One suite at a time, or eight, the quota holds. **With 32 at once it does not**: all see the same sum, 29 to 32 texts were stored where nine fit,
-and uploads got 503 with no run left. That was so in two runs of two. The changed test is as strict as before: the same loop and bound, now asserted, and it checks the reason for the refusal. It fails without the quota's change.
+and uploads got 503 with no run left. That was so in two runs of two, and is [fixed since](suites-at-once-outrun-their-quota.md). The changed test is as strict as before: the same loop and bound, now asserted, and it checks the reason for the refusal. It fails without the quota's change.

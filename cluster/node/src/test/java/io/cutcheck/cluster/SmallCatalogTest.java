@@ -14,7 +14,11 @@ import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.testkit.Eventually;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Random;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,7 @@ class SmallCatalogTest {
   private static final long MIB = 1 << 20;
   private static final long ROOM = new HeapShares(64 * MIB, 48 * MIB).roomForCatalog();
   private static final long DEFAULT_QUERY_SPACE = 256 * MIB;
+  private static final int CALLERS = 32;
 
   private LoneStore node;
   private Catalog catalog;
@@ -88,5 +93,48 @@ class SmallCatalogTest {
       long needed = node.coordination().catalogBytes() + 4L * stored * text.length();
       assertThat(Fullness.of(needed, ROOM)).isLessThan(Fullness.FULL);
     }
+  }
+
+  @Test
+  void suitesThatComeTogetherKeepToTheQuota() throws Exception {
+    String text = "#" + "x".repeat(250_000);
+    long fit = catalog.room().forSuites() / (text.length() + 1024);
+    assertThat(storeTogether(text)).isEqualTo(fit).isPositive();
+    assertThat((long) catalog.suites().count()).isEqualTo(fit);
+  }
+
+  @Test
+  void suitesThatComeTogetherAndFitAreAllStored() throws Exception {
+    assertThat(storeTogether("#")).isEqualTo(CALLERS);
+  }
+
+  /** How many are stored, of callers that each have a table of their own, as nodes do. */
+  private long storeTogether(String text) throws Exception {
+    node.store().bind();
+    var together = new CyclicBarrier(CALLERS);
+    var calls = new ArrayList<Future<Boolean>>();
+    try (var callers = Executors.newFixedThreadPool(CALLERS)) {
+      for (int i = 0; i < CALLERS; i++) {
+        String name = "s" + i;
+        calls.add(
+            callers.submit(
+                () -> {
+                  together.await();
+                  try {
+                    return new SuiteVersionTable(catalog, DEFAULT_QUERY_SPACE)
+                        .put(name, text)
+                        .isPresent();
+                  } catch (Unavailable refused) {
+                    assertThat(refused).hasMessageContaining("the suites' texts");
+                    return false;
+                  }
+                }));
+      }
+    }
+    long stored = 0;
+    for (Future<Boolean> call : calls) {
+      stored += call.get() ? 1 : 0;
+    }
+    return stored;
   }
 }

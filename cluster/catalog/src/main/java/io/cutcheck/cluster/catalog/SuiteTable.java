@@ -17,6 +17,12 @@ public final class SuiteTable {
     DIFFERENT
   }
 
+  /** Refuses a text for which there is no room. */
+  @FunctionalInterface
+  public interface Admission {
+    void require(int textsStored) throws Unavailable;
+  }
+
   private final Znodes znodes;
   private final List<CatalogListener> listeners;
 
@@ -27,7 +33,15 @@ public final class SuiteTable {
 
   /** Returns once the store has a copy that outlives the catalog, also if it was there already. */
   public Outcome put(String name, String text) throws Unavailable {
-    Outcome outcome = create(name, text);
+    return copied(name, text, create(name, text));
+  }
+
+  /** The same, but no other such call stores a text between the admission and this one's. */
+  public Outcome put(String name, String text, Admission admission) throws Unavailable {
+    return copied(name, text, createInTurn(name, text, admission));
+  }
+
+  private Outcome copied(String name, String text, Outcome outcome) throws Unavailable {
     if (outcome != Outcome.DIFFERENT) {
       for (CatalogListener listener : listeners) {
         listener.sharedChanged(SharedRecords.ofSuite(name, text));
@@ -53,6 +67,30 @@ public final class SuiteTable {
     }
     String stored = read(name).orElseThrow(() -> new Unavailable("the catalog is not laid out"));
     return stored.equals(text) ? Outcome.SAME : Outcome.DIFFERENT;
+  }
+
+  /** It tries again for as long as others get their texts stored. */
+  private Outcome createInTurn(String name, String text, Admission admission) throws Unavailable {
+    int tried = -1;
+    while (true) {
+      Znode turn =
+          znodes
+              .read(CatalogPaths.SUITES)
+              .orElseThrow(() -> new Unavailable("the catalog is not laid out"));
+      if (turn.version() == tried) {
+        throw Catalog.contended(name);
+      }
+      tried = turn.version();
+      admission.require(turn.children());
+      if (znodes.commit(
+          List.of(znodes.create(path(name), text), znodes.set(CatalogPaths.SUITES, null, tried)))) {
+        listeners.forEach(CatalogListener::suitesChanged);
+        return Outcome.CREATED;
+      }
+      if (read(name).orElse(null) instanceof String stored) {
+        return stored.equals(text) ? Outcome.SAME : Outcome.DIFFERENT;
+      }
+    }
   }
 
   public Optional<String> read(String name) throws Unavailable {

@@ -8,10 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
-/**
- * Bounds the suites' texts, which stay in the heap of every ZooKeeper server for good. Calls that
- * come together may pass it by as many texts as they are.
- */
+/** Bounds the suites' texts, which stay in the heap of every ZooKeeper server for good. */
 final class SuiteQuota {
   /** A znode with its name, beside its data. */
   private static final int BYTES_A_TEXT = 1 << 10;
@@ -31,11 +28,11 @@ final class SuiteQuota {
   }
 
   /** A text that is stored already needs none, nor does the empty one that deletes a suite. */
-  void requireRoom(String name, String text) throws Unavailable {
+  void requireRoom(String name, String text, int textsStored) throws Unavailable {
     SuiteTable suites = catalog.suites();
     long mostBytes = Math.min(spaceBytes, catalog.room().forSuites());
     if (text.isEmpty()
-        || (suites.count() + 1) * LARGEST_TEXT <= mostBytes
+        || (textsStored + 1) * LARGEST_TEXT <= mostBytes
         || suites.read(name).isPresent()) {
       return;
     }

@@ -179,8 +179,10 @@ public final class SuiteVersionTable {
   }
 
   private Optional<Stored> store(SuiteVersion version, String text) throws Unavailable {
-    quota.requireRoom(version.storedName(), text);
-    return switch (catalog.suites().put(version.storedName(), text)) {
+    String name = version.storedName();
+    return switch (catalog
+        .suites()
+        .put(name, text, count -> quota.requireRoom(name, text, count))) {
       case CREATED -> Optional.of(new Stored(version, true));
       case SAME -> Optional.of(new Stored(version, false));
       case DIFFERENT -> Optional.empty();
