@@ -16,7 +16,7 @@ The transaction that stores a text also raises the version of the znode `/suites
 
 ## Test
 
-`SmallCatalogTest.suitesThatComeTogetherKeepToTheQuota`, which fails without the fix. `suitesThatComeTogetherAndFitAreAllStored` shows that none is refused for contention alone.
+`SmallCatalogTest.suitesThatComeTogetherKeepToTheQuota`, which fails without the fix. `suitesThatComeTogetherAndFitAreAllStored` shows that none is refused for contention alone. The tester's case now stores nine.
 
 ## Cost
 

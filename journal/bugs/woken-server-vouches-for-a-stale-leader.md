@@ -17,7 +17,7 @@ The leader asks as soon as it is elected, before it takes any follower. A curren
 
 ## Test
 
-`SessionEnderTest`, with servers that are ahead or of a forked history. Three of its four new cases fail without the condition. No test in CI pauses a real server at that moment.
+`SessionEnderTest`, with servers that are ahead or of a forked history. Three of its four new cases fail without the condition. No test in CI pauses a real server at that moment. The tester's case ended the sessions in two runs of two.
 
 ## Cost
 
