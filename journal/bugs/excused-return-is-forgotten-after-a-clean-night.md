@@ -19,3 +19,8 @@ Each absence is judged on every later night that has the issue, until one raises
 ## Cost
 
 A rare issue has more chances of a false alarm, one for each absence.
+
+## Review
+
+On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
+No further miss was found by reading. [The false alarms](returned-bug-passes-fail-on-new.md#cost) were counted again: they are more, most of all for an issue of about one run a night with a long history.

@@ -19,3 +19,8 @@ They are compared within the night. A night's other checks are read whenever a b
 ## Cost
 
 After a failing question is reworded, a digest lists the checks of every run of the earlier nights, and each node counts those nights again; not measured.
+
+## Review
+
+On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
+Beyond that the change was only read, and nothing was found.

@@ -19,3 +19,8 @@ Its rate since any of its appearances counts. So to lose old nights can take an 
 ## Cost
 
 An issue that comes in bursts is more often taken for fixed and back.
+
+## Review
+
+On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
+The exception in the fix is met by plain expiry. On a real node, nights with 1, 3, 0, 0, 3, 7 and 7 failed runs of 10 raise an alarm on the sixth. If the first is deleted just before that, none does.

@@ -19,3 +19,8 @@ A resource keeps its lists, maps and bytes, as text. As for any merge, the warni
 ## Cost
 
 One instance with such a resource that exports both JSON and protobuf is taken for two, and warned of.
+
+## Review
+
+On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
+The protobuf decoder's change was only read. By reading, an instance id, host or pid that is a list or bytes now also enters the process's name, spelled differently for JSON and protobuf.

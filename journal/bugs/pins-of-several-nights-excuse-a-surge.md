@@ -19,3 +19,8 @@ Tonight is also held against the sum of only those nights that are not much smal
 ## Cost
 
 None.
+
+## Review
+
+On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
+Beyond that the change was only read, and nothing was found. [The false alarms](returned-bug-passes-fail-on-new.md#cost) were counted again, and none was a surge.

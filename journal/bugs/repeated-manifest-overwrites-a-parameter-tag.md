@@ -19,3 +19,8 @@ A repeated manifest adds only keys that the run lacks.
 ## Cost
 
 Only a parameter can change a tag.
+
+## Review
+
+On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
+By reading, a parameter's tag that is stored while a repeated manifest is being validated could still be overwritten, since a second attempt keeps the first one's tags. 40 such pairs of uploads to a real node did not show it.

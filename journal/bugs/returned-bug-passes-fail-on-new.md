@@ -42,6 +42,20 @@ A copy of the rule in a script, not the program, was given 3,000 histories of 20
 | false returns in 1,000 nights, before | 0.0 | 0.4 | 1.3 | 2.1 | 1.6 | 3.3 |
 | after | 0.0 | 0.9 | 4.6 | 5.4 | 3.0 | 3.9 |
 
+Both were run again after the later fixes to [returns](excused-return-is-forgotten-after-a-clean-night.md), [expiry](expiry-moves-a-returns-alarm-into-the-past.md), [pins](pins-of-several-nights-excuse-a-surge.md),
+[merges](merged-dormant-issue-never-escalates.md) and [experiments](experiment-on-its-own-run-makes-failure-old.md). In the first table's order, the real node gave 3, 3, 2 and 3 false alarms, so one more, and as many issues and exits with 2 as before.
+Two of the eleven were returns, and the others new issues of one or two runs. The added bugs were `failover`, `rights_dup`, `trim_early`, `no_fence` and `early_ack`. That list was chosen anew, so these figures don't compare with the table's:
+2 of 2, 2 of 3, 2 of 3 and 1 of 3 were flagged. `early_ack` was missed twice and once exited with 2, and `failover` was missed once.
+
+A new copy of both rules in a script had 3,000 histories of 20 nights, and 200 of 200 nights. Every absence stays open until an alarm, so a long history has more of them:
+
+| its failed runs a night, on average | 0.1 | 0.3 | 1 | 2 | 3 | 5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| false returns in 1,000 nights, of 20, before the later fixes | 0.0 | 0.7 | 3.9 | 4.8 | 2.7 | 3.5 |
+| after | 0.0 | 1.5 | 10.5 | 7.0 | 3.5 | 3.5 |
+| of 200, before | 0.4 | 1.5 | 3.4 | 4.6 | 2.1 | 3.9 |
+| after | 1.9 | 6.5 | 21.1 | 10.7 | 3.2 | 3.9 |
+
 ## Review
 
 On real nodes the first case no longer shows the bug. Both tests fail on the code before the fix, and no older test was weakened.

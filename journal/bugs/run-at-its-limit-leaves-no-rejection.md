@@ -19,3 +19,9 @@ These three limits leave one, which an upload that gets through mends. The answe
 ## Cost
 
 None.
+
+## Review
+
+On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
+On three nodes a run with 100 tags was refused through each, and each batch's gate exited with 2. An upload without the tag mended that, and the gate exited with 1.
+Where the run was in the batch already, but unchecked, it exited with 3. The limit on the tags' bytes was only read.

@@ -19,3 +19,8 @@ The whole match is, without its own host and clock.
 ## Cost
 
 None.
+
+## Review
+
+On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
+Where the format has punctuation right after the host's name, as in `b: {"b":2}` or `b] {"b":2}`, mixed lines still lose its last event. There was no warning, and `check --strict` exited with 0.
