@@ -16,11 +16,11 @@ Followers count as current once they have caught up, which is before their leade
 A leader's mark in the history follows the ends of the sessions in its log. So a new leader whose disk lacks the mark of its last epoch ends all sessions, whatever the others say (`DataDirectory.lastLeaderLeftNoMark`).
 A majority enters an epoch before anyone counts as current in it, so the next leader's disk shows that epoch. This also holds if all processes were killed in between.
 
-A disk without any mark is exempt, or every upgrade would end all sessions. By reading, the gap therefore stays for folders that were copied under a version that wrote no marks, like [the other gaps of older versions](replaced-tree-is-believed-for-a-moment.md).
+On a disk without any mark, as 1.0 and 2.0 leave it, any write of the epoch counts instead, or every upgrade would end all sessions. By reading, a gap stays there if the leader dies with only some of the ends logged, like [the other gaps of older versions](replaced-tree-is-believed-for-a-moment.md).
 
 ## Test
 
-`SessionEndTest.itEndsWhenTheFirstLeaderOfRestoredFoldersDiedAsItStarted` starts real servers on the disks that such a leader leaves. It fails without the fix. The tester's case ended the session in three runs of three.
+`SessionEndTest.itEndsWhenTheFirstLeaderOfRestoredFoldersDiedAsItStarted` starts real servers on the disks that such a leader leaves, with earlier marks and without. Both cases fail without the fix. The tester's case ended the session in three runs of three.
 
 ## Cost
 

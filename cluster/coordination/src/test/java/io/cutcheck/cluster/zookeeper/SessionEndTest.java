@@ -117,8 +117,9 @@ class SessionEndTest {
   }
 
   /** Such a leader leaves disks that count as current, in an epoch that has no write. */
-  @Test
-  void itEndsWhenTheFirstLeaderOfRestoredFoldersDiedAsItStarted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itEndsWhenTheFirstLeaderOfRestoredFoldersDiedAsItStarted(boolean marked) throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
       servers.start(0, 1, 2);
       try (Client client = Client.of(servers, 0, 1, 2)) {
@@ -127,6 +128,11 @@ class SessionEndTest {
         for (int k = 0; k < 3; k++) {
           Path keeper = servers.get(k).data().resolve("keeper");
           try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
+            if (!marked) {
+              DataTree tree = disk.database().getDataTree();
+              tree.deleteNode(History.PATH, tree.lastProcessedZxid);
+              disk.log().save(tree, disk.database().getSessionWithTimeOuts(), false);
+            }
             disk.updateEpochs(old -> old.inEpoch(100, old.epochZxid()));
             disk.marker(servers.address(k)).issue();
           }

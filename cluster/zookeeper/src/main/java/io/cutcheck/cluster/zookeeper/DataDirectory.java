@@ -226,11 +226,13 @@ final class DataDirectory implements AutoCloseable {
 
   /**
    * Whether the disk lacks the mark of its epoch's leader, and so perhaps the ends of sessions that
-   * come before it. A disk with no mark at all has only had leaders of earlier versions.
+   * come before it. Leaders of earlier versions leave none, so on a disk that has no mark at all
+   * any write of the epoch will do.
    */
   boolean lastLeaderLeftNoMark() {
     DataNode marks = database.getNode(History.PATH);
-    return marks != null && getEpochFromZxid(marks.stat.getMzxid()) < epochs.currentEpoch();
+    long last = marks == null ? log.syncedZxid() : marks.stat.getMzxid();
+    return getEpochFromZxid(last) < epochs.currentEpoch();
   }
 
   /** Whether a leader's history has turned out to lack writes that this disk can't take back. */
