@@ -34,3 +34,6 @@ Three faults were found, and were open at the time of this review:
 - Runs that 2.0 has stored stay, so half of such a batch still passes once the catalog is lost (3 of 3). By reading, their ids in the note include the clock, which the rebuild sets anew.
 - A catalog that was copied during the deletion does it again when it is restored, and destroys the runs that were uploaded again meanwhile. The batch then passes without them. By reading, that is the work of the restored decision, and not of the notes.
 - With a `store` folder that is full to the last byte, the batch is hidden and nothing is freed until a single run is deleted. Before this fix the deletion made its own room.
+
+The 503 during a rebuild was run later, on two real nodes with a bucket and a sound catalog; with a restored one it was only read. A rebuild during the deletion of 120 runs showed only 503 and then 404, and the name could be used again.
+When the rebuild's node was killed, the batch, the list of batches and backups still got 503 a minute after the deletion had ended. The answer names the command, and another rebuild ended that.

@@ -26,3 +26,9 @@ With a bucket one node downloads all those logs, eight at a time, while the clus
 ## Review
 
 The first case passes on real nodes, and the test fails without the fix. On three nodes, each in turn had the only sound copy of a run, and the rebuild brought all of them back. A run with three damaged copies was listed as `lost`, and an upload mended it. One whose reports were all damaged kept its verdict. Nothing was found. The cost was not measured.
+
+The bucket's part was run later, on one real node with 80 small runs. With 8 s for each download, no run was listed as lost. The rebuild went on after its client had left, and a second one beside it did no harm. Two of three disks that took 12 s for each read did none either.
+Errors and time-outs of the bucket failed the rebuild and kept the node closed. Logs that it denied or cut short were listed as `lost`, and came back in the next rebuild once it was sound. An upload mended damaged ones.
+Large runs were not tried. By reading, the command gives up after 30 minutes while the rebuild goes on, and a repeated one does not download the runs that are back.
+
+One fault was found, and was open at the time of this review. If a restored catalog has a run whose logs are damaged, the rebuild drops its later checks and pin, names nothing and exits with 0. A batch whose gate had failed then passed. In a bucket that is new; on disks it also happened before this fix.

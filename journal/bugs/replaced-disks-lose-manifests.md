@@ -25,3 +25,10 @@ A recruit of an earlier version gets its manifest as before. A node that is kill
 
 A repaired copy costs two readings of the run's records, and the manifest's write comes sooner. Every review of a run reads its manifest on each replica. Not measured.
 A node that can't reach the catalog takes no repaired copies. No format or call has changed.
+
+## Review
+
+Run on three real nodes. Both first cases pass. So do three replacements with a kill in each, while copies had logs and no manifest yet (120 runs). The test was not run without the fix.
+Three nodes of 1.0 were upgraded in turn with empty `store` folders, and each had all manifests when it was ready. One of ten runs that were deleted through 1.0 during the copying came back from its logs alone in a later rebuild. That such a run can come back is a documented limit.
+
+One fault was found, and was open at the time of this review: a node with an *old* `store` folder is ready while most of its manifests are stale. After three of those in a row and a lost catalog, 55 and 59 of 300 runs lacked a pin and a batch, and the rebuild exited with 0.

@@ -27,3 +27,8 @@ In `HiddenRunsTest`: `notesAndIssuesThatEveryListingLeavesOutAreFound`, `aRestor
 
 A deletion, a query, a rejection, a suite and a change to an issue wait for one more put, which a node's callers share. A node's first write in a session waits for up to twelve gets, not three.
 While four puts of its heads hang, its writes wait, and get 503 after a minute. A rebuild reads the index twice, and a survey once, with a get for each key that is not listed. Nothing is measured.
+
+## Review
+
+Run on one real node. Both first cases pass. With listings that left out all notes and issues, a lost and a restored catalog each got back 120 rejections, a suite, and the deletions of a run and a batch. A mended rejection did not return.
+Before its rebuild, the restored catalog showed each batch rightly or gave 503. Nothing was found. Several nodes were not tried, and the tests were not run without the fix.
