@@ -673,6 +673,29 @@ class BatchGateTest {
   }
 
   @Test
+  void anIssueIntoWhichAnotherWasMergedCanEscalate() throws Exception {
+    String text = "[q]\nquery = 'possibly any(p.x or p.y for p in procs)'\n";
+    Path suite = Files.writeString(folder.resolve("target.toml"), text);
+    var ids = new ArrayList<String>();
+    for (int night = 1; night <= 4; night++) {
+      var runs = new ArrayList<Object>();
+      for (int i = 0; i < 16; i++) {
+        String name = "target-" + night + "-" + i;
+        boolean other = night == 4 || night == 2 && i < 6;
+        runs.add(i < 3 ? run(name, "x") : other ? run(name, "y") : run(name));
+      }
+      submit(suite, "target-" + night, runs.toArray());
+      List<String> now = api.get("/v1/suites/target/issues").json().findValuesAsText("id");
+      now.stream().filter(id -> !ids.contains(id)).forEach(ids::add);
+      if (night == 2) {
+        String into = "{\"into\": \"%s\"}".formatted(ids.get(1));
+        api.put("/v1/suites/target/issues/" + ids.getFirst() + "/merge", into).is(204);
+      }
+    }
+    assertThat(digest("target-4", GATE, "--since=target-3").exit()).isOne();
+  }
+
+  @Test
   void anIssueThatWasMergedOnAnEarlierNightCanEscalate() throws Exception {
     Path suite = suite("joined", "x", "y");
     for (int night = 1; night <= 3; night++) {

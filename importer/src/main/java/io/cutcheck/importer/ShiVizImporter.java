@@ -190,7 +190,7 @@ public final class ShiVizImporter {
    * than there are. Any but a host's last entry would be missed by its count.
    */
   private static boolean hasSwallowedAnother(String text, VectorClockLog all) {
-    // Where the first writer's line break is missing, the name is only the end of a word.
+    // The name may follow the first writer's text at once, or stand in brackets.
     List<String> words = List.of(LIKE_A_CLOCK.matcher(text).replaceAll(" ").split("\\s+"));
     return COUNT
         .matcher(text)
@@ -198,7 +198,7 @@ public final class ShiVizImporter {
         .anyMatch(
             count ->
                 count.group(2).equals(Integer.toString(all.countOf(count.group(1)) + 1))
-                    && words.stream().anyMatch(word -> word.endsWith(count.group(1))));
+                    && words.stream().anyMatch(word -> word.contains(count.group(1))));
   }
 
   /** Real logs have other output between their events, but a skipped clock is a lost event. */

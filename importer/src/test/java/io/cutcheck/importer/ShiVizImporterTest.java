@@ -181,7 +181,8 @@ class ShiVizImporterTest {
   @Test
   void aLastEntryThatIsTakenForTheTextOfAnotherLeavesTheRunUnsealed() throws Exception {
     String start = "b {\"b\":1}\nidle\na {\"a\":1}\n";
-    for (String lost : List.of("b {\"b\":2}", "c {\"c\":1, \"b\":1}", "leaveb {\"b\":2}")) {
+    for (String lost :
+        List.of("b {\"b\":2}", "c {\"c\":1, \"b\":1}", "leaveb {\"b\":2}", "[b] {\"b\":2}")) {
       ImportResult imported = read(start + lost + "\nenter\n", ShiVizImporter.GOVECTOR_PATTERN);
       assertThat(imported.warnings()).singleElement().asString().startsWith("app.log:3:");
       assertThat(trace(imported).sealed()).isFalse();

@@ -1,6 +1,7 @@
 package io.cutcheck.view.issues;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -70,7 +71,7 @@ record IssueHistory(
   /**
    * Nights in a row that lack the issue.
    *
-   * @param since the first of the nights in a row before those that have it
+   * @param since one of the nights in a row before those, which have it
    * @param wasFixed whether they are too many for a rate that it has had
    */
   private record Absence(int since, List<Issue.Night> nights, boolean wasFixed) {}
@@ -83,7 +84,7 @@ record IssueHistory(
    */
   private static boolean isRegression(
       List<NightFailures> asked, List<Issue.Night> counts, int... seen) {
-    List<Integer> starts = new ArrayList<>(List.of(seen[0]));
+    int streak = seen[0];
     List<Absence> excused = new ArrayList<>();
     boolean alarm = false;
     for (int i = 1; i < seen.length; i++) {
@@ -91,12 +92,14 @@ record IssueHistory(
       int gone = seen[i - 1] + 1;
       if (gone < at) {
         List<Issue.Night> absent = counts.subList(gone, at);
-        // Its rate since any of its appearances counts. So neither an earlier fix makes it look
+        // Its rate since any night that has it counts. So neither an earlier fix makes it look
         // rare, nor does an old night's expiry move an alarm to a night that is past.
         boolean wasFixed =
-            starts.stream().anyMatch(start -> wasFixed(counts.subList(start, gone), absent));
-        excused.add(new Absence(starts.getLast(), absent, wasFixed));
-        starts.add(at);
+            Arrays.stream(seen, 0, i)
+                .anyMatch(start -> wasFixed(counts.subList(start, gone), absent));
+        IntStream.range(streak, gone)
+            .forEach(since -> excused.add(new Absence(since, absent, wasFixed)));
+        streak = at;
       }
       boolean isRare = asked.get(at).isRare(counts.get(at).failed());
       alarm =

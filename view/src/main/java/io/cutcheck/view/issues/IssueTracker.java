@@ -48,8 +48,8 @@ public final class IssueTracker {
   }
 
   /**
-   * @param mergedEarlier the ids of issues that were merged before the last night began. Whoever
-   *     merged another may have seen that night's failures
+   * @param mergedEarlier the ids of issues on either side of a merge before the last night began.
+   *     Whoever merged another may have seen that night's failures
    */
   public IssueTracker(
       List<KnownIssue> stored, List<NightFailures> nights, Set<String> mergedEarlier) {

@@ -109,6 +109,13 @@ class IssueTrackerTest {
   }
 
   @Test
+  void norDoesThatOfTheFirstOfSeveralInARow() {
+    List<String> then = alarms(1, 5, 0, 3);
+    nights.removeFirst();
+    assertThat(List.of(then.getLast(), alarms(6).getFirst())).contains("back!");
+  }
+
+  @Test
   void theNightsOfAnEarlierFixDoNotMakeAnIssueRare() {
     for (int fixedFor : List.of(100, 2)) {
       alarms(30);

@@ -1,10 +1,8 @@
 package io.cutcheck.cluster.reports;
 
-import io.cutcheck.cluster.catalog.BatchTable.Contents;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.RetryPolicy;
@@ -67,12 +65,9 @@ public record BatchSummary(
   /** Names at most {@code limit} runs for each query and status. The counts are always whole. */
   public static BatchSummary of(Catalog catalog, String batch, NamedSuite suite, int limit)
       throws Unavailable {
-    Contents contents = catalog.batches().contents(batch);
+    BatchChecks contents = BatchChecks.read(catalog, batch, suite);
     List<String> runs = contents.runs();
-    List<Optional<CheckEntry>> checks =
-        catalog
-            .checks()
-            .readAll(runs.stream().map(run -> new CheckId(run, suite.storedName())).toList());
+    List<Optional<CheckEntry>> checks = contents.checks();
     SequencedMap<String, CheckRecord> checked = new LinkedHashMap<>();
     var unchecked = new ArrayList<String>();
     var setAside = new ArrayList<String>();

@@ -130,7 +130,7 @@ public record IssueService(
       if (entry.getKey().endsWith(MERGE)
           && issue.mergedInto() != null
           && entry.getValue().changed() < began) {
-        mergedEarlier.add(issue.id());
+        mergedEarlier.addAll(List.of(issue.id(), issue.mergedInto()));
       }
       // Each entry is a whole issue, but counts only for its own part.
       KnownIssue rest =

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.ZnodeTree;
 import io.cutcheck.cluster.common.Clock;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -52,6 +54,28 @@ class BatchRejectionsTest {
       BatchChecks checks = BatchChecks.read(mendedAfter(reads, other), other, suite);
       assertThat(checks.runs().size() + checks.rejected().size()).as(other).isGreaterThan(1);
     }
+  }
+
+  @Test
+  void aRunThatIsDeletedMeanwhileIsNotCalledUnchecked() throws Exception {
+    var suite = new NamedSuite("s", "s", Suite.parse("[q]\nquery = 'possibly true'"));
+    store("gone", "batch");
+    ZnodeTree tree = node.coordination().tree();
+    InvocationHandler deleting =
+        (_, method, arguments) -> {
+          RunEntry run = catalog.runs().read("gone");
+          if (run.exists() && Arrays.deepToString(arguments).contains("gone")) {
+            catalog.runs().delete(run);
+          }
+          return method.invoke(tree, arguments);
+        };
+    Class<?>[] types = {ZnodeTree.class};
+    var own =
+        new Catalog(
+            (ZnodeTree) Proxy.newProxyInstance(getClass().getClassLoader(), types, deleting),
+            Clock.SYSTEM);
+
+    assertThat(BatchSummary.of(own, "batch", suite, 10).unchecked()).isEmpty();
   }
 
   @Test

@@ -37,6 +37,15 @@ public final class RunImporter {
   }
 
   RebuildReport fromManifest(RunManifest manifest) throws IOException, InterruptedException {
+    return fromManifest(manifest, false);
+  }
+
+  /**
+   * @param evenWithoutLogs whether a run that the catalog has gets its pin, checks and verdicts
+   *     back though its logs are lost
+   */
+  private RebuildReport fromManifest(RunManifest manifest, boolean evenWithoutLogs)
+      throws IOException, InterruptedException {
     String name = manifest.run();
     catalog.tombstones().restore(manifest);
     RebuildReport done = RebuildReport.NOTHING;
@@ -74,16 +83,19 @@ public final class RunImporter {
             .reduce(done, RebuildReport::plus);
       }
       Optional<List<String>> replicas = source.secure(manifest);
-      if (replicas.isEmpty()) {
+      if (replicas.isEmpty() && !(evenWithoutLogs && run.exists())) {
         return done; // Another node may have the trace. If none has, it is listed as lost.
       }
       catalog.archive().restoreStarts(manifest);
-      RunManifest placed = manifest.withReplicas(replicas.get());
+      RunManifest placed = manifest.withReplicas(replicas.orElseGet(() -> run.record().replicas()));
       Optional<RunTransaction> change = catalog.archive().restoreSome(run, placed, clashes, self);
       if (change.isEmpty() || !change.get().commit()) {
         failures++;
       } else if (done.equals(RebuildReport.NOTHING)) {
         done = RebuildReport.of(run.exists() ? 0 : 1, run.exists() ? 1 : 0, 0);
+        if (replicas.isEmpty()) {
+          done = done.plus(noSoundCopy(name, ""));
+        }
       }
     }
     throw Catalog.contended(name);
@@ -99,7 +111,7 @@ public final class RunImporter {
   }
 
   /** Once all nodes have given back what they could. */
-  RebuildReport listIfLost(String run) throws IOException {
+  RebuildReport listIfLost(String run) throws IOException, InterruptedException {
     var stored = new ArrayList<>(source.manifests(run, true));
     if (!source.isShared() || !catalog.runs().read(run).exists()) {
       stored.addAll(source.manifests(run, false));
@@ -112,7 +124,16 @@ public final class RunImporter {
   }
 
   /** What an older version has left behind does not name its catalog, and may be long gone. */
-  RebuildReport listIfLost(RunManifest stored) throws IOException {
+  RebuildReport listIfLost(RunManifest stored) throws IOException, InterruptedException {
+    RunEntry run = catalog.runs().read(stored.run());
+    if (stored.catalog() != null
+        && run.exists()
+        && run.record().trace().equals(stored.record().trace())
+        && !catalog.tombstones().contains(stored)
+        && catalog.archive().restoreSuites(stored.suites()).isEmpty()) {
+      // Or its batch would pass without a verdict that the catalog has lost.
+      return fromManifest(stored, true).plus(listIfLost(stored, false));
+    }
     return listIfLost(stored, stored.catalog() == null);
   }
 
@@ -135,12 +156,13 @@ public final class RunImporter {
                 batches.isEmpty()
                     ? ""
                     : ", so it is listed as rejected in " + String.join(", ", batches))
-        .map(
-            listed ->
-                "%s: no sound copy of its logs was found%s. Upload it again"
-                    .formatted(manifest.run(), listed))
-        .map(RebuildReport::problem)
+        .map(listed -> noSoundCopy(manifest.run(), listed))
         .orElse(RebuildReport.NOTHING);
+  }
+
+  private static RebuildReport noSoundCopy(String run, String listed) {
+    return RebuildReport.problem(
+        "%s: no sound copy of its logs was found%s. Upload it again".formatted(run, listed));
   }
 
   /**

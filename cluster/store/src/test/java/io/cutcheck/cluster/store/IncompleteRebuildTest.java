@@ -169,6 +169,27 @@ class IncompleteRebuildTest {
         });
   }
 
+  @Test
+  void aRunThatTheCatalogHasGetsBackWhatItLacksThoughItsLogsAreLost() {
+    for (String how : List.of("damaged", "bucket")) {
+      Histories.play(
+          "bucket".equals(how) ? Medium.BUCKET : Medium.DISKS,
+          Histories.FORTNIGHT,
+          history -> {
+            RunClient run = history.upload("run");
+            long before = history.backUp();
+            run.pin(true);
+            history.restore(before);
+            destroyLogs(history, run, how);
+
+            RebuildReport report = history.stores().rebuild();
+
+            assertThat(run.entry().record().annotations().pinned()).as(how).isTrue();
+            assertThat(report.problems()).anyMatch(problem -> problem.contains("no sound copy"));
+          });
+    }
+  }
+
   private static void destroyLogs(Histories history, RunClient run, String how) throws Exception {
     String hash = run.entry().record().trace().hash();
     if ("bucket".equals(how)) {
