@@ -22,3 +22,9 @@ Runs that clients have added since are still left alone.
 ## Cost
 
 These three calls read the batch's memberships once more. One that a rebuild makes holds `null` if it has no list of checks to hold. Older versions read neither.
+
+## Review
+
+Read, and run on a real node, by a tester who did not write it. Both original cases pass. A call also gets 503 if the rebuild has given back only a known run's membership, or the whole batch, and so does a cancellation; each succeeds when repeated.
+A deletion that is overtaken by a returning pin spares that run, one that is overtaken by a returning rejection leaves no batch, and a call on a batch that got nothing back is served. The test was not run without the fix. No existing test was made weaker.
+The load that first showed it (three restores, 9,443 attempts) passes too.

@@ -31,3 +31,10 @@ An election can't be told from a restore. So a write that is under way during on
 One more transaction for each election, and one more condition in each of a call's.
 
 The znode `/era` is new, and so are the era in a position and in the `arrival` of an upload that is passed on. A position without one, from an earlier build of 2.1, is judged as before. Such a build refuses a position that has one; the clients write to the node that they have asked.
+
+## Review
+
+Read, and run on real nodes, by a tester who did not write it. The held-back deletion, upload and unpin get 503, and the racing load that first showed it passes (12,683 attempts, 419 late copies, two restores).
+Three nodes were killed in turn, five times, each time just after a batch's deletion had begun. All five deletions ended with 200, none of 50 writes afterwards was refused, and the era changed in three rounds and never at a node's return.
+In a rolling upgrade from 1.0 with three kills, the era refused 11 of 7,203 attempts and three late copies; the 11 all within seconds of a node's kill or stop.
+Not tried: an external ZooKeeper, a long upload, and the tests without the fix. No existing test was made weaker.

@@ -27,3 +27,7 @@ Two more reads when rejections are cleared or restored; not measured. On a clust
 
 In doubt a rejection comes back: after a restore from before the upgrade or while older nodes are about, and after a restore or a loss if a pinned run has kept its batch in being.
 If an older version refuses a run again in a restored batch that had been deleted, in the same words and at the same tick of the clock, its record is the deleted one's, and a second loss of the catalog drops it.
+
+## Review
+
+Read by a tester who did not write it, and the original case was run on three real nodes: it passes. No other case was tried, nor the test without the fix. No existing test was changed.

@@ -35,3 +35,9 @@ A record has a new field, `acks.times`, of 35 bytes for each repeated upload tha
 Without it, a copy that has run out of tokens counts as later than a record that has not.
 
 What an older version has itself answered after the copy is [still not always ordered](older-versions-changes-stay-unordered.md): a tag's new value, and a joining within the tick of the run's last upload, since it leaves nothing that a stale copy would lack.
+
+## Review
+
+Read, and run on real nodes, by a tester who did not write it. The three original cases pass, and so does the racing load that first showed it (8,454 attempts: an upgrade from 2.0, a lost catalog, a restored one).
+With a retention of 20 s, across an upgrade from 2.0, 24 runs went 24.7 to 30.7 s after their last upload, so none early. Runs that 1.0 or 2.0 deleted after newer nodes had acknowledged them again stayed 404.
+Not tried: wrong clocks, a bucket, and the tests without the fix. No existing test was made weaker.

@@ -32,3 +32,10 @@ The tester's case passes with real nodes of 1.0 and 2.0.
 ## Cost
 
 One more call to each older node, when it is first asked for its terms. The step can put the clock's next tick off by a minute. `/missing` has the new key `tombstonesLeft`; without it, a node counts as 1.0.
+
+## Review
+
+Read, and run on real nodes, by a tester who did not write it. The original case passes with 2.0. A sound cluster was not refused: a node of 2.0, and then one of 1.0, deleted runs that newer nodes had stored, while a holder was down, and all stayed 404.
+Nor did a rolling upgrade from 1.0 under a racing load, with three kills, bring any 503 for missing runs. No run expired early across an upgrade from 2.0.
+Not tried: more than 50 nodes, of which only the first 50 are asked for their version, and the tests without the fix. No existing test was made weaker.
+The load that first showed it, an upgrade from 1.0, was run up to its second rebuild, without the final reading (6,918 attempts). No run was hidden. Six that were deleted while 1.0 nodes were members came back with the first rebuild, which exited 4 over name clashes, as before the fix.
