@@ -29,12 +29,16 @@ import org.eclipse.jetty.server.internal.HttpConnection;
 final class OtlpConnector extends ServerConnector {
   private static final int LOOK_EVERY_MILLIS = 5;
 
+  /** Far more than a sender begins before it has heard of the limit: a refusal would be unseen. */
+  private static final int MOST_STREAMS = 10_000;
+
   /** Each has no end point until a selector has taken it up. */
   private final Map<SocketChannel, Optional<EndPoint>> accepted = new ConcurrentHashMap<>();
 
   OtlpConnector(Server server, HttpConfiguration http) {
     // One acceptor takes connections in the order in which they were made.
     super(server, 1, -1, new HttpConnectionFactory(http), new HTTP2CServerConnectionFactory(http));
+    getConnectionFactory(HTTP2CServerConnectionFactory.class).setMaxConcurrentStreams(MOST_STREAMS);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cutcheck.importer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +20,7 @@ import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -26,6 +28,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -256,6 +259,40 @@ class OtlpReceiverTest {
       socket.getOutputStream().write(all.toString().getBytes(UTF_8));
     }
     assertThat(importer.finish(List.of()).runs().getFirst().events()).isEqualTo(2 * exports);
+  }
+
+  @Test
+  void andHundredsOfStreamsThatBeginBeforeTheSenderHasHeardOfAnyLimit() throws Exception {
+    int exports = 400;
+    var all = new ByteArrayOutputStream();
+    all.writeBytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(UTF_8));
+    all.writeBytes(frame(4, 0, 0, ""));
+    // In HPACK: POST, http, and then the path, the authority and the content's type.
+    String headers = "\203\206\4\12/v1/traces\1\11localhost\17\20\20application/json";
+    for (int i = 0; i < exports; i++) {
+      all.writeBytes(frame(1, 4, 2 * i + 1, headers));
+    }
+    for (int i = 0; i < exports; i++) {
+      all.writeBytes(frame(0, 1, 2 * i + 1, ONE_SPAN.replace("\"1\"", "\"1" + i + "\"")));
+    }
+    try (var socket = new Socket();
+        OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer)) {
+      socket.connect(new InetSocketAddress("127.0.0.1", receiver.endpoint().getPort()));
+      socket.getOutputStream().write(all.toByteArray());
+    }
+    ImportResult imported = importer.finish(List.of());
+    assertThat(imported.runs().getFirst().events() == 2 * exports || !imported.warnings().isEmpty())
+        .as("all are kept, or the loss is told")
+        .isTrue();
+  }
+
+  private static byte[] frame(int type, int flags, int stream, String payload) {
+    return ByteBuffer.allocate(9 + payload.length())
+        .putInt(payload.length() << 8 | type)
+        .put((byte) flags)
+        .putInt(stream)
+        .put(payload.getBytes(ISO_8859_1))
+        .array();
   }
 
   private void assertOneSpanIsKeptAndOneExportLost() throws Exception {

@@ -144,19 +144,20 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
     return found;
   }
 
-  /** A parameter whose type is a variable takes whatever the overriding method has put for it. */
-  private static boolean takesTheSame(Method above, Method method) {
-    Class<?>[] own = method.getParameterTypes();
-    Parameter[] theirs = above.getParameters();
-    return own.length == theirs.length
-        && IntStream.range(0, own.length)
-            .allMatch(
-                at -> {
-                  Type type = theirs[at].getParameterizedType();
-                  return type instanceof TypeVariable || type instanceof GenericArrayType
-                      ? theirs[at].getType().isAssignableFrom(own[at])
-                      : theirs[at].getType() == own[at];
-                });
+  private static boolean takesTheSame(Method one, Method other) {
+    Parameter[] these = one.getParameters();
+    Parameter[] those = other.getParameters();
+    return these.length == those.length
+        && IntStream.range(0, these.length)
+            .allMatch(at -> standsFor(these[at], those[at]) || standsFor(those[at], these[at]));
+  }
+
+  /** One whose type is a variable takes whatever a subclass has put for that. */
+  private static boolean standsFor(Parameter general, Parameter special) {
+    Type type = general.getParameterizedType();
+    return type instanceof TypeVariable || type instanceof GenericArrayType
+        ? general.getType().isAssignableFrom(special.getType())
+        : general.getType() == special.getType();
   }
 
   /** JUnit's own search would stop at the nearest. */

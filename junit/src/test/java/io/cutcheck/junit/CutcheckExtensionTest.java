@@ -89,6 +89,14 @@ class CutcheckExtensionTest {
   }
 
   @Test
+  void orIfTheTestIsGenericAndThatMethodIsNot() {
+    assertThat(outcomes(run(Inheriting.class)).values())
+        .singleElement()
+        .asString()
+        .contains("x == 2");
+  }
+
+  @Test
   void anExpectationBesideASuiteIsRefused() {
     assertThat(outcomes(run(ExpectationBesideSuite.class)).get("planted(RunLog)"))
         .contains("expect of @Cutcheck needs a query");
@@ -208,6 +216,22 @@ class CutcheckExtensionTest {
       run.process("a").event(test.getDisplayName()).set("x", 2).log();
     }
   }
+
+  interface PlainScenario {
+    @NeverTwo
+    void typed(String value, RunLog run);
+  }
+
+  static class GenericTests<V> {
+    @ParameterizedTest
+    @ValueSource(strings = "label")
+    public void typed(V value, RunLog run) {
+      run.process("a").event(value.toString()).set("x", 2).log();
+    }
+  }
+
+  @Cutcheck(query = "possibly proc(\"a\").x > 9")
+  static class Inheriting extends GenericTests<String> implements PlainScenario {}
 
   static class ExpectationBesideSuite {
     @Test
