@@ -94,6 +94,16 @@ again up to 60 s late. Clients go on through losses and rebuilds. The judge look
 On an idle machine that tester's payments runs took 13.1 s (12.4 to 13.6), against 11.3 s (11.1 to 13.7) at `54240ace`, three times each in turn. So **P48's time is broken**, as a cost of the fixes, and its memory kept.
 Other testers took the core, the clients and the operator's tools at the same commit, and each fix was then given to a new one. Their finds are among [the bugs](bugs), each of which says who found it.
 
+After their fixes, yet another tester ran that load at `d046b862`, on 4 cores and two to four clusters at a time.
+
+| | command | load | calls | result |
+| --- | --- | --- | --- | --- |
+| 58 | run 46 | 81, 148 | 8,454 | none broken |
+| 59 | run 48 | 40, 162 | 12,683 | none broken |
+| 60 | run 51 | 160, 83 | 9,443 | none broken |
+| 61 | run 50 | 150, 79 | 6,918 | **no pass**: stopped for lack of time. No run was hidden, but those deleted beside 1.0 nodes still came back |
+| 62 | `ledger --seed 43001 --old 1.0 upgrade upgrade kill upgrade kill_leader upgrade upgrade kill_leader idle` | 40, 78 | 7,203 | **broken**: [summary-calls-a-deleted-run-unchecked](bugs/summary-calls-a-deleted-run-unchecked.md), since fixed |
+
 ## What they found
 
 - **Run 1, P84.** Five names were deleted while their uploads waited on a stalled disk, and came back after the catalog was lost:
