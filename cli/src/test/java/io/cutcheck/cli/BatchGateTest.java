@@ -3,6 +3,7 @@ package io.cutcheck.cli;
 import static io.cutcheck.cli.Ran.cutcheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -290,6 +291,103 @@ class BatchGateTest {
       }
 
       assertThat(submit(suite, name + "-2", failing, GATE).exit()).as(name).isOne();
+    }
+  }
+
+  @Test
+  void aCleanNightCountsThoughTheBatchThatCheckedItsRunsIsDeleted() throws Exception {
+    var nights = new Nights("staged");
+    for (int i = 0; i < 10; i++) {
+      nights.ask("fail" + i, "mon");
+    }
+    for (int i = 0; i < 10; i++) {
+      nights.ask("pass" + i, "staging").add("pass" + i, "tue");
+    }
+    for (int i = 10; i < 20; i++) {
+      nights.ask("fail" + i, "wed");
+    }
+    assertThat(nights.delete("staging").gate("wed")).isOne();
+  }
+
+  @Test
+  void andItsFailuresStayListed() throws Exception {
+    new Nights("listed").ask("fail", "staging").add("fail", "tue").delete("staging");
+    assertThat(failing("listed")).containsExactly("y");
+
+    var nights = new Nights("second").ask("pass", "tue").ask("fail", "later");
+    nights.add("fail", "tue").ask("fail", "tue");
+    assertThat(failing("second")).containsExactly("y");
+    nights.delete("later");
+    assertThat(failing("second")).containsExactly("y");
+  }
+
+  @Test
+  void anotherRunsUploadDoesNotGiveAnOlderBatchTonightsFailure() throws Exception {
+    var shared = new Nights("late").add("fail", "mon").ask("fail", "tue");
+    var joined = new Nights("later").add("pass", "mon").ask("fail", "tue").add("fail", "mon");
+    for (Nights nights : List.of(shared, joined)) {
+      assertThat(nights.ask("pass2", "mon").gate("tue")).as(nights.name()).isOne();
+      assertThat(nights.delete("tue").ask("fail", "tue").gate("tue")).as(nights.name()).isOne();
+
+      api.put("/v1/batches/%s-mon/checks/%1$s".formatted(nights.name()), "").is(202);
+      assertThat(nights.gate("tue")).as(nights.name()).isZero();
+    }
+  }
+
+  @Test
+  void norDoesDeletingTonightOnceItsRunHasJoinedThatBatch() throws Exception {
+    var bound = new Nights("rebound").ask("pass", "old").ask("fail", "tue").add("fail", "old");
+    var unbound = new Nights("unbound").add("pass", "old").add("fail", "tue").add("fail", "old");
+    for (Nights nights : List.of(bound, unbound.ask("fail", "tue"))) {
+      assertThat(nights.delete("tue").ask("fail", "tue").gate("tue")).as(nights.name()).isOne();
+    }
+  }
+
+  @Test
+  void aRunThatEveryNightAsksIsOngoingWhileNightsOverlapAndAreDeleted() throws Exception {
+    var nights = new Nights("seed").ask("fail", "1").ask("pass", "2");
+    assertThat(nights.ask("fail", "3").ask("fail", "2").gate("3")).isZero();
+    for (int night = 4; night < 7; night++) {
+      // As with a second suite, the run joins before the night binds this one.
+      nights.delete(String.valueOf(night - 3)).add("fail", String.valueOf(night));
+      assertThat(nights.ask("fail", String.valueOf(night)).gate(String.valueOf(night))).isZero();
+    }
+    assertThat(api.get("/v1/suites/seed/issues").json().findValuesAsText("state"))
+        .containsExactly("ongoing");
+  }
+
+  /** Batches with a suite of their own, which the runs named "fail…" fail. */
+  private record Nights(String name) {
+    Nights {
+      assertThatCode(
+              () -> api.put("/v1/suites/" + name, Files.readString(suite(name, "y"))).is(201))
+          .doesNotThrowAnyException();
+    }
+
+    Nights add(String run, String batch) throws Exception {
+      return upload(run, batch, "");
+    }
+
+    Nights ask(String run, String batch) throws Exception {
+      upload(run, batch, "&suite=" + name);
+      api.get("/v1/runs/%s-%s/checks/%1$s?wait=60".formatted(name, run)).is(200);
+      return this;
+    }
+
+    private Nights upload(String run, String batch, String more) throws Exception {
+      Path logs = run(name + "-" + run, run.startsWith("fail") ? "y" : "w");
+      String target = "/v1/runs/%s-%s?batch=%1$s-%s%s".formatted(name, run, batch, more);
+      assertThat(api.put(target, packed(logs)).status()).isIn(200, 201);
+      return this;
+    }
+
+    Nights delete(String batch) throws Exception {
+      api.persist("DELETE", "/v1/batches/" + name + "-" + batch, new byte[0]).is(200);
+      return this;
+    }
+
+    int gate(String batch) {
+      return digest(name + "-" + batch, "--suite=" + name, GATE).exit();
     }
   }
 

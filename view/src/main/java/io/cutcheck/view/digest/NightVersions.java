@@ -80,7 +80,20 @@ public final class NightVersions {
 
   /** The preferred versions come first. */
   public void add(String suite, DigestAccumulator counted) {
-    parts.add(counted.part(suite));
+    add(suite, counted, Set.of());
+  }
+
+  /** Of the runs in doubt only the passes count. What they fail is left open. */
+  public void add(String suite, DigestAccumulator counted, Set<String> inDoubt) {
+    Part all = counted.part(suite);
+    var open = new HashSet<>(all.open());
+    var failures = new LinkedHashMap<>(all.failures());
+    for (var run : failures.entrySet()) {
+      if (inDoubt.contains(run.getKey())) {
+        run.setValue(List.of()).forEach(failure -> open.add(failure.fingerprint().question()));
+      }
+    }
+    parts.add(new Part(suite, all.asked(), open, failures));
   }
 
   public NightFailures join(String batch, Wordings wordings) {

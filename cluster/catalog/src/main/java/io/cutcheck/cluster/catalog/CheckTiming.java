@@ -3,12 +3,15 @@ package io.cutcheck.cluster.catalog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * When a run got a check, beside when it joined a batch. A check belongs to its run, so for a run
@@ -22,6 +25,9 @@ import java.util.TreeSet;
  * @param isLater whether it got the check only when it was in a later batch too, or may have. A
  *     batch is also later if it began later, though the run joined it first
  * @param nextJoinedAt when it joined the batch after this one, or the largest value
+ * @param isInDoubt whether a later batch, perhaps a deleted one, may have asked it and this one
+ *     not, whatever this one has bound
+ * @param isInLaterBatch whether one of its other batches began no earlier than this one
  */
 public record CheckTiming(
     String run,
@@ -29,7 +35,9 @@ public record CheckTiming(
     boolean isEarlier,
     boolean isLater,
     long joinedAt,
-    long nextJoinedAt) {
+    long nextJoinedAt,
+    boolean isInDoubt,
+    boolean isInLaterBatch) {
   /** Of one list. A batch's entries are read by the hundred, and must fit one answer. */
   private static final int MOST_BYTES = 4000;
 
@@ -57,6 +65,38 @@ public record CheckTiming(
     }
   }
 
+  /** When some runs' batches began, beside one of them. One that does not exist yet is the last. */
+  private record Starts(String batch, Map<String, Instant> all) {
+    static Starts read(Catalog catalog, String batch, List<RunEntry> runs) throws Unavailable {
+      var names = new TreeSet<>(Set.of(batch));
+      runs.forEach(run -> names.addAll(run.record().batches()));
+      var all = new HashMap<String, Instant>();
+      if (names.size() > 1) {
+        catalog
+            .batches()
+            .starts(List.copyOf(names))
+            .forEach((name, start) -> all.put(name, Instant.parse(start)));
+      }
+      return new Starts(batch, all);
+    }
+
+    /** The first batch that the run joined before this one, though it began later. */
+    Optional<String> cameFrom(RunEntry run) {
+      return run.record().batches().stream()
+          .takeWhile(it -> !it.equals(batch))
+          .filter(it -> compare(it) > 0)
+          .findFirst();
+    }
+
+    boolean isInLaterBatch(RunEntry run) {
+      return run.record().batches().stream().anyMatch(it -> !it.equals(batch) && compare(it) >= 0);
+    }
+
+    private int compare(String other) {
+      return all.getOrDefault(other, Instant.MIN).compareTo(all.getOrDefault(batch, Instant.MAX));
+    }
+  }
+
   /** Of those of these runs that are in another batch too, or have been. */
   public static List<CheckTiming> ofShared(
       Catalog catalog, String batch, String suite, List<String> runs) throws Unavailable {
@@ -65,6 +105,10 @@ public record CheckTiming(
             .filter(run -> run.exists() && run.record().batches().contains(batch))
             .filter(run -> isShared(run.record()))
             .toList();
+    if (shared.isEmpty()) {
+      return List.of();
+    }
+    Starts starts = Starts.read(catalog, batch, shared);
     var paths = new ArrayList<String>();
     for (RunEntry run : shared) {
       List<String> batches = run.record().batches();
@@ -73,16 +117,14 @@ public record CheckTiming(
         int place = Math.clamp(batches.indexOf(batch) + step, 0, batches.size() - 1);
         paths.add(CatalogPaths.member(batches.get(place), run.name()));
       }
+      paths.add(CatalogPaths.member(starts.cameFrom(run).orElse(batch), run.name()));
     }
     var found = catalog.znodes().readAll(paths).iterator();
-    long byLater =
-        shared.stream().anyMatch(CheckTiming::hasLeftABatch)
-            ? catalog.bindings().askedByLaterSince(batch, suite)
-            : Long.MAX_VALUE;
-    Set<String> fromLater = fromLaterBatches(catalog, batch, shared);
-    boolean isUnbound =
-        shared.stream().anyMatch(CheckTiming::hasLeftABatch)
-            && catalog.bindings().to(Set.of(suite), List.of(batch)).isEmpty();
+    SuiteBindingTable bindings = catalog.bindings();
+    long byLater = bindings.askedByLaterSince(batch, suite);
+    long boundAt = bindings.boundAt(batch, suite);
+    long ofAllAt = bindings.askedOfAllAt(batch, suite);
+    boolean isMarked = byLater != Long.MAX_VALUE || bindings.wasAskedInPart(batch, suite);
     var timings = new ArrayList<CheckTiming>();
     for (RunEntry run : shared) {
       List<String> batches = run.record().batches();
@@ -90,6 +132,7 @@ public record CheckTiming(
       Joining previous = Joining.of(found.next());
       Joining own = Joining.of(found.next());
       Joining following = Joining.of(found.next());
+      Joining source = Joining.of(found.next());
       Joining next = batches.getLast().equals(batch) ? Joining.of(Optional.empty()) : following;
       if (hasLeftABatch(run) && byLater < askedAt && !own.follows(suite, askedAt)) {
         // A deleted batch may have come between.
@@ -99,13 +142,32 @@ public record CheckTiming(
       boolean unordered = !batches.getFirst().equals(batch) && own.isUnorderedBeside(previous);
       boolean isEarlier =
           own.follows(suite, askedAt) || unordered && askedAt == own.at() && !isLater;
+      Optional<String> cameFrom = starts.cameFrom(run);
+      boolean isInLaterBatch = starts.isInLaterBatch(run);
+      // Unless it had the check from an older batch already.
+      boolean isBrought =
+          cameFrom
+              .filter(it -> it.equals(batches.getFirst()) || !source.follows(suite, askedAt))
+              .isPresent();
+      // The upload of any other run may have made the binding.
+      boolean isBoundAfterwards =
+          isLater
+              && (isInLaterBatch || hasLeftABatch(run))
+              && (isMarked || askedAt < boundAt && own.at() != next.at());
       // A batch that it has left may have begun later too.
-      boolean isBorrowed =
-          fromLater.contains(run.name()) || isEarlier && isUnbound && hasLeftABatch(run);
+      boolean isInherited = hasLeftABatch(run) && (boundAt == 0 || isMarked && isEarlier);
+      boolean isInDoubt = (isBrought || isBoundAfterwards || isInherited) && ofAllAt < own.at();
+      boolean isBorrowed = cameFrom.isPresent() && !isLater;
       timings.add(
-          isBorrowed && !isLater
-              ? new CheckTiming(run.name(), batches, false, true, own.at(), own.at())
-              : new CheckTiming(run.name(), batches, isEarlier, isLater, own.at(), next.at()));
+          new CheckTiming(
+              run.name(),
+              batches,
+              isEarlier && !isBorrowed,
+              isLater || isBorrowed,
+              own.at(),
+              isBorrowed ? own.at() : next.at(),
+              isInDoubt,
+              isInLaterBatch));
     }
     return timings;
   }
@@ -115,22 +177,11 @@ public record CheckTiming(
    */
   public static Set<String> fromLaterBatches(Catalog catalog, String batch, List<RunEntry> runs)
       throws Unavailable {
-    var before = new TreeMap<String, List<String>>();
-    var names = new TreeSet<String>();
-    for (RunEntry run : runs) {
-      var earlier = run.record().batches().stream().takeWhile(it -> !it.equals(batch)).toList();
-      before.put(run.name(), earlier);
-      names.addAll(earlier);
-    }
-    if (names.isEmpty()) {
-      return Set.of();
-    }
-    names.add(batch);
-    SortedMap<String, String> starts = catalog.batches().starts(List.copyOf(names));
-    Instant own = starts.containsKey(batch) ? Instant.parse(starts.get(batch)) : Instant.MAX;
-    starts.values().removeIf(start -> !Instant.parse(start).isAfter(own));
-    before.values().removeIf(batches -> batches.stream().noneMatch(starts::containsKey));
-    return before.keySet();
+    Starts starts = Starts.read(catalog, batch, runs);
+    return runs.stream()
+        .filter(run -> starts.cameFrom(run).isPresent())
+        .map(RunEntry::name)
+        .collect(Collectors.toSet());
   }
 
   /** What {@link RunManifest#askedBefore} is to say of the run. */

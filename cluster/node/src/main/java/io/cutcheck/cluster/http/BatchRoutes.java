@@ -104,7 +104,14 @@ public record BatchRoutes(
     String batch = wholeOnArrival(call);
     String name = call.name("suite");
     var intent = CallIntent.askBatch(batch, SuiteVersion.bareName(name));
-    String stored = call.change(intent, () -> lookup.suiteToCheck(name, batch)).storedName();
+    String stored =
+        call.change(
+            intent,
+            () -> {
+              String bound = lookup.suiteToCheck(name, batch).storedName();
+              lookup.catalog().bindings().noteAskedOfAll(batch, bound);
+              return bound;
+            });
     List<String> asked = batches().runs(batch, call.arrival());
     new BatchSuites(lookup.catalog()).beforeAsking(asked, stored, batch);
     int runs = call.store(intent, () -> submitter.check(asked, stored));

@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The results of earlier batches, for trends and for telling new failures from old ones. Counting a
@@ -38,8 +40,9 @@ public final class BatchHistory {
    *
    * @param askedAt the transaction in which it was asked of the batch by name; zero if it was not,
    *     or of only a part
+   * @param ofAllAt that in which it was asked of all runs, after a later batch had asked some
    */
-  record NightVersion(String storedName, String displayName, long askedAt) {}
+  record NightVersion(String storedName, String displayName, long askedAt, long ofAllAt) {}
 
   private record Key(Class<?> type, String batch, List<String> versions) {}
 
@@ -56,7 +59,7 @@ public final class BatchHistory {
   private static final class OpenChecks {
     private final List<CheckId> ids = new ArrayList<>();
     private final List<Integer> versions = new ArrayList<>();
-    private boolean running;
+    private boolean mayChange;
 
     BatchChecks note(BatchChecks read) {
       for (int i = 0; i < read.runs().size(); i++) {
@@ -64,7 +67,7 @@ public final class BatchHistory {
         if (check.filter(it -> it.record().isFinal()).isEmpty()) {
           ids.add(new CheckId(read.runs().get(i), read.suite().storedName()));
           versions.add(versionOf(check));
-          running |= check.filter(it -> !it.record().finished()).isPresent();
+          mayChange |= check.filter(it -> !it.record().finished()).isPresent();
         }
       }
       return read;
@@ -123,7 +126,7 @@ public final class BatchHistory {
     return reused(
         NightFailures.class,
         batch,
-        versions.stream().map(it -> it.displayName() + " " + it.askedAt() + counting).toList(),
+        versions.stream().map(it -> it + counting).toList(),
         night -> night.unread() == 0,
         open -> count(batch.name(), versions, suites, wordings, patience, open));
   }
@@ -145,11 +148,20 @@ public final class BatchHistory {
           () -> {
             NamedSuite suite = suites.storedSuite(version.storedName());
             BatchChecks read = open.note(BatchChecks.read(catalog, suite, runs));
-            BatchChecks own = BatchChecks.of(read.suite(), ownChecks(batch, version, read));
+            List<CheckEntry> checks = read.checks().stream().flatMap(Optional::stream).toList();
+            List<String> asked = checks.stream().map(check -> check.id().run()).toList();
+            List<CheckTiming> shared =
+                CheckTiming.ofShared(catalog, batch, suite.storedName(), asked);
+            // A list changes when the later batch is deleted, which nothing in this one shows.
+            open.mayChange |=
+                wordings.areAll()
+                    && shared.stream().anyMatch(it -> it.isInDoubt() && it.isInLaterBatch());
+            BatchChecks own = BatchChecks.of(read.suite(), ownChecks(version, checks, shared));
             if (!own.runs().isEmpty()) {
               joined.add(
                   own.suite().displayName(),
-                  digests.accumulate(own, 0, patience.minus(clock.since(start))));
+                  digests.accumulate(own, 0, patience.minus(clock.since(start))),
+                  inDoubt(shared, wordings));
             }
           });
     }
@@ -162,12 +174,10 @@ public final class BatchHistory {
   }
 
   /** Without those that a later batch asked of a run that it shares: they were not known then. */
-  private List<CheckEntry> ownChecks(String batch, NightVersion version, BatchChecks read)
-      throws Unavailable {
-    List<CheckEntry> checks = read.checks().stream().flatMap(Optional::stream).toList();
-    List<String> runs = checks.stream().map(check -> check.id().run()).toList();
+  private static List<CheckEntry> ownChecks(
+      NightVersion version, List<CheckEntry> checks, List<CheckTiming> shared) {
     var later = new HashSet<String>();
-    for (var timing : CheckTiming.ofShared(catalog, batch, read.suite().storedName(), runs)) {
+    for (CheckTiming timing : shared) {
       // After a rebuild a run has joined all its batches at once, and the binding decides.
       if (timing.isLater()
           && (version.askedAt() == 0
@@ -176,6 +186,17 @@ public final class BatchHistory {
       }
     }
     return checks.stream().filter(check -> !later.contains(check.id().run())).toList();
+  }
+
+  /**
+   * The runs whose passes count, lest a return be missed, but not their failures, lest a new one
+   * seem old. A list keeps those that no later night can show.
+   */
+  private static Set<String> inDoubt(List<CheckTiming> shared, Wordings wordings) {
+    return shared.stream()
+        .filter(it -> it.isInDoubt() && (it.isInLaterBatch() || !wordings.areAll()))
+        .map(CheckTiming::run)
+        .collect(Collectors.toSet());
   }
 
   private <T> T reused(
@@ -190,7 +211,7 @@ public final class BatchHistory {
     }
     var open = new OpenChecks();
     T value = digests.inTurn(() -> counting.count(open));
-    if (isWhole.test(value) && !open.running) {
+    if (isWhole.test(value) && !open.mayChange) {
       counted.put(key, new Counted(value, members, open));
     }
     return value;

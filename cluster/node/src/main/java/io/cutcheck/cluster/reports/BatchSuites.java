@@ -129,10 +129,14 @@ public record BatchSuites(Catalog catalog) {
       earlier.addAll(earlierThan(batch, lacking.values()));
     }
     for (String other : earlier) {
-      catalog.bindings().noteAskedByLater(other, stored);
-      if (!bound(other, List.of(stored)).isEmpty()) {
-        catalog.bindings().noteAskedInPart(other, stored);
-      }
+      noteAskedByLater(other, stored);
+    }
+  }
+
+  private void noteAskedByLater(String batch, String stored) throws Unavailable {
+    catalog.bindings().noteAskedByLater(batch, stored);
+    if (!bound(batch, List.of(stored)).isEmpty()) {
+      catalog.bindings().noteAskedInPart(batch, stored);
     }
   }
 
@@ -168,9 +172,9 @@ public record BatchSuites(Catalog catalog) {
     if (run.exists()
         && !run.record().batches().contains(batch)
         && !CheckTiming.fromLaterBatches(catalog, batch, List.of(run)).isEmpty()) {
-      for (String other : new TreeSet<>(bound(batch, catalog.checks().suitesOf(name)).keySet())) {
+      for (String other : new TreeSet<>(catalog.checks().suitesOf(name))) {
         if (!other.equals(stored)) {
-          catalog.bindings().noteAskedInPart(batch, other);
+          noteAskedByLater(batch, other);
         }
       }
     }

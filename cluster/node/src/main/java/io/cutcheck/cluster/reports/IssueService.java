@@ -110,7 +110,12 @@ public record IssueService(
     for (String name : stored) {
       boolean whole =
           bound.containsKey(name) && !catalog.bindings().wasAskedInPart(batch.name(), name);
-      asked.add(new NightVersion(name, versions.displayName(name), whole ? bound.get(name) : 0));
+      asked.add(
+          new NightVersion(
+              name,
+              versions.displayName(name),
+              whole ? bound.get(name) : 0,
+              catalog.bindings().askedOfAllAt(batch.name(), name)));
     }
     return asked.isEmpty()
         ? Optional.empty()
