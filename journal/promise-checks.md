@@ -183,7 +183,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [older-versions-changes-stay-unordered](bugs/older-versions-changes-stay-unordered.md) | P9, P49, P84 |
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
-| [check-races-with-a-join](bugs/check-races-with-a-join.md) | P43 |
+| [unnoted-join-outlives-its-batch](bugs/unnoted-join-outlives-its-batch.md) | P43 |
 | [wrong-listings-outwit-the-index](bugs/wrong-listings-outwit-the-index.md) | P8, P52 |
 
 ## Checks that were changed

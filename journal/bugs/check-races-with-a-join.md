@@ -1,6 +1,6 @@
 # A check that is asked just as its run joins an older batch counts for that batch
 
-Status: open. WRONG: a false pass of `--fail-on-new`.
+Status: fixed, but for [a later batch that is then deleted](unnoted-join-outlives-its-batch.md). WRONG: a false pass of `--fail-on-new`.
 
 ## How it showed
 
@@ -17,6 +17,10 @@ The join gave the older batch `+part` for every version that it had bound. That 
 by reading, the run would never count for that batch, even once the batch has asked it by name, and a clean night with fewer runs can hide that an issue is back.
 A second look after the commit was not built, since an upload's answer must not need the catalog once its run is safe.
 
+## Fix
+
+By [the rule for checks in doubt](deleted-staging-batch-erases-a-clean-night.md#fix), which needs no entry while both batches exist. That file has the cost.
+
 ## Test
 
-`BatchSuitesTest.aCheckAndAJoinAtTheSameMomentDoNotMissEachOther`, which is expected to fail.
+`BatchSuitesTest.aCheckAndAJoinAtTheSameMomentDoNotMissEachOther`. It was an expected failure that looked for the entry, and now looks at whether the check is in doubt.

@@ -17,7 +17,7 @@ If the older batch has bound a version that the run brings, and the upload does 
 
 That left one order, which a developer then showed on a real node in four ways: the run joins the older batch still without the check, that batch has bound the version, and the later one asks it afterwards.
 Now a check also tells each batch that the run has joined coming from a later one, which gets `+part` if it has bound the version.
-[A check and a join at the same moment](check-races-with-a-join.md) can still miss each other.
+[A check and a join at the same moment](check-races-with-a-join.md) could still miss each other. That, and the cases of the review below, led to [the rule for checks in doubt](deleted-staging-batch-erases-a-clean-night.md#fix), which also replaces what is said above of runs that have left a batch.
 
 ## Test
 

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.CheckTiming;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
@@ -157,15 +158,24 @@ class BatchSuitesTest {
         });
   }
 
-  /** It is expected to fail, and then counts as skipped. */
+  /** Neither leaves an entry, as with a 2.0 node. */
   @Test
   void aCheckAndAJoinAtTheSameMomentDoNotMissEachOther() {
-    assertThat(isToldOfTheCheck(false)).isTrue();
-    assumeTrue(isToldOfTheCheck(true), "an open bug: journal/bugs/check-races-with-a-join.md");
+    assertThat(mondayIsSpared(false, false)).isTrue();
+    assertThat(mondayIsSpared(true, false)).isTrue();
   }
 
-  private static boolean isToldOfTheCheck(boolean atOnce) {
-    var told = new AtomicBoolean();
+  /** It is expected to fail, and then counts as skipped. */
+  @Test
+  void notEvenIfTheLaterBatchIsThenDeleted() {
+    assertThat(mondayIsSpared(false, true)).isTrue();
+    assumeTrue(
+        mondayIsSpared(true, true), "an open bug: journal/bugs/unnoted-join-outlives-its-batch.md");
+  }
+
+  /** Whether the failures of a check that Tuesday has asked would not count for Monday. */
+  private static boolean mondayIsSpared(boolean atOnce, boolean deleted) {
+    var spared = new AtomicBoolean();
     SimulatedCluster.play(
         0,
         cluster -> {
@@ -186,9 +196,14 @@ class BatchSuitesTest {
             suites.beforeAsking(List.of("shared"), "s", "tue");
           }
           upload(catalog, "shared", "tue", "s");
-          told.set(catalog.bindings().wasAskedInPart("mon", "s"));
+          if (deleted) {
+            run = catalog.runs().read("shared");
+            catalog.change(run).put(run.record().without("tue")).commit();
+          }
+          spared.set(
+              CheckTiming.ofShared(catalog, "mon", "s", List.of("shared")).getFirst().isInDoubt());
         });
-    return told.get();
+    return spared.get();
   }
 
   @Test
