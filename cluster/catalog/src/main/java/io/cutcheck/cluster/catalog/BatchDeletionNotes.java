@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,7 +21,8 @@ import java.util.stream.Gatherers;
  * negative.
  */
 public final class BatchDeletionNotes {
-  static final long BEGUN = SharedRecords.idOf("deletion begun", "");
+  public static final long BEGUN = SharedRecords.idOf("deletion begun", "");
+  private static final String CUT_OFF = "unfinished-deletion";
 
   private final Catalog catalog;
 
@@ -27,8 +30,13 @@ public final class BatchDeletionNotes {
     this.catalog = catalog;
   }
 
-  /** Returns once the decision would survive the catalog. It leaves out what later calls keep. */
-  public void begin(String batch, List<String> members, CallArrival call) throws Unavailable {
+  /**
+   * Returns once the decision would survive the catalog. It leaves out what later calls keep.
+   *
+   * @param isMixed whether an older version may be about, whose uploads leave no token
+   */
+  public void begin(String batch, List<String> members, CallArrival call, boolean isMixed)
+      throws Unavailable {
     if (members.isEmpty()) {
       return;
     }
@@ -42,7 +50,8 @@ public final class BatchDeletionNotes {
       Set<String> later = catalog.marks().leftSince(call, steps);
       for (int i = 0; i < runs.size(); i++) {
         if (runs.get(i).exists() && steps.get(i).yieldsTo().stream().noneMatch(later::contains)) {
-          ids.add(idOf(runs.get(i)));
+          RunEntry run = runs.get(i);
+          ids.add(isMixed && run.record().acks() == null ? doubtfulIdOf(run) : idOf(run));
         }
       }
     }
@@ -62,6 +71,14 @@ public final class BatchDeletionNotes {
   /** After this, no rebuild takes the deletion up. */
   public void end(String batch, CallArrival call) throws Unavailable {
     store(Note.of(Note.Kind.BATCH_CLEARED, batch, List.of(endOf(call))));
+  }
+
+  /** A restored catalog must not go on with one that has ended, and hit what has come since. */
+  void dropIfEnded(String batch, List<Long> cleared) throws Unavailable {
+    if (catalog.batchDeletions().read(batch).orElse(null) instanceof CallArrival call
+        && cleared.contains(endOf(call))) {
+      catalog.batchDeletions().end(batch, call);
+    }
   }
 
   /**
@@ -113,16 +130,32 @@ public final class BatchDeletionNotes {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
       RunRecord record = run.record();
-      if (!run.exists() || !record.batches().contains(begun.name()) || !going.contains(idOf(run))) {
+      if (!run.exists() || !record.batches().contains(begun.name())) {
         return;
       }
-      if (record.batches().size() == 1) {
+      boolean isNamed = going.contains(idOf(run));
+      boolean isInDoubt =
+          isNamed
+              ? new OlderVersions(catalog.znodes()).mayFollow(begun)
+              : going.contains(doubtfulIdOf(run));
+      boolean isShared = record.batches().size() > 1;
+      if (isInDoubt && (isShared || !record.annotations().pinned())) {
+        listAsCutOff(begun.name());
+      }
+      if (!isNamed || isInDoubt) {
+        return;
+      }
+      if (!isShared) {
         if (!record.annotations().pinned()) {
           var with = IndirectDeletion.of(record, false);
           Long mark = begun.olderVersions();
           var note =
               new Note(Note.Kind.RUN_DELETED, name, record.calls(), null, null, null, with, mark);
           catalog.notes().deleteRun(name, List.of(note), logs);
+          if (record.acks() == null && !catalog.runs().read(name).exists()) {
+            // Its manifests have another clock than the one that the note has seen.
+            catalog.tombstones().recallForAllWithoutTokens(name, record.nonce());
+          }
         }
         return;
       }
@@ -131,6 +164,17 @@ public final class BatchDeletionNotes {
       }
     }
     throw Catalog.contended(name);
+  }
+
+  /** An older version may have uploaded runs again, so they stay. Half a batch must not pass. */
+  private void listAsCutOff(String batch) throws Unavailable {
+    if (catalog.batches().entries(batch).stream().noneMatch(one -> CUT_OFF.equals(one.run()))) {
+      ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "lost");
+      problem.put(
+          "message", "the batch's deletion was cut off, and it lacks runs; delete it again");
+      var rejection = new BatchTable.Rejected(CUT_OFF, problem, catalog.clock().now());
+      catalog.batches().reject(batch, rejection); // No note: each rebuild finds the same.
+    }
   }
 
   private List<Long> rejectionsOf(String batch) throws Unavailable {
@@ -145,8 +189,13 @@ public final class BatchDeletionNotes {
     return SharedRecords.idOf("deletion ended", call.nonce() + " " + call.position());
   }
 
+  private static long doubtfulIdOf(RunEntry run) {
+    return SharedRecords.idOf("perhaps going", Long.toString(idOf(run)));
+  }
+
+  /** Without the clock, which a rebuild sets anew. */
   private static long idOf(RunEntry run) {
-    RunRecord record = run.record();
+    RunRecord record = run.record().withClock(0);
     return SharedRecords.idOf(
         "going run",
         run.name() + " " + record.lastCall() + " " + record.annotations().pinChanges());

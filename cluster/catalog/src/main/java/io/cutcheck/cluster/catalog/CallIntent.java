@@ -201,6 +201,10 @@ public record CallIntent(
     };
   }
 
+  static String uploadOf(String run) {
+    return mark(STORED, RUN, run);
+  }
+
   static String deletionOf(String run) {
     return mark(DELETED, RUN, run);
   }

@@ -225,6 +225,9 @@ public final class CatalogArchive {
     boolean renews =
         run.exists() && (lacksRenewal(record, manifest) || merger.lacksAcknowledgement());
     record = renews ? merger.merged(clock).renewed(clock, null) : merger.merged(clock);
+    if (run.exists()) {
+      recallUpload(run, manifest);
+    }
     boolean grows = !run.exists() || !record.equals(run.record());
     Map<String, List<String>> order = Objects.requireNonNullElse(manifest.askedBefore(), Map.of());
     RunTransaction change = catalog.change(run).put(record, order).withoutNotice();
@@ -252,6 +255,16 @@ public final class CatalogArchive {
     return grows || !lacking.isEmpty() ? Optional.of(change) : Optional.empty();
   }
 
+  /** Before the record gets the call back, since nothing shows then that it was lost. */
+  private void recallUpload(RunEntry run, RunManifest saved) throws Unavailable {
+    RunRecord known = run.record();
+    if (!saved.callsThatAreLostIn(known).isEmpty()
+        && (lacksRenewal(known, saved)
+            || new RecordMerger(known, saved.record()).lacksAcknowledgement())) {
+      catalog.marks().recallUpload(run);
+    }
+  }
+
   /** An older manifest does not say whose clock it has read, so any other reading may be later. */
   private boolean lacksRenewal(RunRecord known, RunManifest saved) throws Unavailable {
     return saved.catalog() == null
@@ -269,6 +282,7 @@ public final class CatalogArchive {
       if (!run.exists() || !run.record().trace().equals(saved.record().trace())) {
         return;
       }
+      recallUpload(run, saved);
       // Tags and batches wait for a rebuild, and so do the tokens that tell their order.
       var merger = new RecordMerger(run.record(), saved.record());
       boolean lacksToken = merger.lacksOnlyAcknowledgement();

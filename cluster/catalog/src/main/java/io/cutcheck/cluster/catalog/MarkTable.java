@@ -95,12 +95,35 @@ public final class MarkTable {
         .read(CatalogPaths.mark(CallIntent.deletionOfBatch(batch)))
         .filter(deletion -> deletion.changed() > arrival.earliest())
         .isPresent()) {
-      String path = CatalogPaths.mark(CallIntent.unmade(run));
-      var mark = new Mark(arrival.nonce(), false, ClusterClock.read(znodes).as(Long.class));
       // Past the call's guard, which refuses everything by now.
-      if (!znodes.tree().commit(List.of(znodes.create(path, mark)))) {
-        znodes.tree().commit(List.of(znodes.set(path, mark, -1)));
+      leave(CallIntent.unmade(run), arrival.nonce());
+    }
+  }
+
+  /** Whether the catalog may have been restored since, and have lost the marks of later calls. */
+  public boolean isOfEarlierEra(CallArrival call) throws Unavailable {
+    eras.noteConnection();
+    return call.era() != null && !call.era().equals(arrival(call.nonce()).era());
+  }
+
+  /**
+   * For a run with a call that a restore has lost. That came after every deletion which was decided
+   * in the restored catalog, so its mark is put back if one of those is still under way.
+   */
+  public void recallUpload(RunEntry run) throws Unavailable {
+    for (String batch : run.record().batches()) {
+      if (new BatchDeletionTable(znodes).read(batch).orElse(null) instanceof CallArrival call
+          && isOfEarlierEra(call)) {
+        leave(CallIntent.uploadOf(run.name()), ~call.nonce());
       }
+    }
+  }
+
+  private void leave(String name, long call) throws Unavailable {
+    String path = CatalogPaths.mark(name);
+    var mark = new Mark(call, false, ClusterClock.read(znodes).as(Long.class));
+    if (!znodes.tree().commit(List.of(znodes.create(path, mark)))) {
+      znodes.tree().commit(List.of(znodes.set(path, mark, -1)));
     }
   }
 

@@ -105,7 +105,10 @@ public final class NoteArchive {
             .toList();
     switch (kind) {
       case RUN_DELETED -> deleteRun(name, notes, _ -> true);
-      case BATCH_CLEARED -> clearBatch(name, ids);
+      case BATCH_CLEARED -> {
+        ofBatchDeletions().dropIfEnded(name, ids);
+        clearBatch(name, ids);
+      }
       case QUERY -> {
         for (Note note : notes) {
           ask(note, owner);

@@ -179,6 +179,10 @@ public final class TombstoneTable {
     addAll(SEEN + run, ids, MOST_SEEN_OF_A_RUN);
   }
 
+  void recallForAllWithoutTokens(String run, long nonce) throws Unavailable {
+    addAll(SEEN + run, List.of(succeeded(nonce)), MOST_SEEN_OF_A_RUN);
+  }
+
   void recallDoubts(String run, List<Long> doubts) throws Unavailable {
     addAll(SEEN + run, doubts, MOST_SEEN_OF_A_RUN);
   }

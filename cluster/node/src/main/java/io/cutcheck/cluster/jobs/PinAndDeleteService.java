@@ -61,7 +61,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   /** Does what is left of a deletion that is decided. Several nodes may, at the same time. */
   BatchDeletion finishDeletion(String batch, CallArrival arrival) throws IOException {
     List<String> runs = catalog.batches().runs(batch, arrival);
-    catalog.notes().ofBatchDeletions().begin(batch, runs, arrival);
+    catalog.notes().ofBatchDeletions().begin(batch, runs, arrival, store.mayHaveOlderNodes());
     var overtaken = new AtomicReference<IOException>();
     List<Fate> fates;
     try {
@@ -133,7 +133,13 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
         return Fate.PINNED;
       }
       // A restored catalog may have lost the pin or the batch that keeps the run.
-      StoredKnowledge stored = isShared ? StoredKnowledge.NONE : store.prepareDeletion(run);
+      StoredKnowledge stored =
+          isShared && !catalog.marks().isOfEarlierEra(arrival)
+              ? StoredKnowledge.NONE
+              : store.prepareDeletion(run);
+      if (!stored.lostCalls().isEmpty()) {
+        catalog.marks().recallUpload(run);
+      }
       if (isShared || stored.batchLost()) {
         var leaving = CallIntent.removeFromBatch(batch, name, false);
         if (catalog

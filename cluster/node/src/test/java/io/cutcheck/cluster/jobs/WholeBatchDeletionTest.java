@@ -17,6 +17,7 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.CatalogRebuilder;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.store.StoredKnowledge;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -146,6 +147,33 @@ class WholeBatchDeletionTest {
     assertThat(rebuilder.rebuild(Optional.empty(), false).problems()).isEmpty();
 
     assertThat(catalog.batches().read(batch)).isEmpty();
+  }
+
+  @Test
+  void aRestoredDecisionSparesTheRunsWhoseLaterUploadsAreLost() throws IOException {
+    String batch = fill("batch");
+    RunEntry shared = catalog.runs().read("batch-1");
+    catalog.change(shared).put(shared.record().renewed(0, "other")).commit();
+    CallArrival now = arrival();
+    var call = new CallArrival(1, now.catalog(), "earlier", now.latest(), now.latest(), List.of());
+    catalog.batchDeletions().decide(batch, call);
+    RunStore ahead =
+        (RunStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {RunStore.class},
+                (_, method, arguments) ->
+                    "prepareDeletion".equals(method.getName())
+                            && ((RunEntry) arguments[0]).name().matches("batch-[01]")
+                        ? new StoredKnowledge(true, 0, false, false, false, List.of(7L))
+                        : method.invoke(node.store(), arguments));
+
+    var coordinator = new AbandonedDeletions(new PinAndDeleteService(catalog, ahead));
+    coordinator.look();
+    coordinator.look();
+
+    assertThat(catalog.batches().runs(batch)).containsExactly("batch-0", "batch-1");
+    assertThat(catalog.batchDeletions().batches()).isEmpty();
   }
 
   @Test

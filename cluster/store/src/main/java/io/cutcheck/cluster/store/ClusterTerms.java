@@ -118,6 +118,10 @@ public final class ClusterTerms {
     return unasked().isEmpty();
   }
 
+  public boolean mayHaveOlderNodes() {
+    return !hasAskedAll() || peers.all().stream().anyMatch(this::isOfAnOlderVersion);
+  }
+
   /** False while that is not known. */
   boolean isOfAnOlderVersion(Member node) {
     return answers.get(node) instanceof Terms terms && terms.areOfAnOlderVersion();

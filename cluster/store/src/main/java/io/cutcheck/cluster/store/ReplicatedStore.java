@@ -376,6 +376,11 @@ public final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public boolean mayHaveOlderNodes() {
+    return terms.mayHaveOlderNodes();
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     RunEntry run = catalog.runs().read(name);
     List<Long> lost = run.exists() ? knowledgeOf(run).lostCalls() : List.of();

@@ -106,6 +106,9 @@ public interface RunStore extends StoredKnowledge.Source {
     // On disks, its note is found by whichever catalog comes next.
   }
 
+  /** Whether a member is of an older version, or has not said yet. */
+  boolean mayHaveOlderNodes();
+
   /** Deletes a run with its records, if there is one, so that no rebuild brings it back. */
   void delete(String run) throws IOException;
 

@@ -1,12 +1,18 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogJson;
+import io.cutcheck.cluster.catalog.MarkTable;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
@@ -160,13 +166,124 @@ class HalfDeletedBatchTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void theRunsOfAnOlderVersionGoToo(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.sleep(300);
+          uploadWithoutTokens(history, "going");
+          RunClient again = uploadWithoutTokens(history, "again");
+          begin(history, arrival(history));
+          again.uploadAgain();
+          history.loseCatalog();
+          history.rebuild();
+
+          again.assertAsAcknowledged();
+          assertThat(history.catalog().runs().names()).containsExactly("again");
+          assertThat(history.catalog().batches().hasRejections("night")).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatAnOlderNodeMayHaveStoredAgainStaysAndTheBatchDoesNotPass(Medium medium) {
+    // A bucket does not tell the next catalog of an older node that has come and gone.
+    for (boolean cameLater : medium == Medium.DISKS ? List.of(true, false) : List.of(false)) {
+      Histories.play(
+          medium,
+          Histories.FORTNIGHT,
+          history -> {
+            history.sleep(300);
+            RunClient run = uploadWithoutTokens(history, "run");
+            begin(history, arrival(history), !cameLater);
+            if (cameLater) {
+              history.catalog().missing().noteOlderVersion(true);
+              history.sleep(60);
+            }
+            for (int losses = 0; losses < 2; losses++) {
+              history.loseCatalog();
+              history.rebuild();
+
+              run.assertAsAcknowledged();
+              assertThat(history.catalog().batches().hasRejections("night")).isTrue();
+            }
+          });
+    }
+  }
+
+  /** The catalog gets the upload back before any node takes the deletion up. */
+  @ParameterizedTest
+  @EnumSource
+  void aRestoredDecisionYieldsToAnUploadThatHasComeBack(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient run = history.upload("run");
+          history.catalog().marks().noteConnection();
+          CallArrival call = arrival(history);
+          history.catalog().batchDeletions().decide("night", call);
+          long during = history.backUp();
+          run.uploadAgain();
+          history.restore(during);
+          history.rebuild();
+
+          MarkTable marks = history.catalog().marks();
+          assertThatThrownBy(
+                  () -> marks.announce(call, CallIntent.removeFromBatch("night", "run", true)))
+              .hasMessageContaining("stored run run");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theRebuildDropsARestoredDecisionThatHasEnded(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          CallArrival call = arrival(history);
+          history.catalog().batchDeletions().decide("night", call);
+          long during = history.backUp();
+          history.catalog().notes().ofBatchDeletions().end("night", call);
+          history.restore(during);
+          history.rebuild();
+
+          assertThat(history.catalog().batchDeletions().batches()).isEmpty();
+        });
+  }
+
   private static CallArrival arrival(Histories history) throws IOException {
     return history.catalog().marks().arrival(history.cluster().random().nextLong());
   }
 
   private static void begin(Histories history, CallArrival call) throws IOException {
+    begin(history, call, false);
+  }
+
+  private static void begin(Histories history, CallArrival call, boolean isMixed)
+      throws IOException {
     Catalog catalog = history.catalog();
-    catalog.notes().ofBatchDeletions().begin("night", catalog.batches().runs("night"), call);
+    List<String> runs = catalog.batches().runs("night");
+    catalog.notes().ofBatchDeletions().begin("night", runs, call, isMixed);
+  }
+
+  private static RunClient uploadWithoutTokens(Histories history, String name)
+      throws IOException, InterruptedException {
+    RunClient client = history.upload(name);
+    RunEntry run;
+    RunRecord older;
+    do {
+      run = client.entry();
+      ObjectNode json = CatalogJson.MAPPER.valueToTree(run.record());
+      older = CatalogJson.MAPPER.convertValue(json.without("acks"), RunRecord.class);
+    } while (!history.catalog().change(run).put(older).commit());
+    client.awaitManifest();
+    return client;
   }
 
   private static void reject(Histories history, String run) throws IOException {

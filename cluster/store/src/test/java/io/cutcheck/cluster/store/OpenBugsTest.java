@@ -3,6 +3,8 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cutcheck.cluster.catalog.CallArrival;
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
@@ -37,6 +39,26 @@ class OpenBugsTest {
           }
           history.sleep(60);
           return !history.stores().isReady(history.cluster().node("n0"));
+        });
+  }
+
+  @Test
+  void aBatchWhoseDeletionWasCutOffBesideAnOlderNodeIsGone() {
+    expectedToFail(
+        "half-deleted-batch-of-an-upgrade-is-shown",
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          Catalog catalog = history.catalog();
+          CallArrival call = catalog.marks().arrival(1);
+          catalog.notes().ofBatchDeletions().begin("night", List.of("run"), call, true);
+          catalog.missing().noteOlderVersion(true);
+          history.sleep(60);
+          history.loseCatalog();
+          history.rebuild();
+          assertThat(history.catalog().batches().hasRejections("night"))
+              .isEqualTo(run.entry().exists());
+          return history.catalog().batches().read("night").isEmpty();
         });
   }
 

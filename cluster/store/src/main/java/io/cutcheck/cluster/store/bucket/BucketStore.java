@@ -215,6 +215,11 @@ public final class BucketStore implements RunStore {
   }
 
   @Override
+  public boolean mayHaveOlderNodes() {
+    return terms.mayHaveOlderNodes();
+  }
+
+  @Override
   public void delete(String run) throws IOException {
     RunEntry entry = catalog.runs().read(run);
     List<Long> lost = entry.exists() ? prepareDeletion(entry).lostCalls() : List.of();
