@@ -31,4 +31,4 @@ A node that can't reach the catalog takes no repaired copies. No format or call 
 Run on three real nodes. Both first cases pass. So do three replacements with a kill in each, while copies had logs and no manifest yet (120 runs). The test was not run without the fix.
 Three nodes of 1.0 were upgraded in turn with empty `store` folders, and each had all manifests when it was ready. One of ten runs that were deleted through 1.0 during the copying came back from its logs alone in a later rebuild. That such a run can come back is a documented limit.
 
-One fault was found, and was open at the time of this review: a node with an *old* `store` folder is ready while most of its manifests are stale. After three of those in a row and a lost catalog, 55 and 59 of 300 runs lacked a pin and a batch, and the rebuild exited with 0.
+One fault was found, and was open at the time of this review: a node with an *old* `store` folder is ready while most of its manifests are stale. After three of those in a row and a lost catalog, 55 and 59 of 300 runs lacked a pin and a batch, and the rebuild exited with 0. It is [fixed](old-disks-keep-stale-manifests.md) now.

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -192,6 +193,7 @@ public final class ReplicatedStore implements RunStore {
   public void catchUp() throws IOException, InterruptedException {
     catalog.catchUp();
     renewSharedRecords();
+    whileAdvancing(staleManifests(), this::renewManifest);
     if (peers.isLarge()) {
       return;
     }
@@ -211,18 +213,55 @@ public final class ReplicatedStore implements RunStore {
     }
     LOG.info("the disk has {} runs, and may lack files of {}", disk.runCount(), owed.size());
     owed.forEach(run -> repairs.lacking(run, WAIT_FOR_SOURCES));
-    List<String> left = owed;
+    whileAdvancing(owed, this::fetch);
+  }
+
+  /** Repeats the step for the runs that it returns, until none is left or none gets done. */
+  private void whileAdvancing(List<String> runs, Function<String, Optional<String>> step)
+      throws Unavailable, InterruptedException {
+    List<String> left = runs;
     long progressAt = clock.nanoTime();
     while (!left.isEmpty() && clock.nanoTime() - progressAt < WAIT_FOR_SOURCES.toNanos()) {
       int before = left.size();
       left =
           left.stream()
-              .gather(Gatherers.mapConcurrent(FETCHED_AT_ONCE, this::fetch))
+              .gather(Gatherers.mapConcurrent(FETCHED_AT_ONCE, step))
               .flatMap(Optional::stream)
               .toList();
       catalog.catchUp(); // Without the catalog, no progress says nothing about the sources.
       progressAt = left.size() < before ? clock.nanoTime() : progressAt;
       clock.sleep(Duration.ofMillis(left.isEmpty() ? 0 : 500));
+    }
+  }
+
+  /** The runs that have changed since this disk last heard of them. */
+  private List<String> staleManifests() throws IOException {
+    String id = catalog.id();
+    var stale = new ArrayList<String>();
+    for (var some :
+        disk.runs().stream().gather(Gatherers.windowFixed(RunTable.READS_AT_ONCE)).toList()) {
+      for (RunEntry run : catalog.runs().readAll(some)) {
+        try {
+          if (run.exists()
+              && folders.manifests().read(run.name()).filter(m -> m.isCurrent(run, id)).isEmpty()) {
+            stale.add(run.name());
+          }
+        } catch (IOException e) {
+          LOG.warn("can't read the manifest of {}: {}", run.name(), e.toString());
+        }
+      }
+    }
+    return stale;
+  }
+
+  /** Returns the run if that has failed. */
+  private Optional<String> renewManifest(String run) {
+    try {
+      manifests.refresh(run);
+      return Optional.empty();
+    } catch (IOException e) {
+      LOG.debug("can't renew the manifest of {} now", run, e);
+      return Optional.of(run);
     }
   }
 

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
@@ -123,6 +124,43 @@ class ReplacedDisksTest {
 
           for (RunClient run : runs) {
             run.assertAsAcknowledged();
+          }
+        });
+  }
+
+  /** There are more runs than the scan with which a node starts would renew. */
+  @Test
+  void anOldDiskRenewsItsManifestsBeforeItIsReady() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          var runs = new ArrayList<RunClient>();
+          for (int i = 0; i < 110; i++) {
+            runs.add(history.upload("run" + i));
+          }
+          var old = new ArrayList<RunManifest>();
+          for (RunClient run : runs) {
+            history.catalog().catchUp();
+            old.add(history.catalog().archive().manifest(run.name()).orElseThrow());
+            run.pin(true);
+          }
+          for (String id : FIRST) {
+            SimulatedNode stopped = history.cluster().node(id);
+            stopped.kill();
+            for (RunManifest manifest : old) {
+              history.stores().diskOf(stopped).manifests().write(manifest);
+            }
+            history.stores().start(id);
+            history.stores().awaitReady();
+            catchUp(history, history.cluster().node(id));
+
+            ManifestFolder folder = history.stores().diskOf(history.cluster().node(id)).manifests();
+            for (RunClient run : runs) {
+              assertThat(folder.read(run.name()).orElseThrow().record().annotations().pinned())
+                  .as("the pin of %s on %s", run.name(), id)
+                  .isTrue();
+            }
           }
         });
   }
