@@ -72,13 +72,14 @@ record IssueHistory(
    * Nights in a row that lack the issue.
    *
    * @param since one of the nights in a row before those, which have it
+   * @param end the night that has it again
    * @param wasFixed whether they are too many for a rate that it has had
    */
-  private record Absence(int since, List<Issue.Night> nights, boolean wasFixed) {}
+  private record Absence(int since, int end, List<Issue.Night> nights, boolean wasFixed) {}
 
   /**
    * Whether the last night is the first to show that it is back after a fix. A return in a few runs
-   * may not tell, so each absence is judged on every later night, until one raises an alarm.
+   * may not tell, so each absence is judged on every later night, until it raises an alarm.
    *
    * @param seen the nights that have it, among them the last
    */
@@ -98,19 +99,21 @@ record IssueHistory(
             Arrays.stream(seen, 0, i)
                 .anyMatch(start -> wasFixed(counts.subList(start, gone), absent));
         IntStream.range(streak, gone)
-            .forEach(since -> excused.add(new Absence(since, absent, wasFixed)));
+            .forEach(since -> excused.add(new Absence(since, at, absent, wasFixed)));
         streak = at;
       }
       boolean isRare = asked.get(at).isRare(counts.get(at).failed());
-      alarm =
+      // An alarm settles its absence and the earlier ones. A later one has its own to raise.
+      int settled =
           excused.stream()
-              .anyMatch(
+              .filter(
                   absence ->
                       absence.wasFixed() && !isRare
-                          || isTooLong(absence.nights(), counts.subList(absence.since(), at + 1)));
-      if (alarm) {
-        excused.clear();
-      }
+                          || isTooLong(absence.nights(), counts.subList(absence.since(), at + 1)))
+              .mapToInt(Absence::end)
+              .max()
+              .orElse(-1);
+      alarm = excused.removeIf(absence -> absence.end() <= settled);
     }
     return alarm;
   }

@@ -21,6 +21,7 @@ class IssueTrackerTest {
   private static final Failing MONEY = new Failing("books", "duplicate", 8, 20, 3);
 
   private final List<NightFailures> nights = new ArrayList<>();
+  private int runsANight = 30;
 
   @Test
   void questionsThatFailTogetherForOneCauseAreOneIssue() {
@@ -113,6 +114,14 @@ class IssueTrackerTest {
     List<String> then = alarms(1, 5, 0, 3);
     nights.removeFirst();
     assertThat(List.of(then.getLast(), alarms(6).getFirst())).contains("back!");
+  }
+
+  @Test
+  void norDoesAnAlarmThatItPutsOffStandForALaterAbsence() {
+    runsANight = 10;
+    List<String> then = alarms(6, 1, 0, 0, 0, 2, 0, 9);
+    nights.removeFirst();
+    assertThat(List.of(then.getLast(), alarms(9).getFirst())).contains("back!");
   }
 
   @Test
@@ -367,7 +376,7 @@ class IssueTrackerTest {
   private void night(Failing... failing) {
     var night =
         new NightFailures("" + nights.size(), "s", Set.of("vote_once", "two_leaders", "books"));
-    IntStream.range(0, 30)
+    IntStream.range(0, runsANight)
         .forEach(
             run ->
                 night.add(

@@ -1,0 +1,21 @@
+# An alarm that expiry had put off stood for a later absence too
+
+## How it showed
+
+A tester of [an earlier fix](expiry-of-a-streaks-first-night-moves-the-alarm.md) found it, on the real programs. Nights had 6, 1, 0, 0, 0, 2, 0, 9 and 9 failures in 10 runs. With the first deleted before the last, the second return raised no alarm.
+
+## Cause
+
+Alarms are worked out anew from the nights that are kept. Without the first, the first absence's alarm fell on night 8, which was past, and ended the wait for the second absence as well.
+
+## Fix
+
+An alarm settles only its own absence and the earlier ones. An absence that was too short for the rates of the nights that are left still raises none: what has expired is no evidence.
+
+## Test
+
+`IssueTrackerTest.norDoesAnAlarmThatItPutsOffStandForALaterAbsence`, which fails without the fix. The tester's case no longer shows the bug.
+
+## Cost
+
+One return can raise an alarm on two nights, for two absences. The false alarms were last counted before this change.
