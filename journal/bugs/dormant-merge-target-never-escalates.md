@@ -19,3 +19,7 @@ It looks at both.
 ## Cost
 
 None.
+
+## Review
+
+The change was read, and the first case run again on a real node, where it no longer shows the bug. The test fails without the fix. Chains of merges were not run.

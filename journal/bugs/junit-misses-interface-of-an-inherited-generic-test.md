@@ -19,3 +19,7 @@ It is in either.
 ## Cost
 
 None of its own.
+
+## Review
+
+The first case was run again with real JUnit, and no longer shows the bug. The test fails without the fix. By reading, a generic test now also gets the query of a mere overload above it whose parameter fits the variable's bound. That adds a check, and hides none.

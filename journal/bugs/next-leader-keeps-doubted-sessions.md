@@ -26,3 +26,12 @@ On a disk without any mark, as 1.0 and 2.0 leave it, any write of the epoch coun
 
 All nodes join again if any leader fails between the start of its epoch and its mark, though nothing may be lost. So they do if a leader of a version without marks came between two upgraded ones.
 A leader waits for its mark's commit, for 500 ms at most, before it reports that it leads; its clients don't wait. Six elections under load, after kills and pauses, ended no session. No format or protocol changes.
+
+## Review
+
+Run with real nodes, by someone who did not write the fix. Nothing broke it. In the first case, with the hung disk, the second leader ended the sessions too, and every answer was 503 (one run). Both cases of the test fail without the fix.
+
+A sound cluster was not harmed. No leader ended the sessions in ten elections of three servers under TLS and load (kill, pause, stop, reboot, an emptied disk, all processes killed); a paused leader was replaced within 4 s.
+Nor did one in a rolling upgrade from 1.0, or in two from 2.0, with the leader first and last. None of 917 runs was lost or had a wrong verdict. A server whose disk had been emptied logged [a digest mismatch](../old-disks.md) once, as it caught up.
+
+Not tried: an older leader between two upgraded ones, and an election with a full catalog. The log gives old disks as the reason for the sessions' end in this case too.

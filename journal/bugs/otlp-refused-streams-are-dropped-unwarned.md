@@ -19,3 +19,7 @@ The limit is 10,000 on a connection. Exporters keep to a limit once they have he
 ## Cost
 
 A connection may hold more streams, within the same window of bytes.
+
+## Review
+
+Run with the real program. The first case no longer shows the bug, and the test fails without the fix. Of 500 and of 1,500 exports at once, from a sender that then exits, fewer than 300 arrived; both times there was a warning, and `check --strict` exited with 2. More than 10,000 were not tried.

@@ -19,3 +19,9 @@ It may be anywhere in one.
 ## Cost
 
 A few more texts that only look so leave a run unsealed.
+
+## Review
+
+Run with the real program. The first case no longer shows the bug, and the test fails without the fix; it has kept its old cases.
+
+The cost shows in sound logs whose texts hold JSON with a 1, since the key need not be a known host. `sent {"n":1}`, `invalid request {"id":1}` and `new terms {"term":1}` each earn the warning and leave the run unsealed; `got {"id":1}` does not. That is never a false pass.

@@ -21,3 +21,8 @@ The transaction that stores a text also raises the version of the znode `/suites
 ## Cost
 
 New texts that come together are stored one after the other, and each may be sent to ZooKeeper once for every other. The znode's data stays empty. Nodes of older versions take no turn.
+
+## Review
+
+Run with a real server of 128 MiB. The first case now stores 9 of 32, and uploads go on. With two large nodes, 48 at once, 8 were stored beside 101 small ones. Of 32 calls with one name and text, one got 201 and the others 200.
+100 small suites at once were all stored, but took 6 s where they had taken 1.4, and 27 s on an overloaded machine. The quota's test fails without the fix, and no older test was changed. Mixed versions were not tried.

@@ -19,3 +19,7 @@ If a check is missing, the runs are read again, and those that have gone are lef
 ## Cost
 
 One more listing of a batch that has unchecked runs.
+
+## Review
+
+The change was read, and the first case run again on a real node: none of 392 summaries had an unchecked run. The test fails without the fix. Nothing else was tried.

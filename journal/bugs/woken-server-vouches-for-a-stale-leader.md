@@ -22,3 +22,13 @@ The leader asks as soon as it is elected, before it takes any follower. A curren
 ## Cost
 
 A deposed leader with an uncommitted tail does not count either. That ends the sessions only if the others are no majority of current disks. No format or protocol changes.
+
+## Review
+
+Run with real nodes, by someone who did not write the fix. Nothing broke it. The first case ended the sessions, and all 1,903 answers were 503 (one run).
+
+- Five servers under TLS and load, one of them paused. Twice the leader was killed too, and the sessions were kept. Twice two others rebooted instead, so that the new leader had to wait for the silent one. Its followers waited, no epoch was wasted, and the sessions ended, as they should.
+  None of 114 runs was lost or had a wrong verdict.
+- A write went through after 3 and 15 s in the first case, and after 39 and 40 s in the second, about half of it after the election. Before the fix it took 3 and 25 s, once each. The machine was overloaded, and unevenly, so that shows neither a cost nor its absence.
+
+`SessionEnderTest` is no weaker: its twelve old rows and their answers stay, and its servers only gain a mark. Three of the four new rows fail without the condition. It is handed the leader's position, so it would not notice if the leader asked too late again.
