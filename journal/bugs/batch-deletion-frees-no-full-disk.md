@@ -20,3 +20,8 @@ If another program takes that room at once, or the disk was that full when the n
 ## Cost
 
 1 MiB on each disk, and one look at that file for each note.
+
+## Review
+
+Run on one real node and on three, with every `store` folder full to the last byte. The deletion gets 200 and frees its room. The test was not run without the fix.
+One gap was seen: the spare room is taken again only with a note or at a start. After a first such deletion the disks had room for 20 s, got no note, and filled again. The next deletion got 503 and freed nothing, until room was made by hand. Nothing was lost.

@@ -21,3 +21,7 @@ By [the rule for checks in doubt](deleted-staging-batch-erases-a-clean-night.md#
 ## Cost
 
 That of [the rule](deleted-staging-batch-erases-a-clean-night.md#cost).
+
+## Review
+
+Run on one real node. The first case passes, in both orders. So did random histories in which other runs bind the older batch late. The test was not run without the fix. [The rule's review](deleted-staging-batch-erases-a-clean-night.md#review) has the faults that the rule has caused.

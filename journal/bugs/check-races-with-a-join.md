@@ -24,3 +24,9 @@ By [the rule for checks in doubt](deleted-staging-batch-erases-a-clean-night.md#
 ## Test
 
 `BatchSuitesTest.aCheckAndAJoinAtTheSameMomentDoNotMissEachOther`. It was an expected failure that looked for the entry, and now looks at whether the check is in doubt.
+
+## Review
+
+The race was not tried on real nodes. The changed test was read and run. It keeps the seed and both orders of calls, and no longer allows a failure. It can't be compiled before the fix; with `isBrought` taken out of the doubt it fails.
+What it no longer asserts, that the calls one after another leave an entry, is asserted by the first line of `notEvenIfTheLaterBatchIsThenDeleted`, which fails if `beforeAsking` leaves none. So the two are as strict, but that either `+later` or `+part` will now do.
+Like the old one it stops short of the gate: all of `BatchSuitesTest` passes if `BatchHistory` ignores the doubt. By reading, `BatchGateTest` covers that. See also [the rule's review](deleted-staging-batch-erases-a-clean-night.md#review).

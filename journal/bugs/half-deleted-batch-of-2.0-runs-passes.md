@@ -24,3 +24,8 @@ In `HalfDeletedBatchTest`, `theRunsOfAnOlderVersionGoToo` and `whatAnOlderNodeMa
 ## Cost
 
 The note has other ids for runs without tokens. No release has written the earlier ones.
+
+## Review
+
+Run on three real nodes, upgraded from 2.0. With 100 s between the upgrade and the deletion, the batch is gone after the rebuild. With 5 s, as in the first case, 83 of 120 runs are shown with the rejection, and the gate exits with 2. That is the open bug named above, so the first case still reports a fault, but no pass.
+A node that stays at 2.0 and a bucket were not tried, and the tests were not run without the fix.

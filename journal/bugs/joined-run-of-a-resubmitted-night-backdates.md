@@ -21,3 +21,7 @@ By [the rule for checks in doubt](deleted-staging-batch-erases-a-clean-night.md#
 ## Cost
 
 That of [the rule](deleted-staging-batch-erases-a-clean-night.md#cost).
+
+## Review
+
+Run on one real node. Both first cases pass, and so did random histories in which the night is deleted and sent again. The test was not run without the fix. See [the rule's review](deleted-staging-batch-erases-a-clean-night.md#review) for the faults that the rule has caused.

@@ -21,3 +21,7 @@ By [the rule for checks in doubt](deleted-staging-batch-erases-a-clean-night.md#
 ## Cost
 
 That of [the rule](deleted-staging-batch-erases-a-clean-night.md#cost).
+
+## Review
+
+The first case was run again, with a real 2.0 node beside a current one, and passes. No other case of mixed versions was tried. See also [the rule's review](deleted-staging-batch-erases-a-clean-night.md#review).

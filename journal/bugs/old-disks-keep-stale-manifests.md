@@ -22,3 +22,8 @@ As with logs, it gives up after 15 s in which none could be stored, so that a fu
 
 A start reads the entry and the manifest of each of the node's runs once more. A run that has changed, or has an unfinished check, costs a few more reads and perhaps a write, eight runs at a time. After an upgrade from 1.0 that is every run. Not measured.
 No format or call has changed.
+
+## Review
+
+Run on real nodes. The first case passes on three. One node with 130 runs, and four manifests that were empty, cut short or not manifests at all, became ready and had renewed them.
+It then started on a restored catalog that lacked a pin and a batch of each run, and lost that catalog too. The rebuild brought all back, so renewing had not set the manifests back. No fault was found. The time of a large start was not measured, and the test was not run without the fix.

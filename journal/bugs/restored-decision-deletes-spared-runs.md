@@ -22,3 +22,8 @@ A rebuild's first steps also drop a decision whose end has a note.
 ## Cost
 
 Three more reads for each shared run that leaves a batch (not measured). After an election those runs' replicas are asked too. If calls were lost in an earlier restore that no rebuild has mended, a deletion that meets an election keeps those runs and answers 503.
+
+## Review
+
+Run on one real node, with disks. The first case passes. So does one in which the deletion ends and the night is sent again before the restore: a run with the same logs, one with other logs, and one that another batch had kept. No fault was found.
+A bucket and several nodes were not tried, and the tests were not run without the fix.
