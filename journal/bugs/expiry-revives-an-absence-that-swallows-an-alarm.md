@@ -18,4 +18,9 @@ An alarm settles only its own absence and the earlier ones. An absence that was 
 
 ## Cost
 
-One return can raise an alarm on two nights, for two absences. The false alarms were last counted before this change.
+One return can raise an alarm on two nights, for two absences. It adds [hardly any false alarms](returned-bug-passes-fail-on-new.md#cost).
+
+## Review
+
+The change was read, and the first case run again on a real node: the last night now raises the alarm. `bench/false-alarms.py` gave the same output before and after, on all four histories.
+The test was not run without the fix, and no further search for such histories was made.

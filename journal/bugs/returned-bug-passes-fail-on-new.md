@@ -56,6 +56,15 @@ A new copy of both rules in a script had 3,000 histories of 20 nights, and 200 o
 | of 200, before | 0.4 | 1.5 | 3.4 | 4.6 | 2.1 | 3.9 |
 | after | 1.9 | 6.5 | 21.1 | 10.7 | 3.2 | 3.9 |
 
+Both were run once more after the two last fixes to expiry, [the first](expiry-of-a-streaks-first-night-moves-the-alarm.md) and [the second](expiry-revives-an-absence-that-swallows-an-alarm.md).
+The real node again gave 3, 3, 2 and 3 false alarms, with as many issues, and as many of the 17 nights exited with 2. Of the added bugs 2 of 2, 2 of 3, 2 of 3 and 2 of 3 were flagged.
+The outputs differ in one place, and it is no gain: the night of `early_ack` that had exited with 2 now exits with 1, for the return of an unrelated old issue. The copy of the rule shows more of the cost:
+
+| its failed runs a night, on average | 0.1 | 0.3 | 1 | 2 | 3 | 5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| false returns in 1,000 nights, of 20 | 0.0 | 1.6 | 12.3 | 12.0 | 12.0 | 3.6 |
+| of 200 | 1.9 | 6.6 | 25.1 | 17.4 | 12.9 | 3.9 |
+
 ## Review
 
 On real nodes the first case no longer shows the bug. Both tests fail on the code before the fix, and no older test was weakened.
