@@ -104,6 +104,12 @@ After their fixes, yet another tester ran that load at `d046b862`, on 4 cores an
 | 61 | run 50 | 150, 79 | 6,918 | **no pass**: stopped for lack of time. No run was hidden, but those deleted beside 1.0 nodes still came back |
 | 62 | `ledger --seed 43001 --old 1.0 upgrade upgrade kill upgrade kill_leader upgrade upgrade kill_leader idle` | 40, 78 | 7,203 | **broken**: [summary-calls-a-deleted-run-unchecked](bugs/summary-calls-a-deleted-run-unchecked.md), since fixed |
 
+Run 63 was started by one of the authors, at `429873c2`, on 5 cores that builds shared at times. The load was 3 at its start, mostly 60 to 150, and 34 at its end, 109 minutes later.
+
+| | command | calls, faults | result |
+| --- | --- | --- | --- |
+| 63 | `run --seed 42101 --ceph --deck all --recovery --pace 2` | 174,253, 54 | 40 checks kept, and **one broken**, by a limit on time: [rebuild-from-a-slow-bucket-is-late](bugs/rebuild-from-a-slow-bucket-is-late.md) |
+
 ## What they found
 
 - **Run 1, P84.** Five names were deleted while their uploads waited on a stalled disk, and came back after the catalog was lost:
@@ -184,6 +190,8 @@ The README's known issues break promises in ways that these runs did not try. By
 | [half-deleted-batch-of-an-upgrade-is-shown](bugs/half-deleted-batch-of-an-upgrade-is-shown.md) | P57 |
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
+| [second-suite-of-a-rejoined-run-alarms-nightly](bugs/second-suite-of-a-rejoined-run-alarms-nightly.md) | P43 |
+| [rebuild-from-a-slow-bucket-is-late](bugs/rebuild-from-a-slow-bucket-is-late.md) | the audit's limit on P84 |
 | [unnoted-join-outlives-its-batch](bugs/unnoted-join-outlives-its-batch.md) | P43 |
 | [wrong-listings-outwit-the-index](bugs/wrong-listings-outwit-the-index.md) | P8, P52 |
 

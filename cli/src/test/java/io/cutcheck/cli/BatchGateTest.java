@@ -757,6 +757,46 @@ class BatchGateTest {
     assertThat(submit(suite, name + "-2", counting(name + "-c", 500), GATE).exit()).isOne();
   }
 
+  @Test
+  void failuresInDoubtDoNotMakeAReturnLookRare() throws Exception {
+    Path suite = suite("diluted", "x");
+    submit(suite, "diluted-1", run("diluted-first", "x"));
+    for (int i = 0; i < 9; i++) {
+      Path run = run("diluted-retried-" + i, "x");
+      submit(suite, "diluted-retry", run);
+      api.put("/v1/runs/" + run.getFileName() + "?batch=diluted-1", tar(run)).is(200);
+    }
+    api.send("DELETE", "/v1/batches/diluted-retry", BodyPublishers.noBody()).is(200);
+    for (int night = 2; night <= 3; night++) {
+      var runs = new ArrayList<Object>();
+      for (int i = 0; i < 10; i++) {
+        String name = "diluted-" + night + "-" + i;
+        runs.add(night == 3 && i < 5 ? run(name, "x") : run(name));
+      }
+      submit(suite, "diluted-" + night, runs.toArray());
+    }
+    assertThat(digest("diluted-3", GATE).exit()).isOne();
+  }
+
+  /** It is expected to fail, and then counts as skipped. */
+  @Test
+  void aKnownFailureOfASecondSuiteIsOngoingThoughItsRunWasTriedElsewhereFirst() throws Exception {
+    List<Path> suites = List.of(suite("smoked", "x"), suite("smoked2", "x"));
+    for (int night = 1; night <= 2; night++) {
+      for (String step : List.of("smoked-", "smoke-", "smoked-")) {
+        boolean begins = api.get("/v1/batches/smoked-" + night).status() == 404;
+        Path run = begins ? run("smoked-good") : run("smoked-bad", "x");
+        for (Path suite : suites) {
+          submit(suite, step + night, run);
+        }
+      }
+      api.send("DELETE", "/v1/batches/smoke-" + night, BodyPublishers.noBody()).is(200);
+    }
+    assumeTrue(
+        digest("smoked-2", GATE, "--suite=smoked2").exit() == 0,
+        "an open bug: journal/bugs/second-suite-of-a-rejoined-run-alarms-nightly.md");
+  }
+
   private static Path counting(String name, int upTo) throws IOException {
     Path run = Files.createDirectories(folder.resolve(name));
     Files.writeString(

@@ -77,6 +77,7 @@ public final class NightVersions {
       Map<String, List<Failure>> failures) {}
 
   private final List<Part> parts = new ArrayList<>();
+  private final Set<String> failedInDoubt = new HashSet<>();
 
   /** The preferred versions come first. */
   public void add(String suite, DigestAccumulator counted) {
@@ -89,7 +90,8 @@ public final class NightVersions {
     var open = new HashSet<>(all.open());
     var failures = new LinkedHashMap<>(all.failures());
     for (var run : failures.entrySet()) {
-      if (inDoubt.contains(run.getKey())) {
+      if (inDoubt.contains(run.getKey()) && !run.getValue().isEmpty()) {
+        failedInDoubt.add(run.getKey());
         run.setValue(List.of()).forEach(failure -> open.add(failure.fingerprint().question()));
       }
     }
@@ -126,6 +128,9 @@ public final class NightVersions {
       }
       night.add(run, List.copyOf(found.values()), versions);
       unasked.forEach(night::addOpen);
+      if (found.isEmpty() && failedInDoubt.contains(run)) {
+        night.noteFailureInDoubt();
+      }
     }
     return night;
   }

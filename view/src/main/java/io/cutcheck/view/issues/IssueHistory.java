@@ -37,7 +37,14 @@ record IssueHistory(
     int[] seen = IntStream.rangeClosed(0, last).filter(at -> counts.get(at).failed() > 0).toArray();
     int runs = counts.getLast().failed();
     int previous = seen.length > 1 ? seen[seen.length - 2] : -1;
-    boolean regressed = runs > 0 && isRegression(asked, counts, seen);
+    // Where the issue shows, runs whose failures are in doubt must not make it look rare.
+    List<Issue.Night> sure = new ArrayList<>(counts);
+    for (int at : seen) {
+      Issue.Night all = counts.get(at);
+      sure.set(
+          at, new Issue.Night(all.batch(), all.failed(), all.runs() - asked.get(at).failedInDoubt));
+    }
+    boolean regressed = runs > 0 && isRegression(asked, sure, seen);
     String state;
     if (runs == 0) {
       // It is not gone while a verdict that may show it is missing.

@@ -53,6 +53,10 @@ public final class NightFailures {
   final Set<String> asked;
   private final String suite;
   int runs;
+
+  /** Those of the runs that count without their failures, and so are no passes either. */
+  int failedInDoubt;
+
   private int unread;
   private boolean hasOtherWordings;
 
@@ -106,6 +110,11 @@ public final class NightFailures {
   /** Notes a failure of a question that the night with which this is compared words otherwise. */
   public void noteOtherWording() {
     hasOtherWordings = true;
+  }
+
+  /** Notes a run that was added without its failures, since they may not be this night's. */
+  public void noteFailureInDoubt() {
+    failedInDoubt++;
   }
 
   public boolean hasOtherWordings() {

@@ -12,6 +12,7 @@ import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,31 @@ class OpenBugsTest {
         "wrong-listings-outwit-the-index",
         Medium.BUCKET,
         history -> HiddenRunsTest.outlastsLatePuts(history, 4, false));
+  }
+
+  /** The audit's pace: 3,774 runs in 600 s. */
+  @Test
+  void aRebuildFromASlowBucketKeepsTheAuditsPace() {
+    expectedToFail(
+        "rebuild-from-a-slow-bucket-is-late",
+        Medium.BUCKET,
+        history -> {
+          int runs = 64;
+          for (int i = 0; i < runs; i++) {
+            history.upload("run" + i);
+          }
+          var clock = history.cluster().clock();
+          history
+              .bucket()
+              .setGateway(
+                  (_, _, effect) -> {
+                    clock.sleep(Duration.ofMillis(200));
+                    effect.run();
+                  });
+          long start = clock.nanoTime();
+          assertThat(history.stores().rebuild().failures()).isZero();
+          return clock.since(start).toMillis() <= 600_000L * runs / 3774;
+        });
   }
 
   private static void expectedToFail(String bug, Medium medium, Promise promise) {
