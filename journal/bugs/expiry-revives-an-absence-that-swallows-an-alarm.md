@@ -24,3 +24,7 @@ One return can raise an alarm on two nights, for two absences. It adds [hardly a
 
 The change was read, and the first case run again on a real node: the last night now raises the alarm. `bench/false-alarms.py` gave the same output before and after, on all four histories.
 The test was not run without the fix, and no further search for such histories was made.
+
+## Review of the test
+
+It fails without the fix, and is the only one of its class that does. The helper `night` still makes 30 runs for every other test, so none is weaker. The tester's case was not run again for this review.

@@ -23,3 +23,8 @@ None was tried. It would take a record, for each run and batch, of the suites th
 ## Cost
 
 None.
+
+## Review
+
+The test was run, and shows this bug: the second suite's gate exits with 1 and calls the failure new, while the first suite's exits with 0. If the scratch batch is kept, both exit with 0.
+It has two nights, and takes any other exit than 0 for the bug. It does not cover the alarm on every second night.
