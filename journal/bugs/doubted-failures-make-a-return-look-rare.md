@@ -11,7 +11,7 @@ The nine counted without their failures, and so as passes. At 1 in 10, Tuesday c
 
 ## Fix
 
-On a night that shows the issue, such runs are left out of its rate.
+They count as failures in the issue's rate, though they don't make it old. A first fix, which only left such runs out, [fell short](doubted-failures-beside-passes-still-look-rare.md).
 
 ## Test
 

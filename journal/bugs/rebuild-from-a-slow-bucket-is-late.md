@@ -18,7 +18,8 @@ None was tried. The nodes could share the runs, as they do on disks.
 
 ## Test
 
-`OpenBugsTest.aRebuildFromASlowBucketKeepsTheAuditsPace`, which is expected to fail. It stands in for the audit: with 200 ms for each request, 64 runs take 48 s, where that pace allows 10.
+`OpenBugsTest.aRebuildFromASlowBucketKeepsTheAuditsPace`, which is expected to fail. It stands in for the audit: with 200 ms for each request, 64 more runs add 23 s to the rebuild of a sound cluster, where that pace allows 10.
+Its first form counted the 11 s that any rebuild takes too, which a reviewer pointed out.
 
 ## Cost
 

@@ -757,25 +757,29 @@ class BatchGateTest {
     assertThat(submit(suite, name + "-2", counting(name + "-c", 500), GATE).exit()).isOne();
   }
 
-  @Test
-  void failuresInDoubtDoNotMakeAReturnLookRare() throws Exception {
-    Path suite = suite("diluted", "x");
-    submit(suite, "diluted-1", run("diluted-first", "x"));
-    for (int i = 0; i < 9; i++) {
-      Path run = run("diluted-retried-" + i, "x");
-      submit(suite, "diluted-retry", run);
-      api.put("/v1/runs/" + run.getFileName() + "?batch=diluted-1", tar(run)).is(200);
+  @ParameterizedTest
+  @ValueSource(ints = {9, 4})
+  void failuresInDoubtDoNotMakeAReturnLookRare(int doubted) throws Exception {
+    String name = "diluted" + doubted;
+    Path suite = suite(name, "x");
+    for (int i = 0; i < 10; i++) {
+      Path run = i <= doubted ? run(name + "-1-" + i, "x") : run(name + "-1-" + i);
+      boolean isRetried = i > 0 && i <= doubted;
+      submit(suite, name + (isRetried ? "-retry" : "-1"), run);
+      if (isRetried) {
+        api.put("/v1/runs/" + run.getFileName() + "?batch=" + name + "-1", tar(run)).is(200);
+      }
     }
-    api.send("DELETE", "/v1/batches/diluted-retry", BodyPublishers.noBody()).is(200);
+    api.send("DELETE", "/v1/batches/" + name + "-retry", BodyPublishers.noBody()).is(200);
     for (int night = 2; night <= 3; night++) {
       var runs = new ArrayList<Object>();
       for (int i = 0; i < 10; i++) {
-        String name = "diluted-" + night + "-" + i;
-        runs.add(night == 3 && i < 5 ? run(name, "x") : run(name));
+        String run = name + "-" + night + "-" + i;
+        runs.add(night == 3 && i < 5 ? run(run, "x") : run(run));
       }
-      submit(suite, "diluted-" + night, runs.toArray());
+      submit(suite, name + "-" + night, runs.toArray());
     }
-    assertThat(digest("diluted-3", GATE).exit()).isOne();
+    assertThat(digest(name + "-3", GATE).exit()).isOne();
   }
 
   /** It is expected to fail, and then counts as skipped. */

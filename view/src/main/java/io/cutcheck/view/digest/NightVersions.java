@@ -77,7 +77,9 @@ public final class NightVersions {
       Map<String, List<Failure>> failures) {}
 
   private final List<Part> parts = new ArrayList<>();
-  private final Set<String> failedInDoubt = new HashSet<>();
+
+  /** By run, the failures that don't count. */
+  private final Map<String, List<Failure>> doubted = new HashMap<>();
 
   /** The preferred versions come first. */
   public void add(String suite, DigestAccumulator counted) {
@@ -90,8 +92,8 @@ public final class NightVersions {
     var open = new HashSet<>(all.open());
     var failures = new LinkedHashMap<>(all.failures());
     for (var run : failures.entrySet()) {
-      if (inDoubt.contains(run.getKey()) && !run.getValue().isEmpty()) {
-        failedInDoubt.add(run.getKey());
+      if (inDoubt.contains(run.getKey())) {
+        doubted.computeIfAbsent(run.getKey(), _ -> new ArrayList<>()).addAll(run.getValue());
         run.setValue(List.of()).forEach(failure -> open.add(failure.fingerprint().question()));
       }
     }
@@ -128,9 +130,7 @@ public final class NightVersions {
       }
       night.add(run, List.copyOf(found.values()), versions);
       unasked.forEach(night::addOpen);
-      if (found.isEmpty() && failedInDoubt.contains(run)) {
-        night.noteFailureInDoubt();
-      }
+      doubted.getOrDefault(run, List.of()).forEach(night::addInDoubt);
     }
     return night;
   }

@@ -1,7 +1,6 @@
 package io.cutcheck.view.issues;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -37,14 +36,12 @@ record IssueHistory(
     int[] seen = IntStream.rangeClosed(0, last).filter(at -> counts.get(at).failed() > 0).toArray();
     int runs = counts.getLast().failed();
     int previous = seen.length > 1 ? seen[seen.length - 2] : -1;
-    // Where the issue shows, runs whose failures are in doubt must not make it look rare.
-    List<Issue.Night> sure = new ArrayList<>(counts);
-    for (int at : seen) {
-      Issue.Night all = counts.get(at);
-      sure.set(
-          at, new Issue.Night(all.batch(), all.failed(), all.runs() - asked.get(at).failedInDoubt));
-    }
-    boolean regressed = runs > 0 && isRegression(asked, sure, seen);
+    // Failures in doubt count towards its rate, or they would make it look rare.
+    List<Issue.Night> rates =
+        asked.stream()
+            .map(night -> new Issue.Night(night.batch, night.mostWith(prints), night.runs))
+            .toList();
+    boolean regressed = runs > 0 && isRegression(asked, rates, seen);
     String state;
     if (runs == 0) {
       // It is not gone while a verdict that may show it is missing.
@@ -103,7 +100,8 @@ record IssueHistory(
         // Its rate since any night that has it counts. So neither an earlier fix makes it look
         // rare, nor does an old night's expiry move an alarm to a night that is past.
         boolean wasFixed =
-            Arrays.stream(seen, 0, i)
+            IntStream.range(0, gone)
+                .filter(start -> counts.get(start).failed() > 0)
                 .anyMatch(start -> wasFixed(counts.subList(start, gone), absent));
         IntStream.range(streak, gone)
             .forEach(since -> excused.add(new Absence(since, at, absent, wasFixed)));

@@ -54,8 +54,8 @@ public final class NightFailures {
   private final String suite;
   int runs;
 
-  /** Those of the runs that count without their failures, and so are no passes either. */
-  int failedInDoubt;
+  /** The runs that were added without such a failure, since it may not be this night's. */
+  private final Map<Fingerprint, BitSet> inDoubt = new HashMap<>();
 
   private int unread;
   private boolean hasOtherWordings;
@@ -112,9 +112,20 @@ public final class NightFailures {
     hasOtherWordings = true;
   }
 
-  /** Notes a run that was added without its failures, since they may not be this night's. */
-  public void noteFailureInDoubt() {
-    failedInDoubt++;
+  /** Notes a failure of the latest run that may not be this night's, and so makes none old. */
+  public void addInDoubt(Failure failure) {
+    if (failure.fingerprint.key() == null) {
+      unread++;
+    } else if (inDoubt.size() < MOST_FINGERPRINTS || inDoubt.containsKey(failure.fingerprint)) {
+      inDoubt.computeIfAbsent(failure.fingerprint, _ -> new BitSet()).set(runs - 1);
+    }
+  }
+
+  /** How many runs have any of these, in doubt or not. */
+  int mostWith(List<Fingerprint> prints) {
+    BitSet union = runsOf(prints);
+    prints.stream().filter(inDoubt::containsKey).map(inDoubt::get).forEach(union::or);
+    return union.cardinality();
   }
 
   public boolean hasOtherWordings() {
