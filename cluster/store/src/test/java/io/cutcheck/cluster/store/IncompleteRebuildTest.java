@@ -190,6 +190,39 @@ class IncompleteRebuildTest {
     }
   }
 
+  @Test
+  void aRunWithManyManifestsIsRebuiltThoughSomeGetIsAlwaysWrong() {
+    Histories.play(
+        Medium.BUCKET,
+        Histories.FORTNIGHT,
+        history -> {
+          history
+              .bucket()
+              .setGateway(
+                  (verb, _, effect) -> {
+                    if (!"DELETE".equals(verb)) {
+                      effect.run();
+                    }
+                  });
+          RunClient run = history.upload("run");
+          for (int i = 0; i < 150; i++) {
+            run.pin(i % 2 == 1);
+          }
+          history.loseCatalog();
+          history.bucket().setMisleading(true);
+
+          boolean isDone = false;
+          for (int tries = 0; tries < 40 && !isDone; tries++) {
+            try {
+              isDone = history.stores().rebuild().failures() == 0;
+            } catch (IOException refused) {
+              history.sleep(5);
+            }
+          }
+          assertThat(isDone).isTrue();
+        });
+  }
+
   private static void destroyLogs(Histories history, RunClient run, String how) throws Exception {
     String hash = run.entry().record().trace().hash();
     if ("bucket".equals(how)) {

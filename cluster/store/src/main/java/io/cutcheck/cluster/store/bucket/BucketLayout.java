@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -141,13 +142,17 @@ record BucketLayout(Bucket bucket, BackgroundTasks tasks) {
    * so they are listed again.
    */
   SortedMap<String, RunManifest> manifestsOf(String run) throws IOException {
+    // A key is written once, so what has been read stays true. Of many gets, one may always fail.
+    var manifests = new TreeMap<String, RunManifest>(Comparator.reverseOrder());
     for (int attempt = 0; attempt < LISTINGS; attempt++) {
-      var manifests = new TreeMap<String, RunManifest>(Comparator.reverseOrder());
-      List<RunObject> listed = list(folder(run) + MANIFEST);
-      for (RunObject object : listed) {
-        read(object.key(), RunManifest.class)
-            .filter(manifest -> run.equals(manifest.run()))
-            .ifPresent(manifest -> manifests.put(object.key(), manifest));
+      List<String> listed = list(folder(run) + MANIFEST).stream().map(RunObject::key).toList();
+      manifests.keySet().retainAll(Set.copyOf(listed));
+      for (String key : listed) {
+        if (!manifests.containsKey(key)) {
+          read(key, RunManifest.class)
+              .filter(manifest -> run.equals(manifest.run()))
+              .ifPresent(manifest -> manifests.put(key, manifest));
+        }
       }
       if (manifests.size() == listed.size()) {
         return manifests;
