@@ -110,6 +110,17 @@ Run 63 was started by one of the authors, at `429873c2`, on 5 cores that builds 
 | --- | --- | --- | --- |
 | 63 | `run --seed 42101 --ceph --deck all --recovery --pace 2` | 174,253, 54 | 40 checks kept, and **one broken**, by a limit on time: [rebuild-from-a-slow-bucket-is-late](bugs/rebuild-from-a-slow-bucket-is-late.md) |
 
+Runs 64 to 66 are of `e2f9f2d0`, side by side on 5 cores each, by somebody who wrote none of the product. The load was 45 at their start, and over 150 at times.
+Three fixes came later: two of how issues count failures in doubt, and one of how a bucket's manifests are read. These runs try neither issues nor buckets.
+
+| | command | calls, faults | result |
+| --- | --- | --- | --- |
+| 64 | `check --seed 44001` | 16,932, 16 | none broken |
+| 65 | `check --seed 44002` | 14,891, 16 | none broken. The healthy rebuild exited with 4 once, and its repetition with 0 |
+| 66 | `check --seed 44003` | 15,658, 16 | none broken |
+
+Healthy rebuilds took 139 to 262 s at that load. No long audit on disks, and none with expiry, was run after `429873c2`.
+
 ## What they found
 
 - **Run 1, P84.** Five names were deleted while their uploads waited on a stalled disk, and came back after the catalog was lost:
@@ -154,14 +165,16 @@ and for P89 only a replacement. `alone` has a few cases of each of its promises:
 
 | | promises |
 | --- | --- |
-| broken by a known issue, below; kept in all else that was tried | P5, P8, P9, P25, P52 to P56, P58, P60, P74, P79, P80, P84, P87 |
+| broken by a known issue, below; kept in all else that was tried | P5, P8, P9, P25, P43, P49, P50, P52 to P58, P61, P74, P79, P80, P84, P85, P87 |
+| broken by testers at `429873c2` or later, and fixed, but for those known issues | P6, P8, P9, P21, P33, P43, P45, P46, P49, P50, P52 to P54, P56, P57, P59 to P63, P80, P82, P84, P85 |
+| broken in its time, as a cost of the fixes | P48 |
 | broken in runs 13 and 18, between a restore and its rebuild, and kept in runs 32 and 37 | P8, P52, P53, P56, P84 |
 | broken in run 33, and kept in runs 37 to 40 | P60, P85 |
 | broken in run 10, and kept in run 17 | P6, P55, P72, P75 |
-| kept | P1 to P4, P7, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P57, P59, P61 to P67, P69, P73, P76, P78, P81 to P83, P86, P88 to P98 |
+| kept in runs 10 to 40; see the first rows for what was found later | P1 to P4, P7, P11 to P24, P26 to P36, P38, P40 to P43, P45, P46, P49 to P51, P57, P59, P61 to P67, P69, P73, P76, P78, P81 to P83, P86, P88 to P98 |
 | broken in run 25, and kept in run 29 | P44 |
 | kept in runs 24 to 26 | P37, P39, P47, P68, P70, P71, P77 |
-| tried only in part | P10, P48 |
+| tried only in part | P10 |
 
 Of P25 it was not tried that `engine` changes whenever results do, nor of P37 the diagnosis's 10 s. P71 was allowed 30 s for its 6. Of P10, run 28 tried the size of a run, but not 20,000 runs or 1,000 machines.
 For P48, run 28's two payments runs were checked once each on one core, at a load of 50. That is too noisy to confirm or refute 11 s:
@@ -190,6 +203,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [half-deleted-batch-of-an-upgrade-is-shown](bugs/half-deleted-batch-of-an-upgrade-is-shown.md) | P57 |
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
+| [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
 | [second-suite-of-a-rejoined-run-alarms-nightly](bugs/second-suite-of-a-rejoined-run-alarms-nightly.md) | P43 |
 | [rebuild-from-a-slow-bucket-is-late](bugs/rebuild-from-a-slow-bucket-is-late.md) | the audit's limit on P84 |
 | [unnoted-join-outlives-its-batch](bugs/unnoted-join-outlives-its-batch.md) | P43 |
@@ -251,6 +265,8 @@ Each loss of the catalog comes once, so a call that is acknowledged in the momen
 
 At `35af0024`, four at a time, at a load of 25 to 80: 118 kept, 4 have only a test, and 2 could not set up. [One](bugs/drain-releases-set-aside-runs.md) waits for a 404 that is now a 503, and its replacement passed.
 [The other](bugs/out-of-memory-wedges-node.md) lost a node too early.
+
+At `2d63804f`: 119 kept, 4 have only a test, and the first of those two could not set up.
 
 ## The engine and the checker
 
