@@ -111,7 +111,7 @@ Run 63 was started by one of the authors, at `429873c2`, on 5 cores that builds 
 | 63 | `run --seed 42101 --ceph --deck all --recovery --pace 2` | 174,253, 54 | 40 checks kept, and **one broken**, by a limit on time: [rebuild-from-a-slow-bucket-is-late](bugs/rebuild-from-a-slow-bucket-is-late.md) |
 
 Runs 64 to 66 are of `e2f9f2d0`, side by side on 5 cores each, by somebody who wrote none of the product. The load was 45 at their start, and over 150 at times.
-Three fixes came later: two of how issues count failures in doubt, and one of how a bucket's manifests are read. These runs try neither issues nor buckets.
+Four fixes came later: three of how issues count failures in doubt, and one of how a bucket's manifests are read. These runs try neither issues nor buckets.
 
 | | command | calls, faults | result |
 | --- | --- | --- | --- |
@@ -266,7 +266,7 @@ Each loss of the catalog comes once, so a call that is acknowledged in the momen
 At `35af0024`, four at a time, at a load of 25 to 80: 118 kept, 4 have only a test, and 2 could not set up. [One](bugs/drain-releases-set-aside-runs.md) waits for a 404 that is now a 503, and its replacement passed.
 [The other](bugs/out-of-memory-wedges-node.md) lost a node too early.
 
-At `2d63804f`: 119 kept, 4 have only a test, and the first of those two could not set up.
+At `2d63804f`, and again at `e2f9f2d0`: 119 kept, 4 have only a test, and the first of those two could not set up.
 
 ## The engine and the checker
 

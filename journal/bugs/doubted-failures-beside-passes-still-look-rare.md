@@ -20,3 +20,7 @@ A night keeps its failures in doubt by fingerprint. They count as failures in th
 ## Cost
 
 A digest waits for the reports of failures in doubt too.
+
+## Review
+
+On a real node the three cases were right, and one more [was not](doubted-night-excuses-a-small-return.md). By reading, the rewritten test is stricter.

@@ -20,3 +20,7 @@ What a pass has read is kept, since no key is written twice. The next gets only 
 ## Cost
 
 None.
+
+## Review
+
+On a real node, with 103 manifests and one get in twenty denied, the first rebuild gave all back; before the fix two failed. With the newest always denied, rebuilds exited with 4 until the bucket was sound. Stale listings were not tried.

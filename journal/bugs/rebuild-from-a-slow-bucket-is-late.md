@@ -30,3 +30,7 @@ None.
 The test was run, also with other sizes, but not the audit. In simulated time, 0, 8, 64 and 128 runs took 11, 27, 48 and 71 s. From 64 to 128 that is 0.37 s a run, where the audit allows 0.16, so the slowness shows.
 But an empty bucket already takes more than the test's 10.2 s. So it is stricter than the audit, and would go on failing even if runs took no time. Its 200 ms were not measured on Ceph.
 It does not lose the catalog, so it adds no run and does not time the reading of their logs. After a loss, 64 runs took 89 s.
+
+## Review
+
+By reading, the test's second form is rightly looser than its first, which could never pass. It puts no limit on the time that any rebuild takes.

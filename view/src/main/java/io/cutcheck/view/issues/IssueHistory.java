@@ -103,6 +103,9 @@ record IssueHistory(
             IntStream.range(0, gone)
                 .filter(start -> counts.get(start).failed() > 0)
                 .anyMatch(start -> wasFixed(counts.subList(start, gone), absent));
+        while (streak > 0 && counts.get(streak - 1).failed() > 0) {
+          streak--; // Over nights whose failures are all in doubt.
+        }
         IntStream.range(streak, gone)
             .forEach(since -> excused.add(new Absence(since, at, absent, wasFixed)));
         streak = at;

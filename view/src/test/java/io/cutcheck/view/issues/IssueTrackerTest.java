@@ -125,6 +125,18 @@ class IssueTrackerTest {
   }
 
   @Test
+  void aNightWhoseFailuresAreAllInDoubtStillShowsThatAnAbsenceIsTooLong() {
+    runsANight = 10;
+    var doubted = new NightFailures("doubted", "s", Set.of("vote_once"));
+    for (int run = 0; run < runsANight; run++) {
+      doubted.add("r" + run, List.of());
+      doubted.addInDoubt(failure(VOTES));
+    }
+    nights.add(doubted);
+    assertThat(alarms(1, 0, 0, 0, 1).getLast()).isEqualTo("back!");
+  }
+
+  @Test
   void theNightsOfAnEarlierFixDoNotMakeAnIssueRare() {
     for (int fixedFor : List.of(100, 2)) {
       alarms(30);
