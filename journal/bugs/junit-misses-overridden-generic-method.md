@@ -23,4 +23,4 @@ An overload that fits such a method gets its query too.
 ## Review
 
 On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
-A chain of two generic classes is checked too. The mirror case still passes unchecked: the test `t(V, RunLog)` is inherited from `Base<String>`, and the query is on an interface's `t(String, RunLog)`.
+A chain of two generic classes is checked too. The mirror case still passes unchecked: the test `t(V, RunLog)` is inherited from `Base<String>`, and the query is on an interface's `t(String, RunLog)`. That is [fixed since](junit-misses-interface-of-an-inherited-generic-test.md).

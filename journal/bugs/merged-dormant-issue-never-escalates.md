@@ -24,4 +24,4 @@ One more read of the catalog for a digest.
 ## Review
 
 On the real programs the first case no longer shows the bug. The test fails on the code before the fix, and no older test was weakened.
-The other direction still passes, on a real node: an ongoing issue was merged *into* the one whose nights then went. That one failed 37 of 40 runs, and the gate exited with 0, as it did with `--since`.
+The other direction still passes, on a real node: an ongoing issue was merged *into* the one whose nights then went. That one failed 37 of 40 runs, and the gate exited with 0, as it did with `--since`. That is [fixed since](dormant-merge-target-never-escalates.md).

@@ -10,7 +10,7 @@ A batch's runs were read first, and their checks afterwards.
 
 ## Fix
 
-If a check is missing, the runs are read again, and those that have gone are left out. By reading, a run that is deleted and stored anew elsewhere between the two reads can still lend the batch its verdicts, for that one answer.
+If a check is missing, the runs are read again, and those that have gone are left out. By reading, a run that is deleted and stored anew elsewhere between the two reads could still lend the batch its verdicts, which is [fixed since](summary-mixes-two-moments.md).
 
 ## Test
 

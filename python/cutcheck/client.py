@@ -87,13 +87,17 @@ class Client:
     def report(self, run, suite, *, wait=True):
         """Returns a check's report; with `wait`, once no verdict in it is running."""
         url = _url("runs", run, "checks", suite, wait=_WAIT_SECONDS if wait else None)
-        return self._poll(lambda: self._call("GET", url), lambda it: it["verdicts"] if wait else [])
+        deadline = time.monotonic() + self._timeout
+        return self._poll(self._call("GET", url), url, deadline, lambda it: it["verdicts"] if wait else [])
 
     def query(self, run, query, **settings):
         """Returns the verdict on one query about a stored run. A setting is, for one, skew=10."""
         url = _url("runs", run, "queries", wait=_WAIT_SECONDS)
         body = json.dumps({"query": query, **settings}).encode()
-        return self._poll(lambda: self._call("POST", url, body), lambda verdict: [verdict])
+        deadline = time.monotonic() + self._timeout
+        verdict, location = self._exchange("POST", url, body, "application/json")
+        url = f"{location}?wait={_WAIT_SECONDS}"  # To post it again would resume it, if somebody has cancelled it.
+        return self._poll(verdict, url, deadline, lambda it: [it])
 
     def cancel(self, run, suite):
         """Stops what is unfinished in a check. Final verdicts stay."""
@@ -111,16 +115,18 @@ class Client:
         body = toml.read_bytes() if isinstance(toml, Path) else toml.encode()
         return self._call(method, _url("suites", *path), body, "application/toml")["suite"]
 
-    def _poll(self, ask, verdicts_of):
-        deadline = time.monotonic() + self._timeout
-        while True:
-            answer = ask()
-            if all(verdict["status"] != "running" for verdict in verdicts_of(answer)):
-                return answer
+    def _poll(self, answer, url, deadline, verdicts_of):
+        while any(verdict["status"] == "running" for verdict in verdicts_of(answer)):
             if time.monotonic() > deadline:
                 raise TimeoutError(f"still running after {self._timeout} s")
+            answer = self._call("GET", url)
+        return answer
 
     def _call(self, method, url, body=b"", content_type="application/json"):
+        return self._exchange(method, url, body, content_type)[0]
+
+    def _exchange(self, method, url, body, content_type):
+        """Returns the answer and its Location."""
         deadline = time.monotonic() + self._timeout
         silence, patience = _SILENCE_SECONDS, _SOCKET_TIMEOUT_SECONDS
         while True:
@@ -164,7 +170,7 @@ class Client:
         """With it, an attempt that is held back on its way undoes nothing that is done meanwhile. Older nodes have none."""
         request = self._request("GET", server + _url("cluster", "position"))
         try:
-            return _Watchdog(server, self._ssl_context, silence).answer(request).get("position")
+            return _Watchdog(server, self._ssl_context, silence).answer(request)[0].get("position")
         except urllib.error.HTTPError as refusal:
             if refusal.code in _RETRIED_STATUSES:
                 raise
@@ -192,7 +198,7 @@ class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
         threading.Thread(target=self._watch, args=[ended], daemon=True).start()
         try:
             with urllib.request.build_opener(self).open(request, timeout=self._probe["timeout"]) as response:
-                return json.loads(response.read() or "null")
+                return json.loads(response.read() or "null"), response.headers.get("Location")
         finally:
             ended.set()
 

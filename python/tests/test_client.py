@@ -134,3 +134,28 @@ def test_no_error_quotes_a_token(monkeypatch):
     with pytest.raises(ValueError) as refused:
         Client("http://127.0.0.1:1", token="a-secret\n# for CI", timeout=0).put_suite("s", "")
     assert "a-secret" not in str(refused.value)
+
+
+def test_waiting_for_a_query_does_not_resume_it_once_somebody_has_cancelled_it():
+    """It is cancelled after the first answer. As on a real node, asking again resumes it."""
+    posts = []
+
+    class Node(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            posts.append(self.rfile.read(int(self.headers["Content-Length"])))
+            self.answer({"status": "running" if len(posts) == 1 else "held"})
+
+        def do_GET(self):
+            self.answer({"status": "cancelled"} if self.path.startswith("/v1/runs/r/queries/q1?wait=") else {})
+
+        def answer(self, body):
+            self.send_response(200)
+            self.send_header("Location", "/v1/runs/r/queries/q1")
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        verdict = Client(f"http://127.0.0.1:{node.server_port}").query("r", "possibly true")
+        node.shutdown()
+    assert (verdict["status"], len(posts)) == ("cancelled", 1)

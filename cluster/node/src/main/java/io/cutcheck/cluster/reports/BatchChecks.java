@@ -6,7 +6,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.Unavailable;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,30 +25,26 @@ record BatchChecks(
     List<Optional<CheckEntry>> checks,
     List<Rejected> rejected,
     Map<String, List<String>> warnings) {
-  /** Of the whole batch. */
+  private static final int LISTINGS = 8;
+
+  /**
+   * Of the whole batch, as it was at one time. A run that was deleted meanwhile has lost its check,
+   * and another may have its name or its place.
+   */
   static BatchChecks read(Catalog catalog, String batch, NamedSuite suite) throws Unavailable {
-    Contents all = catalog.batches().contents(batch);
-    List<Optional<CheckEntry>> checks = read(catalog, suite, all.runs()).checks();
-    if (checks.stream().allMatch(Optional::isPresent)) {
-      return new BatchChecks(suite, all.runs(), checks, all.rejected(), all.warnings());
+    var checks = new HashMap<String, Optional<CheckEntry>>();
+    for (int listing = 0; listing < LISTINGS; listing++) {
+      Contents all = catalog.batches().contents(batch);
+      checks.keySet().retainAll(Set.copyOf(all.runs()));
+      List<String> unread = all.runs().stream().filter(run -> !checks.containsKey(run)).toList();
+      List<Optional<CheckEntry>> found = read(catalog, suite, unread).checks();
+      IntStream.range(0, unread.size()).forEach(at -> checks.put(unread.get(at), found.get(at)));
+      if (unread.isEmpty() || Set.copyOf(catalog.batches().runs(batch)).containsAll(unread)) {
+        List<Optional<CheckEntry>> ordered = all.runs().stream().map(checks::get).toList();
+        return new BatchChecks(suite, all.runs(), ordered, all.rejected(), all.warnings());
+      }
     }
-    // A run that was deleted meanwhile has lost its check too, and mends no rejection any more.
-    Set<String> still = Set.copyOf(catalog.batches().runs(batch));
-    int[] kept =
-        IntStream.range(0, checks.size())
-            .filter(at -> checks.get(at).isPresent() || still.contains(all.runs().get(at)))
-            .toArray();
-    List<String> runs = IntStream.of(kept).mapToObj(all.runs()::get).toList();
-    var rejected = new LinkedHashSet<>(all.rejected());
-    if (kept.length < checks.size()) {
-      rejected.addAll(catalog.batches().rejected(batch, runs));
-    }
-    return new BatchChecks(
-        suite,
-        runs,
-        IntStream.of(kept).mapToObj(checks::get).toList(),
-        List.copyOf(rejected),
-        all.warnings());
+    throw new Unavailable("the runs of batch " + batch + " keep being replaced");
   }
 
   /** Without what the batch knows of their uploads. */

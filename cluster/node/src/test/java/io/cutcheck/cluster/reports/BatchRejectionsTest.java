@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.CheckRecord;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.ZnodeTree;
@@ -18,10 +20,12 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A batch is never shown with neither a refused upload nor the run that mends it. */
@@ -76,6 +80,59 @@ class BatchRejectionsTest {
             Clock.SYSTEM);
 
     assertThat(BatchSummary.of(own, "batch", suite, 10).unchecked()).isEmpty();
+  }
+
+  @Test
+  void aBatchWhoseRunIsReplacedMeanwhileIsNotShownWithNeither() throws Exception {
+    store("old", "batch");
+    Catalog own =
+        beforeReading(
+            "old",
+            () -> {
+              store("new", "batch");
+              catalog.runs().delete(catalog.runs().read("old"));
+            });
+
+    assertThat(BatchChecks.read(own, "batch", suite()).runs()).containsExactly("new");
+  }
+
+  @Test
+  void norWithTheCheckOfAnotherRunThatHasTakenTheName() throws Exception {
+    store("name", "batch");
+    Catalog own =
+        beforeReading(
+            "name",
+            () -> {
+              catalog.runs().delete(catalog.runs().read("name"));
+              store("name", "another");
+              var check = new CheckRecord(null, null, null, "n", false);
+              RunEntry run = catalog.runs().read("name");
+              assertThat(catalog.change(run).add(new CheckId("name", "s"), check).commit())
+                  .isTrue();
+            });
+
+    assertThat(BatchChecks.read(own, "batch", suite()).runs()).isEmpty();
+  }
+
+  private static NamedSuite suite() throws Exception {
+    return new NamedSuite("s", "s", Suite.parse("[q]\nquery = 'possibly true'"));
+  }
+
+  /** A catalog in which that happens just before anything of the run is first read. */
+  private Catalog beforeReading(String run, Executable change) {
+    var done = new AtomicBoolean();
+    ZnodeTree tree = node.coordination().tree();
+    InvocationHandler changing =
+        (_, method, arguments) -> {
+          if (Arrays.deepToString(arguments).contains("/" + run) && !done.getAndSet(true)) {
+            change.execute();
+          }
+          return method.invoke(tree, arguments);
+        };
+    Class<?>[] types = {ZnodeTree.class};
+    return new Catalog(
+        (ZnodeTree) Proxy.newProxyInstance(getClass().getClassLoader(), types, changing),
+        Clock.SYSTEM);
   }
 
   @Test

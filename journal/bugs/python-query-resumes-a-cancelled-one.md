@@ -1,0 +1,21 @@
+# The Python client's wait for a query undid its cancellation
+
+## How it showed
+
+A tester of the clients suspected it by reading, and one of the authors showed it against a stand-in for a node. Somebody cancels a query between two of the client's long polls, and it runs on.
+
+## Cause
+
+`Client.query` waited by posting the query again, and to ask again resumes it.
+
+## Fix
+
+It posts once, and then reads the answer's `Location`, as the Java client does.
+
+## Test
+
+`test_waiting_for_a_query_does_not_resume_it_once_somebody_has_cancelled_it`, which failed without the fix.
+
+## Cost
+
+None.

@@ -1,0 +1,22 @@
+# A summary could show a batch as it never was
+
+## How it showed
+
+One of the authors found it by reading [an earlier fix](summary-calls-a-deleted-run-unchecked.md), and showed it on a real catalog with a change between two reads. It lasts for that one answer.
+If a run joined and another was deleted, the batch had neither. If a run was deleted and its name went to another batch, it had that run's verdicts.
+
+## Cause
+
+The second listing only took runs away, and was made only if a check was missing.
+
+## Fix
+
+The runs are always listed again after their checks are read. If one has gone, the batch is read anew, with the checks of its new runs (`BatchChecks.read`).
+
+## Test
+
+`BatchRejectionsTest.aBatchWhoseRunIsReplacedMeanwhileIsNotShownWithNeither` and `norWithTheCheckOfAnotherRunThatHasTakenTheName`. Both failed without the fix.
+
+## Cost
+
+One more listing for each summary and digest (not measured). A call gets 503 if, eight times in a row, a run that has just joined is deleted while it is read.
