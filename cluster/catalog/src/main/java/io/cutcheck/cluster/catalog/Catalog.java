@@ -208,6 +208,11 @@ public final class Catalog {
     return znodes.tree().connection();
   }
 
+  /** See {@link ZnodeTree#isExternal}. */
+  public boolean isExternal() {
+    return znodes.tree().isExternal();
+  }
+
   /** After this, reads see everything that any node had committed before it was called. */
   public void catchUp() throws Unavailable {
     barrier.pass();

@@ -17,10 +17,15 @@ public interface ZnodeTree {
 
   /**
    * Changes whenever the session has been connected again. Its server may have other znodes than
-   * the last, if it is an external one, or of an earlier version. Ours then end the session.
+   * the last, if it is of an earlier version. Otherwise the session ends then.
    */
   default long connection() {
     return 0;
+  }
+
+  /** Whether the servers are the operator's, which may keep a session whose tree has gone. */
+  default boolean isExternal() {
+    return false;
   }
 
   /** Reads in the order given. Two records may be read at different times. */

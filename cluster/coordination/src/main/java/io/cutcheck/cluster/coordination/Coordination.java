@@ -63,7 +63,7 @@ public final class Coordination implements Membership, AutoCloseable {
             .zookeeperFactory(
                 (ensemble, timeout, watcher, _) ->
                     new PersistentSession(
-                        ensemble, timeout, watcher, clientConfig(options), this::crowd))
+                        ensemble, timeout, watcher, clientConfig(options), this::crowd, external))
             .namespace(NAMESPACE)
             .defaultData(new byte[0])
             .dontUseContainerParents()
@@ -196,7 +196,8 @@ public final class Coordination implements Membership, AutoCloseable {
     return new ZooKeeperTree(
         curator,
         (external ? EXTERNAL_PACKET_BYTES : EmbeddedServer.MAX_PACKET_BYTES) - HEADER_BYTES,
-        connections);
+        connections,
+        external);
   }
 
   /** About how much of this node's heap its ZooKeeper server's znodes take. */

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.coordination;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.apache.zookeeper.Testable;
 import org.apache.zookeeper.WatchedEvent;
@@ -15,6 +16,9 @@ import org.apache.zookeeper.client.ZKClientConfig;
 /**
  * ZooKeeper's client, set to keep its session through an election. A lost session makes a healthy
  * node look dead, and one slow election would do that to all nodes at once.
+ *
+ * <p>With an external ensemble it ends with its first connection instead. Such servers may have
+ * lost writes and kept the session, and no client can tell that from an election.
  */
 @SuppressWarnings("try") // ZooKeeper's own close() may be interrupted.
 final class PersistentSession extends ZooKeeper {
@@ -22,12 +26,22 @@ final class PersistentSession extends ZooKeeper {
 
   /** {@code crowd} tells how many nodes may be reconnecting too, or 0 if that is not known. */
   PersistentSession(
-      String ensemble, int timeoutMillis, Watcher watcher, ZKClientConfig config, IntSupplier crowd)
+      String ensemble,
+      int timeoutMillis,
+      Watcher watcher,
+      ZKClientConfig config,
+      IntSupplier crowd,
+      boolean external)
       throws IOException {
     var servers = new StaticHostProvider(new ConnectStringParser(ensemble).getServerAddresses());
     var paced = new ReconnectBackoff(servers, crowd);
+    var real = new CompletableFuture<Testable>();
+    if (external) {
+      paced.beforeReconnecting(() -> real.join().injectSessionExpiration());
+    }
     backoff = paced;
     super(ensemble, timeoutMillis, watcher, false, paced, config);
+    real.complete(super.getTestable());
   }
 
   /**

@@ -33,14 +33,23 @@ final class ReconnectBackoff implements HostProvider {
   private final CountDownLatch noMorePauses = new CountDownLatch(1);
   private int failures;
   private volatile boolean hasSession;
+  private Runnable beforeReconnecting = () -> {};
 
   ReconnectBackoff(HostProvider servers, IntSupplier crowd) {
     this.servers = servers;
     this.crowd = crowd;
   }
 
+  /** It runs before a session that has been connected tries another connection. */
+  void beforeReconnecting(Runnable step) {
+    beforeReconnecting = step;
+  }
+
   @Override
   public InetSocketAddress next(long restMillis) {
+    if (hasSession) {
+      beforeReconnecting.run();
+    }
     long millis =
         ThreadLocalRandom.current().nextLong(1 + longestPause(failures++, crowd.getAsInt()));
     try {

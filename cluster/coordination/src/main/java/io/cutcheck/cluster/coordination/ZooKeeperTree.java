@@ -36,7 +36,8 @@ import org.apache.zookeeper.data.Stat;
  * @param mostRequestBytes what the servers take
  * @param connections how often the client has connected
  */
-record ZooKeeperTree(CuratorFramework curator, int mostRequestBytes, AtomicLong connections)
+record ZooKeeperTree(
+    CuratorFramework curator, int mostRequestBytes, AtomicLong connections, boolean isExternal)
     implements ZnodeTree {
   /** Long enough to ride out an election, short enough that a client soon hears 503. */
   private static final Duration DEADLINE = Duration.ofSeconds(6);

@@ -2,6 +2,8 @@ package io.cutcheck.cluster.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import io.cutcheck.testkit.Eventually;
 import java.nio.file.Path;
@@ -68,6 +70,35 @@ class SessionEndTest {
         session.close();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** The copies have its session, so the servers would take it back. */
+  @Test
+  void aNodeGivesItUpWhenAnExternalEnsembleIsRestored() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.stock(folder, 2)) {
+      var flags =
+          CoordinationFlags.parse(
+              "--zookeeper", servers.connectString(0, 1), "--session-timeout", "10");
+      servers.start(0, 1);
+      try (var node = Coordination.start(flags.resolve(folder, 2))) {
+        Eventually.holds("it to join", node::ready);
+        long session = node.tree().session();
+        servers.kill(0, 1);
+        List<Path> copies = List.of(servers.get(0).copyDisk(), servers.get(1).copyDisk());
+        servers.start(0, 1);
+        servers.write(5, 0, 1);
+        servers.kill(0, 1);
+        servers.get(0).restoreDisk(copies.get(0));
+        servers.get(1).restoreDisk(copies.get(1));
+        servers.start(0, 1);
+
+        Eventually.holds("a read", () -> !node.tree().children("/members").isEmpty());
+        assertThat(node.isInSession(session)).isFalse();
+        Eventually.holds(
+            "it to be the only member again",
+            () -> node.ready() && node.members().list().equals(List.of(node.self())));
       }
     }
   }

@@ -139,7 +139,10 @@ final class CatalogComparison {
     return progress;
   }
 
-  private Progress progress() {
+  private Progress progress() throws Unavailable {
+    if (catalog.isExternal()) {
+      catalog.catchUp(); // This node may not have noticed yet that its server has gone.
+    }
     Occasion now = occasion();
     if (!(last instanceof Occasion done)
         || done.session() != now.session()

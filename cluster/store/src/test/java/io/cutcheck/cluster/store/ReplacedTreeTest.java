@@ -5,9 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.MissingRuns;
+import io.cutcheck.cluster.catalog.ZnodeTree;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,15 +49,50 @@ class ReplacedTreeTest {
         });
   }
 
+  /** Its word would end the wait of a node that has met the new tree. */
+  @Test
+  void aNodeThatHasNotNoticedThatItsExternalServerHasGoneVouchesForNothing() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          SimulatedNode node = history.cluster().node("n0");
+          var ended = new AtomicBoolean();
+          var noticed = new AtomicBoolean();
+          InvocationHandler external =
+              (_, method, arguments) -> {
+                noticed.compareAndSet(false, ended.get() && "commit".equals(method.getName()));
+                return switch (method.getName()) {
+                  case "isExternal" -> true;
+                  case "session" -> noticed.get() ? 2L : 1L;
+                  default -> method.invoke(node.tree(), arguments);
+                };
+              };
+          Class<?>[] types = {ZnodeTree.class};
+          var tree = (ZnodeTree) Proxy.newProxyInstance(types[0].getClassLoader(), types, external);
+          var catalog = new Catalog(tree, history.cluster().clock(), history.cluster().random());
+          var settings = new StoreSettings(3, Histories.FORTNIGHT, Duration.ofSeconds(10), 0);
+          var terms = new ClusterTerms(catalog, node.peers(), settings, node.tasks());
+          var comparison =
+              new CatalogComparison(catalog, node.peers(), terms, () -> {}, node.tasks());
+          comparison.compareBeforeServing();
+          PeerEndpoint.Handler progress = comparison.endpoints().getLast().handler();
+          assertThat(progress.handle(null)).hasToString("SETTLED");
+
+          ended.set(true);
+          assertThat(progress.handle(null)).hasToString("COMPARING");
+        });
+  }
+
   /**
-   * Only an external ensemble still does this. Expected to fail:
-   * journal/bugs/replaced-tree-is-believed-for-a-moment.md.
+   * The halves of a catalog that an earlier version had split have the same count. Expected to
+   * fail: journal/bugs/replaced-tree-is-believed-for-a-moment.md.
    */
   @Test
   void notEvenInTheFirstMoment() {
     var refusals = new ArrayList<Throwable>();
     Histories.play(
-        Medium.DISKS,
+        Medium.BUCKET,
         Histories.FORTNIGHT,
         history -> {
           history.upload("early");
