@@ -296,6 +296,11 @@ public final class MissingRuns {
     update(known -> known.withSurvey(Math.abs(known.surveyed())));
   }
 
+  /** Fails until the survey has brought back the suites that listings leave out. */
+  public void requireSurveyed() throws Unavailable {
+    requireSurveyed(read());
+  }
+
   /** Fails while nodes that may know of further losses have not been heard. */
   public void requireHeard() throws Unavailable {
     requireHeard(read());
@@ -532,11 +537,15 @@ public final class MissingRuns {
     if (known.overflowed() != null) {
       throw new Unavailable("the catalog lacks many acknowledged runs" + CURE);
     }
+    requireSurveyed(known);
+    requireHeard(known);
+    return known;
+  }
+
+  private static void requireSurveyed(Known known) throws Unavailable {
     if (known.surveyed() < 0) {
       throw new Unavailable("the catalog is older than the bucket, and may lack runs" + CURE);
     }
-    requireHeard(known);
-    return known;
   }
 
   private static void requireHeard(Known known) throws Unavailable {

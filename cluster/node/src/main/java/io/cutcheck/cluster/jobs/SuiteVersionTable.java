@@ -53,7 +53,11 @@ public final class SuiteVersionTable {
   /** The version that a name means now, which may mark a deletion. */
   public Optional<SuiteVersion> meaning(String name) throws Unavailable {
     Optional<SuiteVersion> exact = SuiteVersion.parse(name);
-    return exact.isPresent() ? exact : edits(name).stream().findFirst();
+    if (exact.isPresent()) {
+      return exact;
+    }
+    catalog.missing().requireSurveyed();
+    return edits(name).stream().findFirst();
   }
 
   /**
@@ -79,6 +83,7 @@ public final class SuiteVersionTable {
 
   /** The newest version of each suite that is not deleted, sorted by name. */
   public List<SuiteVersion> current(String prefix) throws Unavailable {
+    catalog.missing().requireSurveyed();
     var current = new ArrayList<SuiteVersion>();
     for (List<SuiteVersion> versions : index().values()) {
       SuiteVersion newest = versions.getFirst();
@@ -107,7 +112,7 @@ public final class SuiteVersionTable {
 
   /** Stores the text unless the name stands for another. Empty if it does. */
   public Optional<Stored> put(String name, String text) throws Unavailable {
-    catalog.suites().recall();
+    recall();
     Optional<SuiteVersion> exact = SuiteVersion.parse(name);
     if (exact.isPresent()) {
       return mayStore(exact.get(), text) ? store(exact.get(), text) : Optional.empty();
@@ -141,7 +146,7 @@ public final class SuiteVersionTable {
 
   /** Makes the text the suite's newest version, unless it is that already. */
   public Stored add(String suite, String text) throws Unavailable {
-    catalog.suites().recall();
+    recall();
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       List<SuiteVersion> versions = edits(suite);
       if (!versions.isEmpty() && text(versions.getFirst()).orElse("").equals(text)) {
@@ -160,10 +165,15 @@ public final class SuiteVersionTable {
   }
 
   public void delete(String suite) throws Unavailable {
-    catalog.suites().recall();
+    recall();
     if (!edits(suite).isEmpty()) {
       add(suite, "");
     }
+  }
+
+  private void recall() throws Unavailable {
+    catalog.suites().recall();
+    catalog.missing().requireSurveyed();
   }
 
   private static SuiteVersion next(SuiteVersion version) {

@@ -31,6 +31,32 @@ class SuiteVersionTableTest {
         });
   }
 
+  /** Only the survey finds an edit that the bucket's listings leave out. */
+  @Test
+  void aBareNameHasNoMeaningUntilARestoredCatalogIsSurveyed() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          var versions = new SuiteVersionTable(catalog, Long.MAX_VALUE);
+          versions.put("nightly", "first");
+          catalog.missing().beginSurvey(1);
+
+          var refused = assertThatExceptionOfType(Unavailable.class);
+          refused.isThrownBy(() -> versions.meaning("nightly"));
+          refused.isThrownBy(() -> versions.current(""));
+          refused.isThrownBy(() -> versions.add("nightly", "other"));
+          refused.isThrownBy(() -> versions.put("new@v1", "other"));
+          refused.isThrownBy(() -> versions.delete("nightly"));
+          assertThat(versions.meaning("nightly@v1")).isPresent();
+
+          catalog.suites().put("nightly@v2", "hidden");
+          catalog.missing().endSurvey();
+          assertThat(versions.meaning("nightly")).contains(SuiteVersion.numbered("nightly", 2));
+        });
+  }
+
   @Test
   void beyondTheirSpaceNewTextsAreRefusedAndStoredOnesStillServe() {
     SimulatedCluster.play(
