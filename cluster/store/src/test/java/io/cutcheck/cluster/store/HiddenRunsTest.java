@@ -9,11 +9,14 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import io.cutcheck.cluster.store.bucket.Bucket;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +130,7 @@ class HiddenRunsTest {
           history.cluster().node("n2").leave();
           history.sleep(4500);
           assertThat(
-                  bucket(history).list("index/heads/").stream()
+                  bucket(history).list("index/versions/").stream()
                       .map(it -> it.key().split("-")[0])
                       .distinct())
               .hasSize(1);
@@ -201,8 +204,102 @@ class HiddenRunsTest {
     play(history -> assertThat(outlastsLatePuts(history, 1, restarted)).isTrue());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 9})
+  void norDoAnyNumberOfThem(int puts) {
+    play(history -> assertThat(outlastsLatePuts(history, puts, false)).isTrue());
+  }
+
+  /** Every put of a head lands once more, the earliest last. The first process stored none. */
+  @Test
+  void norDoThoseOfEarlierProcessesOrThoseThatWereConfirmed() {
+    play(
+        history -> {
+          history.cluster().node("n1").leave();
+          history.cluster().node("n2").leave();
+          var late = new ArrayList<Runnable>();
+          var failing = new AtomicBoolean(true);
+          history.bucket().lose("index/");
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, effect) -> {
+                    if ("PUT".equals(verb) && key.matches("index/(heads|versions)/.*")) {
+                      late.add(effect);
+                      if (failing.get()) {
+                        throw new Unavailable("the request timed out");
+                      }
+                    }
+                  });
+          restart(history, () -> {});
+          new RunClient(history.cluster(), history.stores(), "failed")
+              .tryUploadOn(history.cluster().node("n0"));
+          restart(history, () -> failing.set(false));
+          history.upload("first");
+          history.upload("run");
+          restart(history, () -> late.reversed().forEach(Runnable::run));
+          assertThat(hiddenManifests(history)).contains("runs/first/manifest", "runs/run/manifest");
+        });
+  }
+
+  @Test
+  void oldVersionsOfAHeadGoAndTheLatestIsStillFound() {
+    play(
+        history -> {
+          history.cluster().node("n1").leave();
+          history.cluster().node("n2").leave();
+          for (int round = 0; round < 3; round++) {
+            for (int i = 0; i < 25; i++) {
+              history.upload("run" + round + "-" + i);
+            }
+            history.sleep(3800);
+            assertThat(bucket(history).list("index/versions/")).hasSizeLessThan(16);
+            restart(history, () -> {});
+          }
+          String problems = hiddenManifests(history);
+          for (int i = 0; i < 75; i++) {
+            assertThat(problems).contains("runs/run" + i / 25 + "-" + i % 25 + "/manifest");
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4500})
+  void theHeadsOfAnEarlierVersionAreRead(int seconds) {
+    play(
+        history -> {
+          history.upload("run");
+          history.sleep(30);
+          Bucket bucket = bucket(history);
+          var latest = new TreeMap<String, byte[]>();
+          for (Bucket.ObjectInfo version : bucket.list("index/versions/")) {
+            String head = version.key().replace("versions", "heads").split("-")[0] + "-3";
+            latest.put(head, bucket.get(version.key(), InputStream::readAllBytes).orElseThrow());
+          }
+          for (var head : latest.entrySet()) {
+            bucket.put(head.getKey(), head.getValue());
+          }
+          history.bucket().lose("index/versions/");
+          history.cluster().node("n1").leave();
+          history.cluster().node("n2").leave();
+          hideRuns(history);
+          restart(history, () -> {});
+          history.sleep(seconds);
+          assertThat(hiddenManifests(history)).contains("runs/run/manifest");
+        });
+  }
+
+  /** What a rebuild complains of when all runs are hidden from listings. */
+  static String hiddenManifests(Histories history) throws Exception {
+    hideRuns(history);
+    history.loseCatalog();
+    SimulatedNode node = history.cluster().node("n0");
+    return String.join("\n", history.stores().rebuild(node, Optional.empty(), false).problems());
+  }
+
   /** So many puts of a head time out, and land once a later run's node has gone. */
-  static boolean outlastsLatePuts(Histories history, int puts, boolean restarted) throws Exception {
+  private static boolean outlastsLatePuts(Histories history, int puts, boolean restarted)
+      throws Exception {
     history.cluster().node("n1").leave();
     history.cluster().node("n2").leave();
     history.upload("first");
@@ -212,7 +309,9 @@ class HiddenRunsTest {
         .bucket()
         .setGateway(
             (verb, key, effect) -> {
-              if ("PUT".equals(verb) && key.startsWith("index/heads/") && late.size() < puts) {
+              if ("PUT".equals(verb)
+                  && key.matches("index/(heads|versions)/.*")
+                  && late.size() < puts) {
                 late.add(effect);
                 throw new Unavailable("the request timed out");
               }

@@ -13,6 +13,7 @@ import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -125,11 +126,33 @@ class OpenBugsTest {
   }
 
   @Test
-  void theIndexOutlastsALatePutOfEachHead() {
+  void theIndexOutlastsALatePutOfItsListOfNodes() {
     expectedToFail(
         "wrong-listings-outwit-the-index",
         Medium.BUCKET,
-        history -> HiddenRunsTest.outlastsLatePuts(history, 4, false));
+        history -> {
+          var earlier = new ArrayList<Runnable>();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, effect) -> {
+                    if ("PUT".equals(verb) && "index/nodes".equals(key)) {
+                      earlier.add(effect);
+                    }
+                  });
+          history.upload("first");
+          stopAll(history);
+          history.stores().start("new");
+          history.sleep(30);
+          history.upload("run");
+          stopAll(history);
+          earlier.getFirst().run();
+          history.stores().start("n0");
+          history.sleep(30);
+          String hidden = HiddenRunsTest.hiddenManifests(history);
+          assertThat(hidden).contains("runs/first/manifest");
+          return hidden.contains("runs/run/manifest");
+        });
   }
 
   /** The audit's pace: 3,774 runs in 600 s. */

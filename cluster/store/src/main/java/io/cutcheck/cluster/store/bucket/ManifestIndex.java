@@ -16,13 +16,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,18 +32,21 @@ import java.util.stream.Gatherers;
  * proves nothing by itself. But if a get finds its object and a later listing does not, the listing
  * is wrong.
  *
- * <p>Each node has a few <em>heads</em> that only it writes, so no conditional put is needed. The
- * latest has its latest keys, and names <em>pages</em> with the earlier ones, which never change. A
- * head whose put may still land is left for another, so that the put sets nothing back. One more
- * object names the nodes. A key that is too many only costs a get.
+ * <p>Each node has a <em>head</em> that only it writes, so no conditional put is needed. That has
+ * its latest keys, and names <em>pages</em> with the earlier ones, which never change. Each of the
+ * {@link HeadVersions} has a key of its own, so a late put sets nothing back. One more object names
+ * the nodes. A key that is too many only costs a get.
  */
 final class ManifestIndex {
   static final int KEYS_A_PAGE = 100;
+  static final int READS = 3;
   private static final String NODES = "index/nodes";
-  private static final String HEADS = "index/heads/";
   private static final String PAGES = "index/pages/";
   private static final String SINCE = "index/since";
-  private static final int READS = 3;
+
+  /** An earlier version wrote so many heads of each node there, in turn. */
+  private static final String HEADS = "index/heads/";
+
   private static final int HEADS_A_NODE = 4;
   private static final Duration TEND_EVERY = Duration.ofMinutes(1);
   private static final Duration LONG_GONE = Duration.ofHours(1);
@@ -52,12 +54,17 @@ final class ManifestIndex {
   /** A put that hangs holds up the next for so long. */
   private static final Duration LONGEST_TURN = Duration.ofSeconds(2);
 
-  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
-
   /** A head after so many changes, or with no pages a page. */
   record Part(List<String> keys, List<String> pages, long changes) {
     static final Part EMPTY = new Part(List.of(), List.of(), 0);
   }
+
+  /**
+   * What each put of that number sends.
+   *
+   * @param isOwn whether no earlier process can have sent another head under it
+   */
+  private record Version(long number, Part head, boolean isOwn) {}
 
   /** Takes some of the keys. */
   interface KeyVisitor {
@@ -67,6 +74,7 @@ final class ManifestIndex {
   private final Catalog catalog;
   private final Peers peers;
   private final BucketLayout layout;
+  private final HeadVersions versions;
   private final String self;
   private final Set<String> keys = new LinkedHashSet<>();
   private final Set<String> pages = new LinkedHashSet<>();
@@ -74,17 +82,22 @@ final class ManifestIndex {
   private final AtomicLong stored = new AtomicLong();
   private final AtomicInteger unweeded = new AtomicInteger();
 
-  /** The heads with no put under way, the safest first. */
-  private final BlockingDeque<String> idle = new LinkedBlockingDeque<>();
-
   private long changes;
-  private volatile String lastPut;
+
+  /** The highest number that is known to be stored. */
+  private long latest;
+
+  private long firstOwn;
+  private Version pending;
+  private long tended;
+  private volatile Version lastPut;
   private volatile Long joinedInSession;
 
   ManifestIndex(Catalog catalog, Peers peers, BucketLayout layout) {
     this.catalog = catalog;
     this.peers = peers;
     this.layout = layout;
+    versions = new HeadVersions(layout);
     self = headOf(peers.self().id());
   }
 
@@ -144,6 +157,14 @@ final class ManifestIndex {
         adopt(object.key());
       }
     }
+    var versioned = new TreeSet<String>();
+    for (Bucket.ObjectInfo object : layout.checkedList(HeadVersions.FOLDER)) {
+      versioned.add(object.key().substring(HeadVersions.FOLDER.length()).split("-", 2)[0]);
+    }
+    versioned.removeAll(members);
+    for (String node : versioned) {
+      adoptVersions(node, longAgo);
+    }
     for (String node : List.copyOf(gone)) {
       if (!partsOf(node).stream().allMatch(Part.EMPTY::equals)) {
         gone.remove(node);
@@ -172,24 +193,42 @@ final class ManifestIndex {
     }
   }
 
-  private void adopt(String key) throws IOException {
+  private boolean adopt(String key) throws IOException {
     if (read(key, Part.class).orElse(null) instanceof Part head) {
       visit(head, some -> addNew(existing(some)));
       for (String page : head.pages()) {
         layout.bucket().delete(PAGES + page);
       }
       layout.bucket().delete(key);
+      return true;
+    }
+    return false;
+  }
+
+  private void adoptVersions(String node, Instant longAgo) throws IOException {
+    NavigableMap<Long, Instant> listed = versions.listed(node);
+    if (!listed.isEmpty()
+        && listed.lastEntry().getValue().isBefore(longAgo)
+        && versions.latest(node) <= listed.lastKey()
+        && adopt(HeadVersions.keyOf(node, listed.lastKey()))) {
+      for (long number : listed.descendingKeySet()) {
+        layout.bucket().delete(HeadVersions.keyOf(node, number));
+      }
     }
   }
 
-  /** Mends what late puts have undone, and reads two old keys again for each new one. */
+  /** Mends what others have undone, and reads two old keys again for each new one. */
   private void tend() throws IOException {
     enrolIfMissing();
-    Part found = part(lastPut);
-    Part own = snapshot();
-    if (!found.keys().containsAll(own.keys()) || !found.pages().containsAll(own.pages())) {
+    Version last = lastPut;
+    String key = HeadVersions.keyOf(self, last.number());
+    if (!part(key).equals(last.head()) || last.number() != tended && isMislaid(last)) {
+      join();
       store(change(() -> {}));
     }
+    tended = last.number();
+    Part own = snapshot();
+    versions.prune(self, lastPut.number(), layout.tasks().clock().now().minus(LONG_GONE));
     for (String page : own.pages()) {
       if (unweeded.get() < KEYS_A_PAGE / 2) {
         break;
@@ -200,6 +239,16 @@ final class ManifestIndex {
       layout.bucket().delete(PAGES + page);
       unweeded.addAndGet(-old.size() / 2);
     }
+  }
+
+  /** Whether readers find an older one, or one that this process has not put. */
+  private boolean isMislaid(Version last) throws IOException {
+    long found = versions.latest(self);
+    return found < last.number() || found > highestSent();
+  }
+
+  private synchronized long highestSent() {
+    return pending == null ? latest : pending.number();
   }
 
   private void addNew(List<String> more) throws IOException {
@@ -230,17 +279,23 @@ final class ManifestIndex {
       if (!Objects.equals(joinedInSession, catalog.session())) {
         join();
       }
-      List<String> latest = snapshot().keys();
-      if (latest.size() >= KEYS_A_PAGE) {
+      List<String> recent = snapshot().keys();
+      if (recent.size() >= KEYS_A_PAGE) {
         String page = "%016x".formatted(layout.tasks().random().nextLong());
-        layout.bucket().put(PAGES + page, RecordCodec.encode(new Part(latest, List.of(), 0)));
+        layout.bucket().put(PAGES + page, RecordCodec.encode(new Part(recent, List.of(), 0)));
         change(
             () -> {
               pages.add(page);
-              latest.forEach(keys::remove);
+              recent.forEach(keys::remove);
             });
       }
-      putHead(change);
+      while (stored.get() < change) {
+        Version next = nextVersion();
+        layout
+            .bucket()
+            .put(HeadVersions.keyOf(self, next.number()), RecordCodec.encode(next.head()));
+        confirm(next);
+      }
     } finally {
       if (inTurn) {
         turn.release();
@@ -248,26 +303,21 @@ final class ManifestIndex {
     }
   }
 
-  private void putHead(long change) throws IOException {
-    if (!(await(LONGEST_WAIT, idle::pollFirst) instanceof String head)) {
-      throw new Unavailable(layout.bucket().location() + " does not answer");
+  /** One whose put has failed, or hangs, is sent again as it was. */
+  private synchronized Version nextVersion() {
+    if (pending == null) {
+      pending = new Version(latest + 1, snapshot(), latest + 1 >= firstOwn);
     }
-    long start = layout.tasks().clock().nanoTime();
-    boolean isSettled = false;
-    try {
-      if (stored.get() < change) {
-        Part now = snapshot();
-        layout.bucket().put(head, RecordCodec.encode(now));
-        lastPut = head;
-        stored.accumulateAndGet(now.changes(), Math::max);
-      }
-      // A slow one may have been sent twice.
-      isSettled = layout.tasks().clock().since(start).compareTo(LONGEST_TURN) < 0;
-    } finally {
-      if (isSettled) {
-        idle.addFirst(head);
-      } else {
-        idle.addLast(head);
+    return pending;
+  }
+
+  private synchronized void confirm(Version put) {
+    if (put.equals(pending)) {
+      pending = null;
+      latest = put.number();
+      if (put.isOwn()) {
+        lastPut = put;
+        stored.set(put.head().changes());
       }
     }
   }
@@ -285,21 +335,18 @@ final class ManifestIndex {
   private void join() throws IOException {
     long session = catalog.session();
     enrolIfMissing();
-    List<Part> heads = partsOf(self);
-    Part found = union(heads);
-    int latest = heads.stream().map(Part::changes).toList().indexOf(found.changes());
+    long known = lastPut instanceof Version last ? last.number() : 0;
+    long number = versions.latest(self);
+    Part found = union(partsOf(self, number));
     change(
         () -> {
           keys.addAll(found.keys());
           pages.addAll(found.pages());
-          changes = Math.max(changes, found.changes());
-          if (joinedInSession == null) {
-            // An earlier process may have been putting its latest head, or the one after it.
-            int first = found.changes() == 0 ? 0 : latest + 2;
-            for (int i = 0; i < HEADS_A_NODE; i++) {
-              idle.add(keyOf(self, (first + i) % HEADS_A_NODE));
-            }
+          if (number < known || number > highestSent()) {
+            latest = number;
+            pending = null;
           }
+          firstOwn = latest + 2; // An earlier process may have been putting the next.
           joinedInSession = session;
         });
   }
@@ -311,7 +358,17 @@ final class ManifestIndex {
   }
 
   private List<Part> partsOf(String node) throws IOException {
+    return partsOf(node, versions.latest(node));
+  }
+
+  private List<Part> partsOf(String node, long version) throws IOException {
     var heads = new ArrayList<Part>();
+    Optional<Part> found = Optional.empty();
+    // It is known to be there, and the next is made from it, so it gets more tries.
+    for (int round = 0; version > 0 && round < READS && found.isEmpty(); round++) {
+      found = read(HeadVersions.keyOf(node, version), Part.class);
+    }
+    found.ifPresent(heads::add);
     for (int number = 0; number < HEADS_A_NODE; number++) {
       heads.add(part(keyOf(node, number)));
     }
