@@ -11,7 +11,7 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | E1 | a late upload undoes a deletion | fixed; a relative is **open** | [Fixed](bugs/late-upload-undoes-delete.md); tried by every race. A write without `Cutcheck-Sent-At` that the network holds back [is taken for new](bugs/held-back-call-undoes-later-ones.md) |
 | E2 | a rebuild forgets a check or an ad-hoc query | fixed | [They are stored before they are answered](bugs/rebuild-forgets-acknowledged-calls.md). Tried: runs 13 to 15, with no excuse for the last moments |
 | E3 | a rebuild forgets a cancellation, a resumption or a deletion | fixed | The same. A check that is asked for again between a restore and its rebuild [gets 503](bugs/rebuild-cancels-check-asked-again.md). A verdict that had not reached a manifest is computed again, and is `running` meanwhile, which costs time; no run met that |
-| E4 | after a loss or a restore, acknowledged runs are 404 until the rebuild | fixed in part, and **open** | Tried: it was a false pass, since a gate exited 0 without its batch's failed run. [Such runs and batches now get 503](bugs/restored-catalog-passes-without-its-runs.md), and [nodes without runs wait too](bugs/absent-nodes-runs-are-not-missed.md). So do [lost deletions, pins and queries](bugs/restored-catalog-is-read-until-rebuilt.md). Tried: runs 32 and 37. Open: [a loss that only absent nodes know of](bugs/loss-is-unknown-until-a-disk-shows-it.md), and [blank nodes that start first](bugs/blank-nodes-pass-for-a-new-cluster.md), which can't be fixed; and [the moment after an external ensemble's tree is replaced](bugs/replaced-tree-is-believed-for-a-moment.md) |
+| E4 | after a loss or a restore, acknowledged runs are 404 until the rebuild | fixed in part, and **open** | Tried: it was a false pass, since a gate exited 0 without its batch's failed run. [Such runs and batches now get 503](bugs/restored-catalog-passes-without-its-runs.md), and [nodes without runs wait too](bugs/absent-nodes-runs-are-not-missed.md). So do [lost deletions, pins and queries](bugs/restored-catalog-is-read-until-rebuilt.md). Tried: runs 32 and 37. Open: [a loss that only absent nodes know of](bugs/loss-is-unknown-until-a-disk-shows-it.md), and [blank nodes that start first](bugs/blank-nodes-pass-for-a-new-cluster.md), which can't be fixed; and [the moment after a split catalog with a bucket has healed](bugs/replaced-tree-is-believed-for-a-moment.md) |
 | E5 | before a rebuild, lost pins expire, set-aside files go, and a name can be reused | fixed | [Nothing expires that its manifests would keep](bugs/rebuild-undoes-pin-and-renewal.md). Files that are set aside stay for the whole retention, and pinned ones for good. Other logs under a lost run's name get 503 once a node that has it is up. If they came before, the rebuild exits with 4 and names the clash. Tried: the older run came back once the newer was deleted |
 | E6 | the one surviving ZooKeeper server's catalog is served, though it lags | as E4 | Tried: it showed in the same way, with no restore by an operator (`most_keepers_lost`) |
 | E7 | a `never_held` may be confirmed only in part, or not at all | can't be fixed, and is no guess | The engine's search has covered every cut, or the verdict is `incomplete`. Only the second opinion is missing, which would be a second search; the contract's section 8 allows that, and `certified` says so. `verify` now [decides such a verdict again](bugs/verify-passes-false-verdict-on-trust.md). `--no-certify` is the user's choice. Tried: the races' long searches say "not confirmed", and are the generator's truth; with `audit alone`, no budget turns a needle into `never_held` |

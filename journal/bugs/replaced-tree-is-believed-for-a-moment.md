@@ -1,6 +1,6 @@
 # A node that keeps its session believes a replaced catalog until it has compared its disk
 
-Status: open for an external ensemble (`--zookeeper`), and for a bucket whose catalog an earlier version had split. Fixed otherwise. WRONG for a second, and for as long as the node takes to read its manifests. Nothing is lost.
+Status: open for a bucket whose catalog an earlier version had split. Fixed otherwise. WRONG for a second, and for as long as the node takes to read its manifests. Nothing is lost.
 
 ## How it showed
 
@@ -22,30 +22,39 @@ The servers end all sessions where the tree may be another (`SessionEnder`).
 - A server whose tree is outvoted takes no more clients, and closes all sessions before it gives way. If it can't, it starts again and is found out again.
 - A `GET` gets 503 if the node's session has changed before its answer is ready.
 
+An external ensemble (`--zookeeper`) says nothing of its disks. If it loses committed writes and keeps its sessions, a node that had seen none of those writes can't tell that from an election. So there the node ends the session:
+
+- It never connects a session twice (`PersistentSession`). Each new connection is a new session, in which it compares before it answers.
+- Before it tells another node that it has compared, it writes to the catalog. The old session's node is still listed, and may not have noticed that its server has gone.
+
 ## What is open
 
-An external ensemble says nothing of its disks, and [guarding them is its operator's job](../../docs/operations.md). If it loses committed writes and keeps its sessions, a node that had seen none of those writes can't tell that from an election.
-It could refuse after every new connection until enough disks are compared. That was not built: it would stop a sound cluster after each election, for as long as nodes take to read all their manifests.
-
 By reading: with a bucket, a new session notices a loss by the bucket's count. The halves of a catalog that an earlier version had split have the same count, so there only the sweep finds the other half's runs. The half that stays had given the same answers all along.
-A leader of an older version ends none.
+Nothing was built for that. A leader of an older version ends no session, and nor does an older node with an external ensemble.
 
 ## Test
 
 `SessionEndTest`, with real servers. Its five cases in which the session must end failed without the fix; in the sixth it outlasts elections. `SessionEnderTest`, and `ReadinessTest.aReadThatWaitsItsWayIntoAnotherSessionIsRefused`, which failed too.
-`ReplacedTreeTest.notEvenInTheFirstMoment` is still expected to fail: its simulated ensemble keeps the sessions, as an external one does.
+For an external ensemble, `SessionEndTest.aNodeGivesItUpWhenAnExternalEnsembleIsRestored` and `ReplacedTreeTest.aNodeThatHasNotNoticedThatItsExternalServerHasGoneVouchesForNothing`. Each failed without its part of the fix.
+`ReplacedTreeTest.notEvenInTheFirstMoment` is still expected to fail. It had disks, and stood for an external ensemble. It now has a bucket, and stands for the halves, though their equal counts are not simulated.
 
 By hand, once each: of four real nodes with sessions of 60 s, two servers were emptied beside one that lagged, while four clients read the batch from the fourth node.
 Without the leader's part of the fix, eight answers showed it without its late run. With it all were 503, until the rebuild gave the run back.
+
+Also by hand: four real nodes used three plain ZooKeeper servers, whose folders were restored twice. Without the fix 23 answers showed a batch without its late run. With it all 2,066 were 503, and the rebuilds gave the runs back.
+Before that a server was killed six times under load. All 238 acknowledged runs got their right verdicts.
 
 ## Cost
 
 Each election takes one more call to the servers' status ports, which is not measured. It waits for a silent server only if that decides it, and for 6 s at most.
 All nodes join again after most servers have rebooted, or don't answer that call, even if nothing was lost. A read that waits gets 503 when its node has a new session. No format or protocol changes.
 
+With `--zookeeper`, a node joins again whenever its connection breaks, and so all do after each election. It answers 503 until it has read its manifests, and its jobs are taken for those of a node that has restarted.
+In the run above all were ready 1 to 5 s after a server was killed, and without the fix within 1.3 s. That grows with the number of runs on a disk.
+
 ## Review
 
-Run with real nodes, by someone who did not write the fix. **It was broken in two ways**, each with 200 answers that showed a batch without its five failed runs:
+Of the part for embedded servers. Run with real nodes, by someone who did not write the fix. **It was broken in two ways**, each with 200 answers that showed a batch without its five failed runs:
 
 - Of five servers, two had old folders, two lagged, and the fifth was paused. It woke while the new leader waited for its word, and counted as current though the leader lacked its writes.
   The sessions were kept in four runs of four, with wrong answers in three. When it woke later they ended. [Fixed since](woken-server-vouches-for-a-stale-leader.md).

@@ -85,8 +85,8 @@ class ReplacedTreeTest {
   }
 
   /**
-   * The halves of a catalog that an earlier version had split have the same count. Expected to
-   * fail: journal/bugs/replaced-tree-is-believed-for-a-moment.md.
+   * As when a catalog that an earlier version had split heals: only the sweep finds the loss.
+   * Expected to fail: journal/bugs/replaced-tree-is-believed-for-a-moment.md.
    */
   @Test
   void notEvenInTheFirstMoment() {
