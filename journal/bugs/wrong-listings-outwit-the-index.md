@@ -1,13 +1,13 @@
 # Lastingly wrong listings can hide what the index lacks
 
-Status: open. WRONG: a false pass, only after the catalog is lost or restored, and on a store that breaks what [promises.md](../../docs/promises.md#on-an-object-store) asks of it.
+Status: open for what older versions have stored, and for two late requests. Fixed for late puts of heads, and for suites. WRONG: a false pass, only after the catalog is lost or restored, and on a store that breaks what [promises.md](../../docs/promises.md#on-an-object-store) asks of it.
 
 ## How it showed
 
 The developer of [the last fix](wrong-listings-still-hide-a-rejection.md) showed it in simulation. Four puts of a node's heads timed out, and landed after a later run was acknowledged and the node was killed.
 Listings then left that run out, and the rebuild did not name it.
 
-By reading, there are three more ways:
+By reading, there were three more ways:
 
 - One late put is enough if it is of an earlier process that never stored a head, or that had moved on by two, and the next process is killed too before it mends the head, which takes up to a minute.
 - What an older version stores is in the index only after the first sweep of the upgraded cluster.
@@ -17,10 +17,38 @@ By reading, there are three more ways:
 
 An object that gets alone find has a key that is known beforehand, and so is written more than once. Without conditional puts, a late one can set it back.
 
-## What was tried
+## Fix
 
-Two fixes were built and kept: the index, and then four heads for each node, with notes and issues. Each made the gap smaller. Nothing was built for what is left.
+A head is no longer written over. Each version has the next number, and so a key of its own (`HeadVersions`). Gets find the latest by doubling and halving. A put that has failed or hangs is sent again with the same bytes.
+An earlier process can have been putting only the number after the latest. So a new one fills that number, and acknowledges nothing before it has stored the next. No late put, however many there are, can then replace what an acknowledgement rests on.
+After an hour a node deletes its old versions, but for the few that the search comes by. The four heads of the version before are still read.
+
+Until the survey ends, a suite's bare name, the list of suites and all changes to them get 503.
+
+A loss of the last moments needed nothing. A call of this version is in the catalog before it waits for the count, so its loss starts a survey (`LastMomentsTest`). One of an older version is the first case below.
+
+## What is open
+
+**What an older version has stored can't be found.** It gives a manifest a key with 64 random bits, and puts that key nowhere. Take a bucket whose listings have always left that run out, and a catalog that has lost it.
+Each request that does not guess the key gets the answer of a sound bucket without the run. So a node that refused here would have to refuse every rebuild after an upgrade.
+That holds until an upgraded node has met the run. By reading, the gap lasts until the first sweep with right listings, which is longer if the catalog still has the run. Nothing was built for that.
+
+Two more ways were found while the fix was built, and nothing was built for them. Both are older than the fix, and in both the node must be killed within the minute in which it would mend the index.
+
+- All nodes write the one object that names them, so it can't have numbered versions in this way. A late put of it takes off a node that has joined since.
+- By reading: the sweep deletes the head of a node that has been gone for an hour. A late deletion can hit that node after its return.
 
 ## Test
 
-`OpenBugsTest.theIndexOutlastsALatePutOfEachHead` in `cluster/store`, which is expected to fail. The other three ways have none.
+In `HiddenRunsTest`, `norDoAnyNumberOfThem`, whose first case was expected to fail before, and `norDoThoseOfEarlierProcessesOrThoseThatWereConfirmed`. `SuiteVersionTableTest.aBareNameHasNoMeaningUntilARestoredCatalogIsSurveyed`. All failed without the fix.
+`oldVersionsOfAHeadGoAndTheLatestIsStillFound` and `theHeadsOfAnEarlierVersionAreRead` guard the new format. Two older tests there now look for heads under the new prefix.
+
+`OpenBugsTest.theIndexOutlastsALatePutOfItsListOfNodes` in `cluster/store` is expected to fail. The other open ways have no test.
+
+## Cost
+
+`index/versions/` in the bucket, with an hour's versions of each head. An acknowledgement waits for one put as before, and a node's first in a session for two. Each put is followed by a deletion, and each node that has written lists its versions once a minute.
+Finding a head takes up to four more gets for each doubling of its number: about 60 after a million puts. A node does that before its first write in a session and once in each minute in which it writes, and a survey or a rebuild for each node.
+The version with four heads does not read the new ones, so during an upgrade from it its nodes' surveys and rebuilds rely more on listings.
+
+A suite's bare name takes one more read of the catalog, and has no answer while a restored catalog is surveyed. Nothing is measured.
