@@ -24,3 +24,8 @@ An upload that an older node stores has no note either, so only clean-up stands 
 
 One more empty file and one more sync of a folder for each copy of a new run (not measured). `/peer/hold` has `firstUpload`; older nodes ignore it, and the folder.
 A run whose upload got no answer, and which had its record but no manifest yet when the catalog was lost, no longer comes back.
+
+## Review
+
+On three real nodes, an upload's node was halted at `upload_kept`, `upload_replicated` and `upload_recorded`. The name was then deleted, or given the same logs, or deleted and given others. After a loss of the catalog all nine were right.
+With every manifest removed by hand too, five of the six runs came back from their logs. The one whose name had had a recorded and deleted run did not, and the rebuild exited with 0. Older versions and buckets were not tried.

@@ -19,3 +19,7 @@ It catches up first, and tries the run's own fence again for as long as the run 
 ## Cost
 
 One more write to the catalog for each clean-up of a run in a bucket. Not measured.
+
+## Review
+
+Only its two tests were run, in simulation, with `-Dseed=7700`, and passed. It was not tried on real nodes, nor without the fix.

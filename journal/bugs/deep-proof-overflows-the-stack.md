@@ -21,3 +21,7 @@ That test, unchanged. Run with all of the module's tests, it failed five times o
 ## Cost
 
 None is known; speed was not measured.
+
+## Review
+
+Read, and its test run alone. `cutcheck verify` refused, with a reason and no overflow, proofs with lists or objects 990 and 100,000 deep, a mixed list, a null and a fraction. It confirmed the unchanged one. Nothing was found.

@@ -19,3 +19,7 @@ A replica catches up with the catalog before it takes the hint.
 ## Cost
 
 A barrier for each hint, which concurrent hints share; not measured.
+
+## Review
+
+Only its test was run, in simulation, with `-Dseed=7700`, and passed. It was not tried on real nodes, nor without the fix.

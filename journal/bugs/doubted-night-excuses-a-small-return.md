@@ -10,7 +10,7 @@ The nights that an absence is held against began at the first sure failure.
 
 ## Fix
 
-They reach back over nights whose failures are in doubt. Nobody else has tried to break this.
+They reach back over nights whose failures are in doubt.
 
 ## Test
 
@@ -19,3 +19,10 @@ They reach back over nights whose failures are in doubt. Nobody else has tried t
 ## Cost
 
 None.
+
+## Review
+
+Run on one real node: 14 series of nights, each also without doubt. The first case fails the gate now. With the fix undone it passes the gate, and the test fails. These were open at the time of this review:
+
+- A false pass, if the night in doubt follows the last sure failure, since it then counts as a part of the absence. Nights failed 1 of 50, then 10 (in doubt), 0 and 3 of 10, and the last exited with 0. It did so before the fix too.
+- False alarms of the same cause. 10, 10, 1 (in doubt) and 2 of 10 exited with 1, as before. If the first night is in doubt too, the alarm is new with this fix.

@@ -19,3 +19,7 @@ It goes through the peers until it has its copies. Only real failures count towa
 ## Cost
 
 While it is the only upgraded node, one short call to each member for each new suite; not measured.
+
+## Review
+
+Only its test was run, in simulation, with `-Dseed=7700`, and passed. It was not tried on real nodes, nor without the fix.

@@ -20,3 +20,7 @@ So the number of turns ahead of it does not grow with the line.
 ## Cost
 
 An upload that does not fit beside newly protected work, and that no peer takes, may wait a minute; it was 30 s. While such a flood lasts, most of the time still goes to newcomers that are put out again.
+
+## Review
+
+Only its test in `EveryJobEndsTest` was run, in simulation, with `-Dseed=7700`, and passed. It was not tried on real nodes, nor without the fix.

@@ -31,3 +31,7 @@ After the fix, 1,363 histories (up to 10 of each test in `cluster/store` and `cl
 About 50,000 histories on other seeds, most of them short ones of the scheduler and the job tables, showed four faults. Two are [clean-up-fences-a-whole-shard](clean-up-fences-a-whole-shard.md)
 and [lost-reply-keeps-verdict-from-manifest](lost-reply-keeps-verdict-from-manifest.md). The third is [stop-waits-for-a-slower-peer](stop-waits-for-a-slower-peer.md), in `SchedulingRulesTest`.
 And once the node had only one job when it was to stop, so the test had nothing to show. It now uploads more until there are two.
+
+## Review
+
+Only its two tests were run, and passed. They were not tried without the fix.

@@ -20,3 +20,7 @@ It is 16 Mi changes of value, 16 more for each state, and four for each assignme
 ## Cost
 
 A join may take more heap before it gives up. One that computes more than that still ends, where 54240ace went on as far as its heap did.
+
+## Review
+
+`cutcheck check` was run on 100,000 events that each set 40 variables, with and without a planted match, on plain and computed columns. All four verdicts were right, and those of 54240ace. Runs of the first case's size were not tried.

@@ -21,3 +21,8 @@ By hand, a real node could write no byte, and the other copies of its six runs w
 ## Cost
 
 Where no member has a file, the 503 can come a second later for each replica that is frozen or cut off.
+
+## Review
+
+On three real nodes, one could write no byte, and the other copies were removed. Logs and reports were served from it. A damaged last copy gave 503, and so did a frozen node until it woke.
+After the others had restarted the answer was 503, as the fix says, until the node could write again. Then every sound run had three copies. Nothing was found.

@@ -21,3 +21,8 @@ query, as a reason does for each message of an event, was not charged at all.
 ## Cost
 
 A very long query takes more steps, and may need a budget where it needed none.
+
+## Review
+
+Seven kinds of query with 30,000 operands, and one with 60,000, were run with a budget of 0 on 200,000 messages. All ended, and all but an `avoidable` were `incomplete`.
+Most took 20 to 33 s, on two shared cores and with only the quick compiler, and twice the operands took no longer. So the work is bounded, but not small.

@@ -19,3 +19,7 @@ A transaction on checks that gets no answer has the run's manifest written all t
 ## Cost
 
 One write to the catalog and one manifest for each run whose transaction got no answer. Not measured.
+
+## Review
+
+Only its test was run, in simulation, with `-Dseed=7700`, and passed. It was not tried on real nodes, nor without the fix.

@@ -26,3 +26,7 @@ A query that has no checkpoints and does not fit beside an upload can end only i
 and an endless query holds off uploads that no peer takes for a fifth of the time: 3 minutes at first, 10 after five hours. Cancelling it, or `--max-budget`, ends that.
 A stretch of W that is longer than three minutes loses less than 50 W: the nine W of the allowances before it, and what it does in the gaps of the four times as long between them.
 A suite's questions are not limited, since a read-only token can't store a suite. Speed was not measured.
+
+## Review
+
+Only its tests were run, in simulation, and passed. Their seed is fixed. It was not tried on real nodes, nor without the fix.

@@ -19,3 +19,7 @@ Each attempt that has timed out doubles the wait of the next.
 ## Cost
 
 The attempts that were too short are wasted.
+
+## Review
+
+Run with its real times, against a real node behind a proxy that held each answer to an upload back for 125 s. The first attempt was given up after 120 s, and the second succeeded. A validation that is itself so slow was not tried.

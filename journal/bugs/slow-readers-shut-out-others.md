@@ -21,3 +21,8 @@ A call that finds no place to wait is refused only if its check is open.
 ## Cost
 
 Without tokens, every GET counts as a reader's. Holders of the read token can still cause 503 for each other, and for backups.
+
+## Review
+
+On a real node with no tokens, 100 clients at a time took no answer to calls for logs, a long query, a listing and backups. Others' reads and uploads were served meanwhile; only backups got 503, beside stalled backups.
+Nothing was found. The limits of 3,072 calls and 2,048 waits were not reached.

@@ -21,3 +21,7 @@ No turn ends while the job is protected (`JobAttempt`). A question that has neve
 
 A protected job's other long questions wait for up to a minute, or twice what it has lost. Without protection, turns double as before: a stretch of W loses less than 2 W to them,
 and one of 31 s is begun twice. Not measured on real nodes.
+
+## Review
+
+Only its test was run, in simulation, with `-Dseed=7700`, and passed. It was not tried on real nodes, nor without the fix.

@@ -17,3 +17,7 @@ A claim ends with its process, so the ports of a node that `cluster up` left beh
 
 ## Cost
 One idle socket on loopback for each slice.
+
+## Review
+
+Its test was run, and five `cluster up` at once, which all started, with different ports. So few would seldom clash without the fix, so that shows little.

@@ -21,3 +21,8 @@ Its files are still set aside.
 ## Cost
 
 A write a minute while versions are mixed. A catalog that is restored to such a time does not miss the runs of the next minute.
+
+## Review
+
+On three real nodes, in a rolling upgrade from 1.0, four runs were deleted through the last 1.0 node, one just before it was killed and upgraded. After restarts, also of all at once, they were 404, their batch and the list of runs
+were served, and their names took other logs. Nothing was found. Restores were not tried.

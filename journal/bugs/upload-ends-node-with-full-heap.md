@@ -20,4 +20,9 @@ buffer and each column, and gives up when they are gone.
 
 ## Cost
 
-16 MiB during such a validation. Several smaller uploads, each within its grant, are not guarded. Nobody else has tried to break this fix.
+16 MiB during such a validation. Several smaller uploads, each within its grant, are not guarded.
+
+## Review
+
+A real node with 256 MB got the first case, alone and three at once, five other kinds of odd logs, and up to twelve smaller odd uploads at once, also with `--cores 4`. Each got 201 or 422, and the node lived.
+With `--memory` and `--max-memory-bytes` at four times the heap, one upload ended it, twice. The fix does not guard against such flags.

@@ -19,3 +19,7 @@ A call for proofs counts the check's report and its query's tree against `Caller
 ## Cost
 
 One more read of the check's record. With a heap of 1 GiB, about 18 such calls on the longest queries may be open, and the others get 503.
+
+## Review
+
+A real node with 512 MiB and no tokens had 250 queries of 60 KB, and got 500 calls at once for their proofs, then diagrams, then diagnoses. It answered 9, 9 and 44, gave the others 503, and stayed ready. Nothing was found.
