@@ -5,10 +5,10 @@ import json
 import os
 import re
 import shutil
-import subprocess
 import tempfile
 import urllib.parse
 from pathlib import Path
+from subprocess import PIPE, STDOUT, Popen  # By name, so that a test's stub in that module can't answer for the program.
 
 # The higher exit codes mean that the program failed, and say nothing about the run.
 _HIGHEST_VERDICT_EXIT = 3
@@ -49,19 +49,18 @@ def check(run, *queries, suite=None, expect=None, params=None, only=(), strict=T
         command += [f"--only={glob}".encode() for glob in ([only] if isinstance(only, str) else only)]
         command += ["--strict"] if strict else []
         command += ["--html", page] if page else []
-        done = subprocess.run(
-            [word if isinstance(word, bytes) else str(word) for word in command],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            encoding="utf-8",
-            errors="replace",
-        )
+        words = [word if isinstance(word, bytes) else str(word) for word in command]
+        with Popen(words, stdout=PIPE, stderr=STDOUT, encoding="utf-8", errors="replace") as done:
+            try:
+                output = done.communicate()[0]
+            finally:
+                done.kill()  # If the wait was interrupted.
     if not 0 <= done.returncode <= _HIGHEST_VERDICT_EXIT:
-        raise OSError(f"{command[0]} failed with exit code {done.returncode}:\n{done.stdout}")
+        raise OSError(f"{command[0]} failed with exit code {done.returncode}:\n{output}")
     if done.returncode:
         saved = f"\npage: {Path(page).absolute().as_uri()}" if page and Path(page).exists() else ""
-        raise CheckFailed(f"{done.stdout.strip()}{saved}\nlogs: {run}")
-    return {name: int(value.replace(",", "")) for name, value in _PEAK.findall(done.stdout)}
+        raise CheckFailed(f"{output.strip()}{saved}\nlogs: {run}")
+    return {name: int(value.replace(",", "")) for name, value in _PEAK.findall(output)}
 
 
 def _suite_text(queries, expect):

@@ -35,7 +35,7 @@ def run_log(tmp_path_factory):
 @pytest.hookimpl(trylast=True)
 def pytest_runtest_call(item):
     """Runs after the test function, if that passed, so a bad verdict is the test's own failure."""
-    markers = list(item.iter_markers("cutcheck"))
+    markers = [*_overridden_markers(item), *item.iter_markers("cutcheck")]
     # A fixture that is requested while the test runs is not among its arguments, and may replace ours.
     request = item._request if isinstance(item, pytest.Function) else None
     has_run = request and "run_log" in request.fixturenames
@@ -57,3 +57,13 @@ def pytest_runtest_call(item):
             failures.append(str(failure))
     if failures:
         pytest.fail("\n".join(failures), pytrace=False)
+
+
+def _overridden_markers(item):
+    """Those of the nearest marked method that the test overrides, unless it has its own."""
+    if getattr(item, "cls", None) and not any(marker.name == "cutcheck" for marker in item.own_markers):
+        for above in item.cls.__mro__:
+            marked = getattr(getattr(above, item.originalname, None), "pytestmark", [])
+            if markers := [marker for marker in marked if marker.name == "cutcheck"]:
+                return markers
+    return []

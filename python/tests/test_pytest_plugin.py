@@ -81,3 +81,46 @@ def test_so_is_one_from_a_fixture_that_replaces_ours(pytester):
     result = pytester.runpytest()
     result.assert_outcomes(failed=1)
     result.stdout.fnmatch_lines(["*witness*"])
+
+
+def test_a_stub_that_a_test_has_left_in_place_does_not_answer_for_the_program(pytester):
+    pytester.makepyfile(
+        """
+        import subprocess
+        import pytest
+
+        @pytest.mark.cutcheck('possibly proc("a").broken')
+        def test_stubbed(run_log, monkeypatch):
+            monkeypatch.setattr(subprocess, "run", lambda *_, **__: subprocess.CompletedProcess([], 0, ""))
+            monkeypatch.setattr(subprocess, "Popen", None)
+            run_log.process("a").set(broken=True)
+        """
+    )
+    result = pytester.runpytest()
+    result.assert_outcomes(failed=1)
+    result.stdout.fnmatch_lines(["*witness: a=1*"])
+
+
+def test_a_test_without_a_marker_has_that_of_the_method_that_it_overrides(pytester):
+    pytester.makepyfile(
+        """
+        import pytest
+
+        class Base:
+            @pytest.mark.cutcheck('possibly proc("a").broken')
+            def test_it(self, run_log):
+                run_log.process("a").set(broken=True)
+
+        class TestOverrides(Base):
+            def test_it(self, run_log):
+                super().test_it(run_log)
+
+        class TestReplaces(Base):
+            @pytest.mark.cutcheck('possibly proc("a").broken', expect="held")
+            def test_it(self, run_log):
+                super().test_it(run_log)
+        """
+    )
+    result = pytester.runpytest()
+    result.assert_outcomes(passed=1, failed=1)
+    result.stdout.fnmatch_lines(["FAILED*TestOverrides*"])

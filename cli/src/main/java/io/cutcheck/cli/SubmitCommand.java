@@ -207,7 +207,7 @@ final class SubmitCommand implements Callable<Integer> {
     for (JsonNode name : members.path("runs")) {
       List<String> warnings =
           members.path("warnings").path(name.asText()).valueStream().map(JsonNode::asText).toList();
-      var stored = new NamedResult(name.asText(), new UploadResult.Stored(false, warnings));
+      var stored = new NamedResult(name.asText(), new UploadResult.Stored(false, warnings, null));
       items.add(
           item(stored.run(), Optional.empty(), CompletableFuture.completedFuture(stored), readers));
     }
@@ -266,7 +266,7 @@ final class SubmitCommand implements Callable<Integer> {
           case UploadResult.Stored stored ->
               withWarnings(
                   await
-                      ? cluster.awaitReport(run, suite, proofs)
+                      ? cluster.awaitReport(run, stored.sha256(), suite, proofs)
                       : cluster.report(run, suite, 0, false),
                   stored.warnings());
         };

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import io.cutcheck.testkit.Machine;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
@@ -15,8 +16,13 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +71,52 @@ class BatchGateTest {
     assertThat(submit(suite, "again-2", known, run("again-d"), GATE).exit()).isZero();
 
     assertThat(submit(suite, "again-2", known, run("again-d", "y"), GATE).exit()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replaced-new", "replaced-again"})
+  void submitDoesNotTakeTheReportOfOtherLogsThatHaveGotTheName(String name) throws Exception {
+    Path suite = suite("replaced", "x");
+    byte[] passing = tar(run(name));
+    Path failing = run(name, "x");
+    if (name.endsWith("again")) {
+      api.put("/v1/runs/" + name, tar(failing)).is(201);
+    }
+    var isReplaced = new AtomicBoolean();
+    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    proxy.createContext(
+        "/",
+        call -> {
+          try (call;
+              var http = HttpClient.newHttpClient()) {
+            String path = call.getRequestURI().toString();
+            if (path.contains("/checks/") && !isReplaced.getAndSet(true)) {
+              api.send("DELETE", "/v1/runs/" + name, BodyPublishers.noBody());
+              api.put("/v1/runs/" + name + "?suite=replaced", passing).is(201);
+            }
+            var body = BodyPublishers.ofByteArray(call.getRequestBody().readAllBytes());
+            var request = HttpRequest.newBuilder(URI.create(cluster.servers() + path));
+            var answer =
+                http.send(
+                    request.method(call.getRequestMethod(), body).build(),
+                    BodyHandlers.ofByteArray());
+            call.getResponseHeaders().putAll(answer.headers().map());
+            call.sendResponseHeaders(answer.statusCode(), answer.body().length);
+            call.getResponseBody().write(answer.body());
+          } catch (Exception e) {
+            throw new IOException(e);
+          }
+        });
+    proxy.start();
+    try {
+      String server = "http://127.0.0.1:" + proxy.getAddress().getPort();
+      Ran ran = cutcheck("submit", failing, "--suite", suite, "--wait", "--server", server);
+
+      assertThat(ran.exit()).isEqualTo(4);
+      assertThat(ran.err()).contains("other logs");
+    } finally {
+      proxy.stop(0);
+    }
   }
 
   @Test

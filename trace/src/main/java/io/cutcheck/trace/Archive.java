@@ -32,6 +32,9 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
    */
   static final String UNREADABLE = "/unreadable.jsonl.folder";
 
+  /** The same for one that is named like a log. */
+  static final String LIKE_A_LOG = "/misnamed.jsonl.folder";
+
   interface Content {
     InputStream open() throws IOException;
   }
@@ -102,6 +105,9 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
           entries.add(new Entry(path, Files.size(child), () -> Files.newInputStream(child)));
         } else if (isFolder && Files.isReadable(child)) {
           subfolders.put(path + "/", child);
+          if (prefix.isEmpty() && Compression.of(path) != null) {
+            entries.add(new Entry(path + LIKE_A_LOG, 0, InputStream::nullInputStream));
+          }
         } else if (matters(path)) {
           entries.add(new Entry(path, 0, null));
         } else if (isFolder || isOutOfReach(child)) {

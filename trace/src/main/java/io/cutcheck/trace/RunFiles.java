@@ -155,6 +155,10 @@ final class RunFiles implements Closeable {
       String folder = file.substring(0, file.length() - Archive.UNREADABLE.length());
       return BadLogException.quote(folder) + " can't be read, and may be a folder with logs";
     }
+    if (file.endsWith(Archive.LIKE_A_LOG)) {
+      String folder = file.substring(0, file.length() - Archive.LIKE_A_LOG.length());
+      return BadLogException.quote(folder) + " is ignored: it is named like a log, but is a folder";
+    }
     String why =
         file.endsWith("/" + Manifest.FILE) || file.equals(Manifest.FILE)
             ? "a manifest lies beside the logs"

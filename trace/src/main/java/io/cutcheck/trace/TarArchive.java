@@ -10,11 +10,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
@@ -48,6 +50,7 @@ final class TarArchive {
   private final List<Long> boundaries = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Entry> byPath = new HashMap<>();
+  private final Set<String> foldersLikeLogs = new HashSet<>();
   private long position;
   private long contentBytes;
   private long packingBytes;
@@ -74,6 +77,7 @@ final class TarArchive {
       packingBytes += fileSize - position;
       requireLittlePacking();
       readEnd();
+      addFoldersLikeLogs();
     } catch (BadLogException fault) {
       String message =
           "not a tar, or a damaged one: near byte " + position + ", " + fault.getMessage();
@@ -146,6 +150,7 @@ final class TarArchive {
     long start = position;
     skip(size);
     String path = normalise(header.getName());
+    noteFolderLikeALog(header.isDirectory() ? path + "/" : path);
     if (header.isDirectory() || !Archive.matters(path)) {
       return;
     }
@@ -166,6 +171,31 @@ final class TarArchive {
     }
     entries.add(entry);
     byPath.put(path, entry);
+  }
+
+  /** Where a log could lie: at the top, or one folder down. */
+  private void noteFolderLikeALog(String path) {
+    int first = path.indexOf('/');
+    for (int end : new int[] {first, path.indexOf('/', first + 1)}) {
+      if (end > 0
+          && end <= MOST_PATH_CHARS
+          && foldersLikeLogs.size() <= Problem.MOST
+          && Compression.of(path.substring(0, end)) != null) {
+        foldersLikeLogs.add(path.substring(0, end));
+      }
+    }
+  }
+
+  /** The run's own folder may have any name. */
+  private void addFoldersLikeLogs() {
+    for (Entry entry : entries) {
+      if (Compression.of(entry.name()) != null || entry.path().endsWith(Archive.LIKE_A_LOG)) {
+        foldersLikeLogs.remove(entry.folder().replaceFirst("/$", ""));
+      }
+    }
+    for (String folder : foldersLikeLogs) {
+      entries.add(new Entry(folder + Archive.LIKE_A_LOG, 0, InputStream::nullInputStream));
+    }
   }
 
   private static String normalise(String path) {

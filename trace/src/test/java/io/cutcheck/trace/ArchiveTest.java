@@ -285,4 +285,19 @@ class ArchiveTest {
     assertThat(Traces.read(tar("run/a.jsonl", "run/zone-b" + Archive.UNREADABLE)).warnings())
         .contains("\"zone-b\" can't be read, and may be a folder with logs");
   }
+
+  @Test
+  void soDoesOneThatIsNamedLikeALog(@TempDir Path run) throws Exception {
+    String warning = "\"b.jsonl\" is ignored: it is named like a log, but is a folder";
+    Files.writeString(run.resolve("a.jsonl"), "{}\n");
+    Files.createDirectory(run.resolve("b.jsonl"));
+
+    assertThat(Traces.read(RunSource.of(run)).warnings()).containsOnlyOnce(warning);
+    assertThat(Traces.read(repacked(RunSource.of(run))).warnings()).containsOnlyOnce(warning);
+    assertThat(Traces.read(tar("run/a.jsonl", "run/b.jsonl/")).warnings()).contains(warning);
+    assertThat(Traces.read(tar("a.jsonl", "b.jsonl/part-0", "b.jsonl/part-1")).warnings())
+        .containsOnlyOnce(warning);
+    assertThat(Traces.read(tar("run.jsonl/", "run.jsonl/a.jsonl")).warnings())
+        .noneMatch(it -> it.contains("folder"));
+  }
 }

@@ -41,7 +41,10 @@ record IssueHistory(
         asked.stream()
             .map(night -> new Issue.Night(night.batch, night.mostWith(prints), night.runs))
             .toList();
-    boolean regressed = runs > 0 && isRegression(asked, rates, seen);
+    int[] mayBeSeen =
+        IntStream.rangeClosed(0, last).filter(at -> rates.get(at).failed() > 0).toArray();
+    boolean regressed =
+        runs > 0 && (isRegression(asked, rates, seen) || isRegression(asked, rates, mayBeSeen));
     String state;
     if (runs == 0) {
       // It is not gone while a verdict that may show it is missing.

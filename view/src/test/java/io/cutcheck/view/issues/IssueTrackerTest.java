@@ -137,6 +137,20 @@ class IssueTrackerTest {
   }
 
   @Test
+  void soDoesOneThatFollowsTheLastSureFailure() {
+    runsANight = 50;
+    alarms(1);
+    runsANight = 10;
+    var doubted = new NightFailures("doubted", "s", Set.of("vote_once"));
+    for (int run = 0; run < runsANight; run++) {
+      doubted.add("r" + run, List.of());
+      doubted.addInDoubt(failure(VOTES));
+    }
+    nights.add(doubted);
+    assertThat(alarms(0, 3).getLast()).isEqualTo("back!");
+  }
+
+  @Test
   void theNightsOfAnEarlierFixDoNotMakeAnIssueRare() {
     for (int fixedFor : List.of(100, 2)) {
       alarms(30);

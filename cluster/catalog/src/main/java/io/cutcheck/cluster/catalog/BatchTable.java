@@ -516,13 +516,17 @@ public final class BatchTable {
    * keeps a batch from passing stays for as long as it has runs that could.
    */
   public void expire(String batch, long clock) throws Unavailable {
-    List<Rejected> old = entries(batch).stream().filter(it -> it.clock() < clock).toList();
+    List<Znode> old =
+        rejections(batch, names(batch, _ -> true)).stream()
+            .filter(found -> found.as(Rejected.class).clock() < clock)
+            .toList();
     List<String> runs = old.isEmpty() ? List.of() : runs(batch);
     Predicate<String> isMember = isMended(runs);
-    for (Rejected rejected : old) {
+    for (Znode found : old) {
+      Rejected rejected = found.as(Rejected.class);
       boolean isShown = rejected.warnings().isEmpty() != isMember.test(rejected.run());
       if (runs.isEmpty() || !isShown) {
-        znodes.commit(znodes.delete(CatalogPaths.rejected(batch) + "/" + rejected.run(), -1));
+        remove(batch, List.of(found));
       }
     }
     if (read(batch).orElse(null) instanceof Batch going && removeIfEmpty(batch)) {

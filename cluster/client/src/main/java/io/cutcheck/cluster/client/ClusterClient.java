@@ -104,7 +104,8 @@ public final class ClusterClient implements AutoCloseable {
       }
     }
     var warnings = json(response).path("warnings").valueStream().map(JsonNode::asText);
-    return new UploadResult.Stored(response.statusCode() == 201, warnings.toList());
+    return new UploadResult.Stored(
+        response.statusCode() == 201, warnings.toList(), sha256(response));
   }
 
   /** Checks a stored run against another suite. */
@@ -115,16 +116,38 @@ public final class ClusterClient implements AutoCloseable {
   /** The report as it stands when nothing in it is running, or after so many seconds. */
   public ObjectNode report(String run, String suite, int waitSeconds, boolean proofs)
       throws IOException, InterruptedException {
+    return report(run, null, suite, waitSeconds, proofs);
+  }
+
+  private ObjectNode report(
+      String run, String sha256, String suite, int waitSeconds, boolean proofs)
+      throws IOException, InterruptedException {
     String path = runPath(run) + "/checks/" + escape(suite) + "?wait=" + waitSeconds;
-    return json(servers.send("GET", proofs ? path + "&proofs=true" : path, noBody()));
+    var response = servers.send("GET", proofs ? path + "&proofs=true" : path, noBody());
+    if (sha256 != null && sha256(response) instanceof String found && !found.equals(sha256)) {
+      throw new ClusterException(
+          0, "it was deleted after its upload, and its name may now have other logs");
+    }
+    return json(response);
+  }
+
+  /** Null from a node of an older version. */
+  private static String sha256(HttpResponse<?> response) {
+    return response.headers().firstValue("Cutcheck-Run-Sha256").orElse(null);
   }
 
   /** Waits for the final report, however long its searches take, unless the job is set aside. */
   public ObjectNode awaitReport(String run, String suite, boolean proofs)
       throws IOException, InterruptedException {
+    return awaitReport(run, null, suite, proofs);
+  }
+
+  /** The same, but fails if the name has passed from the run with that hash to another. */
+  public ObjectNode awaitReport(String run, String sha256, String suite, boolean proofs)
+      throws IOException, InterruptedException {
     // A job whose nodes were merely killed gets out of being set aside between two polls.
     for (int setAside = 0; ; ) {
-      ObjectNode report = report(run, suite, POLL_SECONDS, proofs);
+      ObjectNode report = report(run, sha256, suite, POLL_SECONDS, proofs);
       if (report.path("verdicts").valueStream().noneMatch(ClusterClient::isRunning)) {
         return report;
       }

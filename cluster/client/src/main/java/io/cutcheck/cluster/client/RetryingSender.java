@@ -189,7 +189,7 @@ final class RetryingSender implements AutoCloseable {
   }
 
   private HttpRequest.Builder request(ServerHealth server, String path) {
-    var request = HttpRequest.newBuilder(server.url().resolve(path));
+    var request = HttpRequest.newBuilder(server.at(path));
     return token == null ? request : request.header("Authorization", "Bearer " + token);
   }
 

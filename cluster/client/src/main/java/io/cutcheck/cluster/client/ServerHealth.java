@@ -44,13 +44,18 @@ final class ServerHealth {
     return silence().compareTo(PROBE_EVERY) < 0 && ready;
   }
 
+  /** A gateway may serve the cluster under a path. */
+  URI at(String path) {
+    return url.resolve(url.getRawPath().replaceAll("/+", "/").replaceFirst("/$", "") + path);
+  }
+
   /** For how long it has answered no probe. Asking keeps the probes going. */
   synchronized Duration silence() {
     long now = System.nanoTime();
     if (now - probedAtNanos >= PROBE_EVERY.toNanos()) {
       probedAtNanos = now;
       silentSinceNanos = silentSinceNanos == null ? now : silentSinceNanos;
-      var probe = HttpRequest.newBuilder(url.resolve("/readyz")).timeout(PROBE_TIMEOUT).build();
+      var probe = HttpRequest.newBuilder(at("/readyz")).timeout(PROBE_TIMEOUT).build();
       http.sendAsync(probe, BodyHandlers.discarding())
           .thenAccept(answer -> answered(answer.statusCode()));
     }

@@ -31,10 +31,11 @@ public sealed interface UploadResult {
    * Acknowledged. Not {@code created} if the cluster had these logs already.
    *
    * @param warnings those of this upload, if other files lay beside the logs the first time
+   * @param sha256 that of the stored run, or null if it is not known
    */
-  record Stored(boolean created, List<String> warnings) implements UploadResult {
+  record Stored(boolean created, List<String> warnings, String sha256) implements UploadResult {
     public Stored(boolean created) {
-      this(created, List.of());
+      this(created, List.of(), null);
     }
   }
 

@@ -50,6 +50,18 @@ class RetryingSenderTest {
   }
 
   @Test
+  void aServerBehindAGatewayKeepsItsPath() throws Exception {
+    URI gateway = answering(404);
+    servers.getFirst().createContext("/staging/path", call -> answer(call, 200));
+    for (String prefix : List.of("/staging", "/staging/", "/staging/#/batches")) {
+      List<URI> behind = List.of(URI.create(gateway + prefix));
+      try (var sender = new RetryingSender(behind, null, null, PATIENT)) {
+        assertThat(sender.send("PUT", "/path?a=b", ofString("")).statusCode()).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
   void eachAttemptAtAWriteSaysAtWhichPositionItIsSent() throws Exception {
     URI server = answering(200);
     var positions = new AtomicInteger();

@@ -143,7 +143,7 @@ public final class NightDriver implements AutoCloseable {
       UploadResult upload = upload(run, item.tar());
       long stored = System.currentTimeMillis();
       return switch (upload) {
-        case UploadResult.Stored(boolean fresh, _) ->
+        case UploadResult.Stored(boolean fresh, _, _) ->
             RunScore.of(name, recipe.events(), due, stored, fresh, item.truth(), finalReport(name));
         case UploadResult.Rejected(var report) ->
             RunScore.of(name, recipe.events(), due, stored, true, item.truth(), report);

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.jobs.JobCanceller;
 import io.cutcheck.cluster.jobs.JobSubmitter;
 import io.cutcheck.cluster.jobs.SuiteVersion;
@@ -18,6 +19,8 @@ import java.util.Map;
 /** A run's checks against suites, and its ad-hoc queries. */
 public record CheckRoutes(
     ResourceLookup lookup, JobSubmitter submitter, JobCanceller canceller, ReportReader reports) {
+  /** The {@code sha256} of the run that an answer is about, since its name may pass to another. */
+  static final String LOGS_HEADER = "Cutcheck-Run-Sha256";
 
   public void addTo(Routes routes) {
     routes.put("/v1/runs/{run}/checks/{suite}", this::check);
@@ -63,8 +66,11 @@ public record CheckRoutes(
 
   private void report(HttpCall call) throws IOException, InterruptedException {
     Duration wait = call.waitTime();
-    CheckId id = lookup.check(call);
-    send(call, await(call, id, wait, "check of " + id.run() + " against " + id.name()));
+    RunEntry run = lookup.run(call);
+    CheckId id = lookup.check(call, run.name());
+    Report report = await(call, id, wait, "check of " + id.run() + " against " + id.name());
+    lookup.requireStill(run);
+    send(call.header(LOGS_HEADER, run.record().trace().hash()), report);
   }
 
   private void ask(HttpCall call) throws IOException, InterruptedException {

@@ -105,7 +105,10 @@ public record ResourceLookup(
    * was asked.
    */
   public CheckId check(HttpCall call) throws Unavailable {
-    String run = run(call).name();
+    return check(call, run(call).name());
+  }
+
+  CheckId check(HttpCall call, String run) throws Unavailable {
     catalog.missing().requireNotLost(run);
     String name = call.name("suite");
     List<SuiteVersion> candidates = versions.candidates(name);

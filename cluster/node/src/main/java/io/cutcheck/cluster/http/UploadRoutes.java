@@ -143,6 +143,9 @@ public final class UploadRoutes {
     if (!receipt.warnings().isEmpty()) {
       answer.putPOJO("warnings", receipt.warnings());
     }
+    if (receipt.sha256() != null) {
+      call.header(CheckRoutes.LOGS_HEADER, receipt.sha256());
+    }
     call.header("Location", "/v1/runs/" + run).reply(status, answer);
   }
 

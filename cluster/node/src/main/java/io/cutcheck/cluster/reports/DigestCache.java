@@ -8,18 +8,21 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.view.digest.BatchDigest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Caches batch digests, so that everybody who watches a batch shares one. Each is reused for twice
- * as long as it took to make. So a small batch is always current, and a large one costs the catalog
- * the same whether one person watches it or two hundred.
+ * as long as it took to make, up to a few seconds. So a small batch is always current, and a large
+ * one costs the catalog the same whether one person watches it or two hundred.
  */
 public final class DigestCache {
   private static final int MOST_KEPT = 16;
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
+  private static final Duration LONGEST_REUSE = Duration.ofSeconds(5);
 
   /** All that a digest depends on, besides the catalog. */
   public record Key(String batch, String suite, int limit, Optional<String> since) {}
@@ -29,19 +32,25 @@ public final class DigestCache {
     BatchDigest make() throws IOException, InterruptedException;
   }
 
-  private record Made(BatchDigest digest, Duration took) {}
+  private record Made(BatchDigest digest, Duration took) {
+    Duration reusedFor() {
+      return Collections.min(List.of(took.multipliedBy(2), LONGEST_REUSE));
+    }
+  }
 
   private final Clock clock;
   private final Lock making = new ReentrantLock(true);
-  private final Cache<Key, Made> recent =
-      Caffeine.newBuilder()
-          .maximumSize(MOST_KEPT)
-          .softValues()
-          .expireAfter(Expiry.<Key, Made>writing((_, made) -> made.took().multipliedBy(2)))
-          .build();
+  private final Cache<Key, Made> recent;
 
   public DigestCache(Clock clock) {
     this.clock = clock;
+    recent =
+        Caffeine.newBuilder()
+            .maximumSize(MOST_KEPT)
+            .softValues()
+            .ticker(clock::nanoTime)
+            .expireAfter(Expiry.<Key, Made>writing((_, made) -> made.reusedFor()))
+            .build();
   }
 
   /** The digest that the source makes, or one that it made a few seconds ago. */

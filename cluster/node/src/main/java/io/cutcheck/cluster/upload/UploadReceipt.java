@@ -12,8 +12,13 @@ import java.util.List;
  *
  * @param problems for a rejected one, the contract's list of them
  * @param warnings of a repeated one, which the stored run and its reports may lack
+ * @param sha256 of the stored run's tar; null if there is none, or an older version has answered
  */
-public record UploadReceipt(Kind kind, JsonNode problems, List<String> warnings) {
+public record UploadReceipt(Kind kind, JsonNode problems, List<String> warnings, String sha256) {
+  public UploadReceipt(Kind kind, JsonNode problems, List<String> warnings) {
+    this(kind, problems, warnings, null);
+  }
+
   public UploadReceipt {
     warnings = warnings == null ? List.of() : List.copyOf(warnings);
   }

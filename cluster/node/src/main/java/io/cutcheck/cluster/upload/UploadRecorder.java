@@ -152,7 +152,7 @@ public record UploadRecorder(
       if (renew(run, confirmed, upload, tags)) {
         ProtocolLog.acknowledged(upload.run(), run.record().trace());
         Kind kind = run.record().nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME;
-        return new UploadReceipt(kind, null, warnings);
+        return new UploadReceipt(kind, null, warnings, run.record().trace().hash());
       }
     }
     throw Catalog.contended(upload.run());

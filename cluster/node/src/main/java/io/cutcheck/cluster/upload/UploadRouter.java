@@ -307,7 +307,7 @@ public final class UploadRouter {
     try (HashedFile file = tar.get()) {
       return !catalog.runs().read(upload.run()).exists()
               && pipeline.create(upload, file, estimate, release)
-          ? UploadReceipt.of(UploadReceipt.Kind.CREATED)
+          ? new UploadReceipt(UploadReceipt.Kind.CREATED, null, null, file.blob().hash())
           : pipeline.repeat(upload, file);
     } finally {
       release.run();

@@ -149,6 +149,27 @@ class BatchRejectionsTest {
     assertThat(catalog.batches().names()).containsExactly("batch");
   }
 
+  @Test
+  void norDoesOneThatComesAgainWhileTheOldOneExpires() throws IOException {
+    catalog.batches().reject("batch", new Rejected(REFUSED, TextNode.valueOf("why"), 0));
+    var again = new Rejected(REFUSED, TextNode.valueOf("why"), 9);
+    var done = new AtomicBoolean();
+    ZnodeTree tree = node.coordination().tree();
+    InvocationHandler refusing =
+        (_, method, arguments) -> {
+          if (method.getName().equals("commit") && !done.getAndSet(true)) {
+            catalog.batches().reject("batch", again);
+          }
+          return method.invoke(tree, arguments);
+        };
+    Class<?>[] types = {ZnodeTree.class};
+    var own = (ZnodeTree) Proxy.newProxyInstance(getClass().getClassLoader(), types, refusing);
+
+    new Catalog(own, Clock.SYSTEM).batches().expire("batch", 5);
+
+    assertThat(catalog.batches().rejected("batch", List.of())).containsExactly(again);
+  }
+
   /** A catalog in which the batch has a run and a rejection, until so many calls have been made. */
   private Catalog mendedAfter(int calls, String batch) throws IOException {
     fill(batch);

@@ -373,12 +373,14 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   @Override
   public void replicate(SharedRecords change) throws IOException {
     var copies = new ArrayList<Member>();
-    if (addShared(change)) {
+    // A draining node may be destroyed at any time.
+    List<Member> staying = peers.workers().isEmpty() ? peers.all() : peers.workers();
+    if (addShared(change) && (peers.isWorker() || peers.workers().isEmpty())) {
       copies.add(peers.self());
     }
     spread(
         copies,
-        peers.all(),
+        staying,
         (node, patience) ->
             !peers.isSelf(node.id())
                 && peers.post(node, SHARED_PATH + "?change=1", change, Boolean.class, patience));

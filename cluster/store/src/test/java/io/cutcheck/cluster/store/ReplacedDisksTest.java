@@ -83,6 +83,35 @@ class ReplacedDisksTest {
         });
   }
 
+  @Test
+  void alsoIfOneOfThoseTakesACallAfterItMayGo() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          long before = history.backUp();
+          for (String id : List.of("n3", "n4", "n5")) {
+            history.stores().start(id);
+          }
+          history.stores().awaitReady();
+          history.catalog().draining().update(_ -> Set.copyOf(FIRST));
+          SimulatedNode drained = history.cluster().node("n2");
+          while (!DrainStatus.read(history.catalog(), drained.peers()).mayGo()) {
+            history.sleep(1);
+          }
+          drained.catalog().suites().put("suite", "text");
+          for (String id : FIRST) {
+            history.cluster().node(id).kill();
+            history.stores().wipe(id);
+            history.stores().start(id);
+          }
+          history.restore(before);
+          history.rebuild();
+
+          assertThat(history.catalog().suites().read("suite")).contains("text");
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"catch-up", "repair", "drain"})
   void aCopyComesWithItsManifest(String how) {

@@ -1,0 +1,21 @@
+# A test's stub of `subprocess.run` answered for cutcheck
+
+## How it showed
+
+A tester of the clients found it, with the real plug-in. A marked test had stubbed that function for its own sake, and passed with two leaders.
+
+## Cause
+
+The run is checked before fixtures are torn down, and the function was looked up then.
+
+## Fix
+
+The package takes `Popen` when it is imported.
+
+## Test
+
+`test_a_stub_that_a_test_has_left_in_place_does_not_answer_for_the_program`. It failed without the fix.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# The path of `--server` was dropped
+
+## How it showed
+
+A tester of the clients found it, behind a gateway with two clusters. With `--server http://gw/staging`, a gate judged, and `delete batch` deleted, the batch of the cluster at `/`.
+
+## Cause
+
+Each call's path replaced the URL's.
+
+## Fix
+
+It is appended, as in the Python client (`ServerHealth.at`).
+
+## Test
+
+`RetryingSenderTest.aServerBehindAGatewayKeepsItsPath`. It failed without the fix.
+
+## Cost
+
+A stray path, such as `/v1`, was ignored and now gets 404.

@@ -1,0 +1,21 @@
+# The expiry of an old rejection deleted a new one of its name
+
+## How it showed
+
+A tester of the core found it, on real nodes. A batch had only rejections as old as the retention, and was sent again while they were swept. The fresh rejection went, and the gate exited with 0.
+
+## Cause
+
+`BatchTable.expire` deleted each by its name, whatever its version.
+
+## Fix
+
+It deletes only the version that it has read.
+
+## Test
+
+`BatchRejectionsTest.norDoesOneThatComesAgainWhileTheOldOneExpires`. It failed without the fix.
+
+## Cost
+
+None.
