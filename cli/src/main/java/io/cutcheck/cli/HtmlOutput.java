@@ -24,6 +24,11 @@ record HtmlOutput(Path file, SavedPage attachment) implements ResultPrinter.Sink
   }
 
   @Override
+  public void judgeAsBatch() {
+    attachment.judgeAsBatch();
+  }
+
+  @Override
   public void addFailure(String run, Throwable failure) {
     attachment.addFailure(run);
   }

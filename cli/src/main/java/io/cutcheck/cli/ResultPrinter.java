@@ -20,6 +20,9 @@ final class ResultPrinter implements Batch.Listener {
     /** A run that a cluster has stored, with its verdicts so far. Nobody waits for the rest. */
     default void addStored(RunResult result) throws IOException {}
 
+    /** The runs will be a whole batch. */
+    default void judgeAsBatch() {}
+
     /** The tool failed on a run, which so has no result. */
     default void addFailure(String run, Throwable failure) throws IOException {}
 
@@ -59,6 +62,7 @@ final class ResultPrinter implements Batch.Listener {
   /** Says that the runs are a whole batch, which is judged as one even if it has a single run. */
   synchronized void judgeAsBatch() {
     judgesCoverage = true;
+    sinks.forEach(Sink::judgeAsBatch);
   }
 
   @Override

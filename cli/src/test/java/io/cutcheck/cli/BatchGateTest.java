@@ -120,6 +120,46 @@ class BatchGateTest {
   }
 
   @Test
+  void runsThatWereNotAskedAQuestionDoNotMakeItsFailureRare() throws Exception {
+    Path suite = suite("partly", "x", "y");
+    for (int night = 1; night <= 3; night++) {
+      var asked = new ArrayList<Object>();
+      var others = new ArrayList<Object>(List.of("--only=y"));
+      for (int i = 0; i < 20; i++) {
+        String name = "partly-" + night + "-" + i;
+        boolean fails = night == 1 && i < 3 || night == 3 && i < 4;
+        (night > 1 || fails ? asked : others).add(fails ? run(name, "x") : run(name));
+      }
+      submit(suite, "partly-" + night, asked.toArray());
+      if (night == 1) {
+        submit(suite, "partly-1", others.toArray());
+      }
+    }
+    assertThat(digest("partly-3", GATE).exit()).isOne();
+  }
+
+  @Test
+  void anIssueWhoseQuestionWasNotAskedIsNotGone() throws Exception {
+    Path suite = suite("skipped", "x", "y");
+    submit(suite, "skipped-1", run("skipped-a", "x"));
+    submit(suite, "skipped-2", run("skipped-b", "x"), "--only=y");
+
+    assertThat(api.get("/v1/suites/skipped/issues").json().at("/issues/0/state").asText())
+        .isEqualTo("ongoing");
+  }
+
+  @Test
+  void theSavedPageOfABatchOfOneRunShowsWhatItHasNotReached() throws Exception {
+    String text = "[x]\nquery = 'possibly any(p.x for p in procs)'\nexpect = 'sometimes'\n";
+    Path suite = Files.writeString(folder.resolve("lonely.toml"), text);
+    submit(suite, "lonely", run("lonely-a"));
+    Path page = folder.resolve("lonely.html");
+
+    assertThat(submit(suite, "lonely", "--html", page).exit()).isOne();
+    assertThat(page).content().contains("\"unreached\":true");
+  }
+
+  @Test
   void noListShowsHalfOfABatchThatIsBeingDeleted() throws Exception {
     int runs = 80;
     var all = new ArrayList<Object>();

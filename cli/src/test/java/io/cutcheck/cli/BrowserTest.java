@@ -8,9 +8,12 @@ import io.cutcheck.generate.Recipe;
 import io.cutcheck.query.Json;
 import io.cutcheck.testkit.Eventually;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -242,6 +245,28 @@ class BrowserTest {
     submit("peaks", suite, 0, run);
     open("batches/peaks");
     browser.awaitText(".spread", "median 1,799,020,800,123,456,790");
+  }
+
+  @Test
+  void norAreTheBoundsOfOneThatIsIncomplete() throws IOException {
+    Path run = Files.createDirectories(folder.resolve("bounded"));
+    var random = new Random(1);
+    for (int process = 0; process < 12; process++) {
+      var log = new StringBuilder("{\"init\":{\"x\":0,\"base\":1799020800123456889}}\n");
+      random.ints(30, 0, 1000).forEach(x -> log.append("{\"set\":{\"x\":%d}}\n".formatted(x)));
+      Files.writeString(run.resolve("p" + process + ".jsonl"), log);
+    }
+    String query =
+        "[q]\nbudget = 100000\nquery = 'highest proc(\"p0\").base + S * S % 9973 - S * 7 % 8191'\n";
+    Path suite =
+        Files.writeString(
+            folder.resolve("bounded.toml"), query.replace("S", "sum(p.x for p in procs)"));
+    Path file = folder.resolve("bounded.html");
+    Ran ran = cutcheck("check", run, "--suite", suite, "--json", "--html", file);
+    long bound = Api.JSON.readTree(ran.out()).at("/verdicts/0/at_most").longValue();
+
+    browser.open(URI.create(file.toUri() + "#/runs/bounded/checks/suite/q"));
+    browser.awaitText("main", String.format(Locale.US, "at most %,d.", bound));
   }
 
   @Test

@@ -77,6 +77,11 @@ public final class SavedPage {
     this.accumulator = DigestAccumulator.ofCommand(suite, MOST_NAMES);
   }
 
+  /** Its runs are a whole batch, so even one alone must reach what is expected sometimes. */
+  public void judgeAsBatch() {
+    accumulator.judgeAsBatch();
+  }
+
   /** Without its logs a run gets no diagrams. */
   public void add(RunResult result, Optional<RunSource> logs) {
     // Two folders may have one name, and a link must not lead to the other's report.

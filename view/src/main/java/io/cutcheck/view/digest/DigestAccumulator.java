@@ -68,6 +68,11 @@ public final class DigestAccumulator {
     return accumulator;
   }
 
+  /** The command's runs are a whole stored batch after all. */
+  public void judgeAsBatch() {
+    isBatch = true;
+  }
+
   public void add(Report report) {
     String warning = report.warnings().isEmpty() ? null : report.warnings().getFirst();
     add(
@@ -209,7 +214,10 @@ public final class DigestAccumulator {
             .collect(Collectors.toSet());
     Map<String, String> asked =
         questions.stream().collect(Collectors.toMap(Question::name, NightVersions.Wordings::id));
-    return new NightVersions.Part(suite, asked, open, failures);
+    var decided = new HashMap<String, Integer>();
+    IntStream.range(0, questions.size())
+        .forEach(index -> decided.put(questions.get(index).name(), decidedOf(index)));
+    return new NightVersions.Part(suite, asked, open, decided, failures);
   }
 
   /** The tracker's last night must be this batch's {@link #failures}. */

@@ -68,12 +68,14 @@ public final class NightVersions {
    *
    * @param asked each question's wording, by its name
    * @param open the questions that one of its runs has not decided
+   * @param decided for each question, how many of its runs have
    * @param failures for each of its runs
    */
   record Part(
       String suite,
       Map<String, String> asked,
       Set<String> open,
+      Map<String, Integer> decided,
       Map<String, List<Failure>> failures) {}
 
   private final List<Part> parts = new ArrayList<>();
@@ -97,7 +99,7 @@ public final class NightVersions {
         run.setValue(List.of()).forEach(failure -> open.add(failure.fingerprint().question()));
       }
     }
-    parts.add(new Part(suite, all.asked(), open, failures));
+    parts.add(new Part(suite, all.asked(), open, all.decided(), failures));
   }
 
   public NightFailures join(String batch, Wordings wordings) {
@@ -110,6 +112,7 @@ public final class NightVersions {
 
     var night = new NightFailures(batch, parts.isEmpty() ? "" : parts.getFirst().suite(), asked);
     parts.forEach(part -> part.open().forEach(night::addOpen));
+    parts.forEach(part -> part.decided().forEach(night::addDecided));
     Map<List<Object>, Boolean> counted = new HashMap<>();
     for (String run : runs) {
       Set<String> unasked = new HashSet<>(asked);

@@ -36,11 +36,7 @@ record IssueHistory(
     int[] seen = IntStream.rangeClosed(0, last).filter(at -> counts.get(at).failed() > 0).toArray();
     int runs = counts.getLast().failed();
     int previous = seen.length > 1 ? seen[seen.length - 2] : -1;
-    // Failures in doubt count towards its rate, or they would make it look rare.
-    List<Issue.Night> rates =
-        asked.stream()
-            .map(night -> new Issue.Night(night.batch, night.mostWith(prints), night.runs))
-            .toList();
+    List<Issue.Night> rates = asked.stream().map(night -> night.highestRate(prints)).toList();
     int[] mayBeSeen =
         IntStream.rangeClosed(0, last).filter(at -> rates.get(at).failed() > 0).toArray();
     boolean regressed =
@@ -49,7 +45,9 @@ record IssueHistory(
     if (runs == 0) {
       // It is not gone while a verdict that may show it is missing.
       state =
-          prints.stream().anyMatch(it -> tonight().open.contains(it.question()))
+          prints.stream()
+                  .map(Fingerprint::question)
+                  .anyMatch(it -> tonight().open.contains(it) || !tonight().asked.contains(it))
               ? "ongoing"
               : "gone";
     } else {

@@ -57,6 +57,7 @@ public final class NightFailures {
   /** The runs that were added without such a failure, since it may not be this night's. */
   private final Map<Fingerprint, BitSet> inDoubt = new HashMap<>();
 
+  private final Map<String, Integer> decided = new HashMap<>();
   private int unread;
   private boolean hasOtherWordings;
 
@@ -102,6 +103,11 @@ public final class NightFailures {
     open.add(question);
   }
 
+  /** Notes that at least so many runs have decided it. Without that, all count. */
+  public void addDecided(String question, int atLeast) {
+    decided.merge(question, atLeast, Math::max);
+  }
+
   /** Notes that some run has no verdicts at all. */
   public void leaveAllOpen() {
     open.addAll(asked);
@@ -121,8 +127,23 @@ public final class NightFailures {
     }
   }
 
+  /**
+   * The highest rate that these may have. Failures in doubt count, and runs without a verdict on
+   * what has failed don't, or either would make an issue look rare.
+   */
+  Issue.Night highestRate(List<Fingerprint> prints) {
+    int failed = mostWith(prints);
+    int tried =
+        prints.stream()
+            .filter(print -> failures.containsKey(print) || inDoubt.containsKey(print))
+            .mapToInt(print -> decided.getOrDefault(print.question(), runs))
+            .min()
+            .orElse(runs);
+    return new Issue.Night(batch, failed, Math.max(failed, tried));
+  }
+
   /** How many runs have any of these, in doubt or not. */
-  int mostWith(List<Fingerprint> prints) {
+  private int mostWith(List<Fingerprint> prints) {
     BitSet union = runsOf(prints);
     prints.stream().filter(inDoubt::containsKey).map(inDoubt::get).forEach(union::or);
     return union.cardinality();

@@ -11,7 +11,7 @@ class LargeInteger extends Number {
   toLocaleString = (locale) => this.exact.toLocaleString(locale);
 }
 
-const OF_PEAKS = new Set(['value', 'min', 'median', 'max']);
+const OF_PEAKS = new Set(['value', 'min', 'median', 'max', 'at_least', 'at_most']);
 
 const keepPeaks = (key, value, context) =>
   (OF_PEAKS.has(key) && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source) ? new LargeInteger(context.source) : value);

@@ -57,9 +57,9 @@ async function route() {
 
 if (saved) {
   document.querySelector('.live').remove();
-  // A saved page about one run opens on that run.
-  const { runs, some, suite } = saved.digest;
-  if (!location.hash && runs === 1 && some.length) {
+  // A saved page about one run opens on that run, unless the batch fails for what it has not reached.
+  const { runs, some, suite, queries } = saved.digest;
+  if (!location.hash && runs === 1 && some.length && !queries.some(({ unreached }) => unreached)) {
     history.replaceState(null, '', link('runs', some[0], 'checks', suite));
   }
 }

@@ -23,6 +23,11 @@ record PackedRun(Path file, boolean temporary) implements Closeable {
   }
 
   static PackedRun of(Path folderOrTar) throws IOException, RejectedRun, InterruptedException {
+    if (Files.exists(folderOrTar)
+        && !Files.isDirectory(folderOrTar)
+        && !Files.isRegularFile(folderOrTar)) {
+      throw new IOException(folderOrTar + " is a pipe or a device; save the tar to a file first");
+    }
     PACKING.acquire();
     try {
       return compressed(

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
@@ -24,6 +25,13 @@ class PackedRunTest {
       assertThat(digest(sent)).isEqualTo(digest(folder));
     }
     assertThat(sent).doesNotExist();
+  }
+
+  @Test
+  void aPipeOrADeviceIsNotSentAsAnEmptyTar() {
+    assertThatIOException()
+        .isThrownBy(() -> PackedRun.of(Path.of("/dev/null")))
+        .withMessageContaining("pipe");
   }
 
   @Test

@@ -1,0 +1,21 @@
+# The saved page of a batch with one run hid a missed `sometimes`
+
+## How it showed
+
+A tester of the clients found it, on the real programs. `submit --batch B --wait --html` exited with 1, and its page showed no failure.
+
+## Cause
+
+The page was not told that its runs are a whole batch.
+
+## Fix
+
+It is told, and then opens on the batch.
+
+## Test
+
+`BatchGateTest.theSavedPageOfABatchOfOneRunShowsWhatItHasNotReached`, which reads the page's data. It failed without the fix.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# An issue was called gone though its question was not asked
+
+## How it showed
+
+A tester of the clients found it, on a real node. After `submit --only` with another question, a bug that was in every night's logs was `gone`.
+
+## Cause
+
+Only questions that the night had asked could be open.
+
+## Fix
+
+One that it has not asked is open too.
+
+## Test
+
+`BatchGateTest.anIssueWhoseQuestionWasNotAskedIsNotGone`. It failed without the fix.
+
+## Cost
+
+The issue of a question that an edit has removed stays `ongoing`, with no runs and no alarm, until its nights expire.

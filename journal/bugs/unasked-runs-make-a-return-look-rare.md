@@ -1,0 +1,21 @@
+# Runs without a verdict made an issue look rare
+
+## How it showed
+
+A tester of the clients found it, on a real node. A question failed in all 3 runs that had decided it, of 20. After a clean night it failed 4 of 20, and `--fail-on-new` exited with 0.
+
+## Cause
+
+A night's rate was of all its runs, so unasked, cancelled and invalid ones counted as passes.
+
+## Fix
+
+It is of the runs that have decided the failed question (`NightFailures.highestRate`). If several versions were asked, the one that decided it most often counts.
+
+## Test
+
+`BatchGateTest.runsThatWereNotAskedAQuestionDoNotMakeItsFailureRare`. It failed without the fix.
+
+## Cost
+
+A night that is split between two versions makes its issues look up to twice as common, which can only add an alarm or bring one forward.
