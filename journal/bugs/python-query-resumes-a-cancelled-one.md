@@ -19,3 +19,7 @@ It posts once, and then reads the answer's `Location`, as the Java client does.
 ## Cost
 
 None.
+
+## Review
+
+Against a real node, the client was paused across the end of its first long poll, and the query was cancelled. It returned `cancelled`, and the query stayed so. With the client from before the fix it ran on. Nothing was found.

@@ -20,3 +20,8 @@ The runs are always listed again after their checks are read. If one has gone, t
 ## Cost
 
 One more listing for each summary and digest (not measured). A call gets 503 if, eight times in a row, a run that has just joined is deleted while it is read.
+
+## Review
+
+On one real node, the only run of a batch was replaced 280 times, and its name given to a passing run of another batch. None of 4,001 summaries was empty, had that pass, or got 503.
+But neither did any of 6,894 before the fix, so this shows only that the fix refuses no sound call at that pace.
