@@ -875,7 +875,6 @@ class BatchGateTest {
     assertThat(digest(name + "-3", GATE).exit()).isOne();
   }
 
-  /** It is expected to fail, and then counts as skipped. */
   @Test
   void aKnownFailureOfASecondSuiteIsOngoingThoughItsRunWasTriedElsewhereFirst() throws Exception {
     List<Path> suites = List.of(suite("smoked", "x"), suite("smoked2", "x"));
@@ -889,9 +888,29 @@ class BatchGateTest {
       }
       api.send("DELETE", "/v1/batches/smoke-" + night, BodyPublishers.noBody()).is(200);
     }
-    assumeTrue(
-        digest("smoked-2", GATE, "--suite=smoked2").exit() == 0,
-        "an open bug: journal/bugs/second-suite-of-a-rejoined-run-alarms-nightly.md");
+    assertThat(digest("smoked-2", GATE, "--suite=smoked").exit()).isZero();
+    assertThat(digest("smoked-2", GATE, "--suite=smoked2").exit()).isZero();
+  }
+
+  @Test
+  void orThoughEverySecondNightAsksItBeforeTheNightBefore() throws Exception {
+    var nights = new Nights("eager");
+    for (int night = 1; night < 6; night += 2) {
+      String first = String.valueOf(night);
+      String second = String.valueOf(night + 1);
+      nights.ask("pass", first).ask("fail", second).ask("fail", first);
+      assertThat(nights.gate(first)).as(first).isEqualTo(night == 1 ? 1 : 0);
+      assertThat(nights.gate(second)).as(second).isZero();
+      nights.delete(first);
+    }
+  }
+
+  @Test
+  void aDoubtThatWasCountedEndsOnceTheRunIsAskedByName() throws Exception {
+    var nights = new Nights("named").ask("pass", "mon").ask("fail", "scratch").add("fail", "mon");
+    assertThat(nights.delete("scratch").ask("fail", "tue").gate("tue")).isOne();
+
+    assertThat(nights.ask("fail", "mon").gate("tue")).isZero();
   }
 
   private static Path counting(String name, int upTo) throws IOException {

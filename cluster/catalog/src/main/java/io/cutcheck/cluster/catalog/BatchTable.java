@@ -202,7 +202,8 @@ public final class BatchTable {
   public void requireNoneBackSince(String batch, CallArrival arrival) throws Unavailable {
     if (members(batch, runs(batch)).stream()
         .flatMap(Optional::stream)
-        .anyMatch(member -> member.data().length > 0 && member.created() > arrival.latest())) {
+        .anyMatch(
+            member -> member.created() > arrival.latest() && Joining.of(member).isRestored())) {
       throw MarkTable.tooLate(
           "a rebuild has given runs back to batch %s while this call was under way; repeat it"
               .formatted(batch));

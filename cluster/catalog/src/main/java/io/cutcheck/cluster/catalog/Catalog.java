@@ -229,7 +229,7 @@ public final class Catalog {
   }
 
   public RunTransaction change(RunEntry run) {
-    return new RunTransaction(znodes, runs, batches, run, listeners);
+    return new RunTransaction(znodes, runs, batches, checks, run, listeners);
   }
 
   List<CatalogListener> listeners() {

@@ -20,11 +20,15 @@ import java.util.stream.Collectors;
  * rebuild they are all the same. So a manifest lists the suites that the run had when it joined
  * each batch, and a rebuild puts that list into the run's entry in the batch.
  *
+ * <p>Once the run has left a batch, the times no longer tell who has asked. Then a check is in
+ * doubt unless this batch surely {@linkplain Joining#owns owns} it.
+ *
  * @param batches all that the run is in
  * @param isEarlier whether the run had the check before it joined the batch, or may have had it
  * @param isLater whether it got the check only when it was in a later batch too, or may have. A
  *     batch is also later if it began later, though the run joined it first
  * @param nextJoinedAt when it joined the batch after this one, or the largest value
+ * @param isOwn whether it is surely not just a later batch's, whoever has asked first
  * @param isInDoubt whether a later batch, perhaps a deleted one, may have asked it and this one
  *     not, whatever this one has bound
  * @param isInLaterBatch whether one of its other batches began no earlier than this one
@@ -36,35 +40,9 @@ public record CheckTiming(
     boolean isLater,
     long joinedAt,
     long nextJoinedAt,
+    boolean isOwn,
     boolean isInDoubt,
     boolean isInLaterBatch) {
-  /** Of one list. A batch's entries are read by the hundred, and must fit one answer. */
-  private static final int MOST_BYTES = 4000;
-
-  /**
-   * @param listed null unless a rebuild has made the entry, and knew the order
-   */
-  private record Joining(long at, List<String> listed) {
-    static Joining of(Optional<Znode> entry) {
-      return new Joining(
-          createdAt(entry),
-          entry
-              .filter(found -> found.data().length > 0)
-              .map(found -> found.as(String[].class))
-              .map(List::of)
-              .orElse(null));
-    }
-
-    boolean follows(String suite, long askedAt) {
-      return askedAt < at || listed != null && listed.contains(suite);
-    }
-
-    /** Whether one rebuild has made both entries, and did not know this one's list. */
-    boolean isUnorderedBeside(Joining other) {
-      return listed == null && at == other.at;
-    }
-  }
-
   /** When some runs' batches began, beside one of them. One that does not exist yet is the last. */
   private record Starts(String batch, Map<String, Instant> all) {
     static Starts read(Catalog catalog, String batch, List<RunEntry> runs) throws Unavailable {
@@ -122,9 +100,9 @@ public record CheckTiming(
     var found = catalog.znodes().readAll(paths).iterator();
     SuiteBindingTable bindings = catalog.bindings();
     long byLater = bindings.askedByLaterSince(batch, suite);
-    long boundAt = bindings.boundAt(batch, suite);
+    boolean isBound = bindings.isBound(batch, suite);
     long ofAllAt = bindings.askedOfAllAt(batch, suite);
-    boolean isMarked = byLater != Long.MAX_VALUE || bindings.wasAskedInPart(batch, suite);
+    Optional<Znode> begun = catalog.znodes().read(CatalogPaths.batch(batch));
     var timings = new ArrayList<CheckTiming>();
     for (RunEntry run : shared) {
       List<String> batches = run.record().batches();
@@ -133,10 +111,10 @@ public record CheckTiming(
       Joining own = Joining.of(found.next());
       Joining following = Joining.of(found.next());
       Joining source = Joining.of(found.next());
-      Joining next = batches.getLast().equals(batch) ? Joining.of(Optional.empty()) : following;
+      Joining next = batches.getLast().equals(batch) ? Joining.NONE : following;
       if (hasLeftABatch(run) && byLater < askedAt && !own.follows(suite, askedAt)) {
         // A deleted batch may have come between.
-        next = new Joining(Math.min(next.at(), byLater), null);
+        next = new Joining(Math.min(next.at(), byLater), List.of());
       }
       boolean isLater = !next.follows(suite, askedAt);
       boolean unordered = !batches.getFirst().equals(batch) && own.isUnorderedBeside(previous);
@@ -149,14 +127,11 @@ public record CheckTiming(
           cameFrom
               .filter(it -> it.equals(batches.getFirst()) || !source.follows(suite, askedAt))
               .isPresent();
-      // The upload of any other run may have made the binding.
-      boolean isBoundAfterwards =
-          isLater
-              && (isInLaterBatch || hasLeftABatch(run))
-              && (isMarked || askedAt < boundAt && own.at() != next.at());
-      // A batch that it has left may have begun later too.
-      boolean isInherited = hasLeftABatch(run) && (boundAt == 0 || isMarked && isEarlier);
-      boolean isInDoubt = (isBrought || isBoundAfterwards || isInherited) && ofAllAt < own.at();
+      boolean isOwn = own.owns(suite, askedAt, begun);
+      // A binding shows nothing, since the upload of any other run may have made it.
+      boolean mayBeOthers = isBrought || isLater && isInLaterBatch || hasLeftABatch(run);
+      boolean isInDoubt =
+          (mayBeOthers && !isOwn || hasLeftABatch(run) && !isBound) && ofAllAt < own.at();
       boolean isBorrowed = cameFrom.isPresent() && !isLater;
       timings.add(
           new CheckTiming(
@@ -166,6 +141,7 @@ public record CheckTiming(
               isLater || isBorrowed,
               own.at(),
               isBorrowed ? own.at() : next.at(),
+              isOwn,
               isInDoubt,
               isInLaterBatch));
     }
@@ -200,6 +176,8 @@ public record CheckTiming(
         suites.stream().map(it -> CatalogPaths.check(new CheckId(run.name(), it))).toList();
     var found = catalog.znodes().readAll(checks).iterator();
     suites.forEach(suite -> askedAt.put(suite, createdAt(found.next())));
+    List<Optional<Znode>> begun =
+        catalog.znodes().readAll(batches.stream().map(CatalogPaths::batch).toList());
     var lists = new TreeMap<String, List<String>>();
     for (int i = 0; i < batches.size(); i++) {
       Joining joining = joinings.get(i);
@@ -207,8 +185,13 @@ public record CheckTiming(
           askedAt.keySet().stream().filter(it -> joining.follows(it, askedAt.get(it))).toList();
       if (joining.at() != Long.MAX_VALUE
           && joinings.stream().filter(joining::isUnorderedBeside).count() <= 1
-          && CatalogJson.toBytes(before).length <= MOST_BYTES) {
-        lists.put(batches.get(i), before);
+          && CatalogJson.toBytes(before).length <= Joining.MOST_BYTES) {
+        Optional<Znode> batch = begun.get(i);
+        List<String> own =
+            askedAt.keySet().stream()
+                .filter(it -> joining.owns(it, askedAt.get(it), batch))
+                .toList();
+        lists.put(batches.get(i), Joining.owning(before, own));
       }
     }
     return lists;
@@ -218,7 +201,8 @@ public record CheckTiming(
     return !run.record().annotations().leftBatches().isEmpty();
   }
 
-  static boolean isShared(RunRecord record) {
+  /** Whether the run is in several batches, or has been. */
+  public static boolean isShared(RunRecord record) {
     return record.batches().size() + record.annotations().leftBatches().size() > 1;
   }
 

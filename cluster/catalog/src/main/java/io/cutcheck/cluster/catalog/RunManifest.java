@@ -24,8 +24,9 @@ import java.util.stream.Stream;
  *     manifests have none
  * @param expiredBefore those of the earlier runs that have expired, of which no note tells
  * @param bindings those by which its batches have chosen its suites, as they are exported
- * @param askedBefore for a shared run, the suites that it had when it joined each batch, as far as
- *     the {@link CheckTiming} knows; null for other runs, and in older manifests
+ * @param askedBefore for a shared run, the suites that it had when it joined each batch, and those
+ *     that the batch {@linkplain Joining owns}, as far as the {@link CheckTiming} knows; null for
+ *     other runs, and in older manifests
  */
 public record RunManifest(
     String run,

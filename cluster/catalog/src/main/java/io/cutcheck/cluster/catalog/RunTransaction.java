@@ -6,10 +6,12 @@ import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /**
@@ -20,6 +22,7 @@ public final class RunTransaction {
   private final Znodes znodes;
   private final RunTable runs;
   private final BatchTable batches;
+  private final CheckTable checks;
   private final RunEntry run;
   private final List<ZnodeOp> operations = new ArrayList<>();
   private final Set<String> queuesUsed = new LinkedHashSet<>();
@@ -33,12 +36,14 @@ public final class RunTransaction {
       Znodes znodes,
       RunTable runs,
       BatchTable batches,
+      CheckTable checks,
       RunEntry run,
       List<CatalogListener> listeners) {
     this.listeners = listeners;
     this.znodes = znodes;
     this.runs = runs;
     this.batches = batches;
+    this.checks = checks;
     this.run = run;
     operations.add(znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()));
     if (run.exists()) {
@@ -48,12 +53,52 @@ public final class RunTransaction {
 
   /** Creates the run, or replaces its record. It joins and leaves batches as the record says. */
   public RunTransaction put(RunRecord record) throws Unavailable {
-    return join(record, _ -> null);
+    return put(record, null, null);
+  }
+
+  /** The same for an upload, which asks the suite for the batch unless one of them is null. */
+  public RunTransaction put(RunRecord record, String batch, String suite) throws Unavailable {
+    if (!run.exists() || !CheckTiming.isShared(record)) {
+      return join(record, _ -> null);
+    }
+    if (!CheckTiming.isShared(run.record()) && !run.record().batches().isEmpty()) {
+      // Nothing will show later that no other batch has asked these.
+      own(run.record().batches().getFirst(), new TreeSet<>(checks.suitesOf(run.name())));
+    }
+    if (batch == null || suite == null) {
+      return join(record, _ -> null);
+    }
+    askedBy(batch, suite);
+    List<String> words = Joining.owning(Joining.NONE.words(), List.of(suite));
+    return join(record, it -> it.equals(batch) ? CatalogJson.MAPPER.valueToTree(words) : null);
+  }
+
+  /** Notes that a batch has asked the suite of the run by name, if the run is in it. */
+  public RunTransaction askedBy(String batch, String suite) throws Unavailable {
+    if (own(batch, List.of(suite))) {
+      // The batch's counts change, and only a child that comes or goes moves its membersVersion.
+      operations.addAll(znodes.expectNone(CatalogPaths.rejected(batch) + "/+"));
+      changesChecks = true;
+    }
+    return this;
+  }
+
+  /** Whether the run has an entry in the batch, and that changes. */
+  private boolean own(String batch, Collection<String> suites) throws Unavailable {
+    String path = CatalogPaths.member(batch, run.name());
+    Znode entry = znodes.read(path).orElse(null);
+    if (entry == null) {
+      return false;
+    }
+    List<String> known = Joining.of(entry).words();
+    List<String> words = Joining.owning(known, suites);
+    return !words.equals(known) && operations.add(znodes.set(path, words, entry.version()));
   }
 
   /**
    * The same in a rebuild, with the {@linkplain RunManifest#askedBefore order} that was lost. Its
-   * entries in batches are never empty, which tells them from those of runs that join only now.
+   * entries in batches {@linkplain Joining#isRestored differ} from those of runs that join only
+   * now.
    */
   RunTransaction put(RunRecord record, Map<String, List<String>> askedBefore) throws Unavailable {
     return join(record, batch -> CatalogJson.MAPPER.valueToTree(askedBefore.get(batch)));

@@ -24,8 +24,8 @@ import java.util.regex.Pattern;
  *
  * <p>A further entry says that a batch was asked a version of only some of its runs, and that one
  * of the others got it later, through another batch. Another says from when on later batches have
- * asked a version of its runs, which nothing else tells once those batches are deleted. A third
- * says that the batch has since been asked it as a whole.
+ * asked a version of its runs, which nothing else tells once those batches are deleted. A third,
+ * which only older nodes write, says that the batch has since been asked it as a whole.
  *
  * <p>A deletion names a binding by its name and version, which a later batch's may have too. So
  * that one has a <i>receipt</i>: the same entry again, whose key ends in the time of the last
@@ -163,35 +163,18 @@ public final class SuiteBindingTable {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Comes before all its runs are asked. That matters only where a later batch has asked some. */
-  public void noteAskedOfAll(String batch, String stored) throws Unavailable {
-    if (current(batch, stored + BY_LATER).isPresent()) {
-      bind(batch, stored + OF_ALL, stored);
-    }
-  }
-
   /** A transaction such that the batch has asked this of all runs that joined it before, or 0. */
   public long askedOfAllAt(String batch, String stored) throws Unavailable {
     String key = batch + SEPARATOR + stored + OF_ALL;
     Znode found = znodes.read(path(key)).orElse(null);
-    if (found == null || isLeftOver(key, found)) {
-      return 0;
-    }
-    if (found.as(Binding.class).restored()) {
-      return wasAskedInPart(batch, stored) ? 0 : Long.MAX_VALUE;
-    }
-    return found.created();
+    return found == null || isLeftOver(key, found) || found.as(Binding.class).restored()
+        ? 0
+        : found.created();
   }
 
-  /** The transaction in which the batch last bound a name to this version, or 0. */
-  long boundAt(String batch, String stored) throws Unavailable {
-    List<String> paths =
-        to(Set.of(stored), List.of(batch)).keySet().stream().map(SuiteBindingTable::path).toList();
-    return znodes.readAll(paths).stream()
-        .flatMap(Optional::stream)
-        .mapToLong(Znode::created)
-        .max()
-        .orElse(0);
+  /** Whether the batch has bound a name to this version. */
+  boolean isBound(String batch, String stored) throws Unavailable {
+    return !to(Set.of(stored), List.of(batch)).isEmpty();
   }
 
   /** The batch's own, as they are {@linkplain #export exported}. */

@@ -104,17 +104,18 @@ public record BatchRoutes(
     String batch = wholeOnArrival(call);
     String name = call.name("suite");
     var intent = CallIntent.askBatch(batch, SuiteVersion.bareName(name));
-    String stored =
-        call.change(
+    String stored = call.change(intent, () -> lookup.suiteToCheck(name, batch).storedName());
+    List<String> asked = batches().runs(batch, call.arrival());
+    var suites = new BatchSuites(lookup.catalog());
+    suites.beforeAsking(asked, stored, batch);
+    int runs =
+        call.store(
             intent,
             () -> {
-              String bound = lookup.suiteToCheck(name, batch).storedName();
-              lookup.catalog().bindings().noteAskedOfAll(batch, bound);
-              return bound;
+              int found = submitter.check(asked, stored);
+              suites.afterAsking(asked, stored, batch);
+              return found;
             });
-    List<String> asked = batches().runs(batch, call.arrival());
-    new BatchSuites(lookup.catalog()).beforeAsking(asked, stored, batch);
-    int runs = call.store(intent, () -> submitter.check(asked, stored));
     String suite = lookup.versions().displayName(stored);
     call.header("Location", "/v1/batches/" + batch + "/checks/" + suite)
         .reply(202, Map.of("batch", batch, "suite", suite, "runs", runs));

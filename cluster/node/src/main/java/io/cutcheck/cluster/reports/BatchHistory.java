@@ -180,6 +180,7 @@ public final class BatchHistory {
     for (CheckTiming timing : shared) {
       // After a rebuild a run has joined all its batches at once, and the binding decides.
       if (timing.isLater()
+          && !timing.isOwn()
           && (version.askedAt() == 0
               || timing.nextJoinedAt() > Math.max(timing.joinedAt(), version.askedAt()))) {
         later.add(timing.run());

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckTiming;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunTable;
+import io.cutcheck.cluster.catalog.RunTransaction;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteVersion;
 import java.util.ArrayList;
@@ -131,6 +132,27 @@ public record BatchSuites(Catalog catalog) {
     for (String other : earlier) {
       noteAskedByLater(other, stored);
     }
+  }
+
+  /** Follows a call that has asked these runs a version for the whole batch. */
+  public void afterAsking(List<String> runs, String stored, String batch) throws Unavailable {
+    for (List<String> some : runs.stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).toList()) {
+      for (int failures = 0; !noteAsked(some, stored, batch); failures++) {
+        if (failures == Catalog.ATTEMPTS) {
+          throw Catalog.contended(batch);
+        }
+      }
+    }
+  }
+
+  private boolean noteAsked(List<String> runs, String stored, String batch) throws Unavailable {
+    var changes = new ArrayList<RunTransaction>();
+    for (RunEntry run : catalog.runs().readAll(runs)) {
+      if (run.exists() && CheckTiming.isShared(run.record())) {
+        changes.add(catalog.change(run).askedBy(batch, stored));
+      }
+    }
+    return RunTransaction.commitTogether(changes);
   }
 
   private void noteAskedByLater(String batch, String stored) throws Unavailable {

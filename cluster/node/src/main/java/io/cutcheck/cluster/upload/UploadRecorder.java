@@ -176,7 +176,7 @@ public record UploadRecorder(
         .containsAll(run.record().annotations().tags().entrySet())) {
       intent = intent.replacingTag(upload.run());
     }
-    RunTransaction change = catalog.change(run).put(record);
+    RunTransaction change = catalog.change(run).put(record, upload.batch(), upload.suite());
     if (upload.suite() != null
         && submitter.addCheck(
             change,

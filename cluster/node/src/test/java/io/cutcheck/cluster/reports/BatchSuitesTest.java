@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -165,12 +164,10 @@ class BatchSuitesTest {
     assertThat(mondayIsSpared(true, false)).isTrue();
   }
 
-  /** It is expected to fail, and then counts as skipped. */
   @Test
   void notEvenIfTheLaterBatchIsThenDeleted() {
     assertThat(mondayIsSpared(false, true)).isTrue();
-    assumeTrue(
-        mondayIsSpared(true, true), "an open bug: journal/bugs/unnoted-join-outlives-its-batch.md");
+    assertThat(mondayIsSpared(true, true)).isTrue();
   }
 
   /** Whether the failures of a check that Tuesday has asked would not count for Monday. */
