@@ -27,6 +27,7 @@ public final class TombstoneTable {
   /** What {@link Note}s name lies under keys of its own, which older nodes don't read. */
   private static final String SEEN = "seen,";
 
+  private static final String HAD = "had,";
   private static final String REJECTED = "rejected,";
   private static final int REJECTED_SHARDS = 8;
 
@@ -262,6 +263,27 @@ public final class TombstoneTable {
             .toList();
     znodes.readAll(paths).forEach(found -> ids.addAll(parse(found).nonces()));
     return ids;
+  }
+
+  /** Records that this catalog has the run as it is, unless it is short of room. */
+  public void addHad(RunEntry run) throws Unavailable {
+    if (run.exists()
+        && !nonces(HAD + run.name()).contains(run.record().lastCall())
+        && znodes.children(CatalogPaths.FULL).isEmpty()) {
+      ZnodeOp sign = add(HAD + run.name(), List.of(run.record().lastCall()), MOST_NONCES, it -> it);
+      // It is no part of a client's call, and must not leave that one's marks.
+      znodes
+          .tree()
+          .commit(List.of(znodes.expect(CatalogPaths.run(run.name()), run.version()), sign));
+    }
+  }
+
+  /**
+   * Whether this catalog is known to have had all of the manifest's calls. A restore that loses one
+   * loses that knowledge too. So if the run is gone, it was deleted or has expired.
+   */
+  public boolean hasHad(RunManifest manifest) throws Unavailable {
+    return nonces(HAD + manifest.run()).contains(manifest.record().lastCall());
   }
 
   private static String rejectedKey(String batch, int shard) {

@@ -223,6 +223,16 @@ public final class ClusterTerms {
     departed = gone;
   }
 
+  /** Whether a node of version 1.0 is a member, as far as this one has heard. */
+  boolean hasVersionOne() {
+    return answers.entrySet().stream()
+        .anyMatch(
+            it ->
+                isOfAnOlderVersion(it.getKey())
+                    && !Boolean.TRUE.equals(it.getValue().leavesTombstones())
+                    && isMember(it.getKey()));
+  }
+
   private boolean leavesTombstones(Member node) {
     return Boolean.TRUE.equals(answers.get(node).leavesTombstones());
   }

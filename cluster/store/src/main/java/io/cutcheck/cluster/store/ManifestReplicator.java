@@ -58,6 +58,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   private final NodeDisk disk;
   private final GarbageCollector collector;
   private final SharedRecordsMerger merger;
+  private final ClusterTerms terms;
   private final BackgroundTasks tasks;
   private final ReentrantLock sharedLock = new ReentrantLock();
 
@@ -77,7 +78,9 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
       NodeDisk disk,
       GarbageCollector collector,
       RetentionPolicy retention,
+      ClusterTerms terms,
       BackgroundTasks tasks) {
+    this.terms = terms;
     merger = new SharedRecordsMerger(catalog, retention);
     this.catalog = catalog;
     this.peers = peers;
@@ -132,6 +135,9 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   /** Stores it on this node, and says so, unless this node has nothing of the run. */
   boolean accept(RunManifest manifest) throws IOException {
     String run = manifest.run();
+    if (terms.hasVersionOne()) {
+      noteHad(run);
+    }
     ReentrantLock lock = disk.manifests().lock(run);
     lock.lock();
     try {
@@ -150,6 +156,15 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
       return true;
     } finally {
       lock.unlock();
+    }
+  }
+
+  /** Version 1.0 deletes without a tombstone. This only spares a rebuild a needless report. */
+  private void noteHad(String run) {
+    try {
+      catalog.tombstones().addHad(catalog.runs().read(run));
+    } catch (Unavailable e) {
+      LoggerFactory.getLogger(ManifestReplicator.class).debug("{} has left no sign", run, e);
     }
   }
 

@@ -90,7 +90,7 @@ public final class ReplicatedStore implements RunStore {
     roster = new RosterCopy(catalog, peers, folders, tasks);
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     retention = new RetentionPolicy(catalog, terms);
-    manifests = new ManifestReplicator(catalog, peers, folders, collector, retention, tasks);
+    manifests = new ManifestReplicator(catalog, peers, folders, collector, retention, terms, tasks);
     comparison = new CatalogComparison(catalog, peers, terms, this::findLosses, tasks);
     updater = ManifestUpdater.listening(catalog, manifests, tasks);
     copies = new ReplicaFetcher(folders, scratch, peers, throttle, clock);

@@ -62,6 +62,9 @@ public final class RunImporter {
         continue;
       }
       if (run.exists() && !run.record().trace().equals(manifest.record().trace())) {
+        if (catalog.tombstones().hasHad(manifest)) {
+          return done; // Version 1.0 has deleted it. Its files stay set aside all the same.
+        }
         return RebuildReport.problem(
             name
                 + ": the catalog has other logs under this name, and keeps them. The stored ones"

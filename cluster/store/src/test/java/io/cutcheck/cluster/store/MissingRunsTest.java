@@ -12,11 +12,14 @@ import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.ZnodeOp;
+import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +118,49 @@ class MissingRunsTest {
           history.stores().start("n2");
           history.stores().awaitReady();
           missing(history).requireWholeBatches();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void besideVersionOneARebuildReportsAClashOnlyWithARunThatWasLost(boolean lost) {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.cluster().start("old", "");
+          history.sleep(70);
+          long before = history.backUp();
+          RunClient run = history.upload("run");
+          Blob first = run.entry().record().trace();
+          history.sleep(5);
+          if (lost) {
+            history.cluster().node("old").leave();
+            restore(history, before);
+            history.cluster().start("old", "");
+          }
+          do {
+            while (run.entry().exists() && !history.catalog().runs().delete(run.entry())) {
+              history.sleep(1);
+            }
+            // Version 1.0 leaves none.
+            var tombstone = new ZnodeOp(ZnodeOp.Type.DELETE, "/deleted/8b/run", null, -1);
+            history.cluster().node("n0").tree().commit(List.of(tombstone));
+            run.upload();
+            history.sleep(5);
+          } while (run.entry().record().trace().equals(first));
+          history.cluster().node("old").leave();
+          history.sleep(5);
+
+          List<String> problems =
+              history
+                  .stores()
+                  .rebuild(history.cluster().node("n0"), Optional.empty(), false)
+                  .problems();
+
+          run.assertReadable();
+          assertThat(problems).allMatch(problem -> problem.contains("other logs"));
+          assertThat(problems.isEmpty()).isEqualTo(!lost);
         });
   }
 
