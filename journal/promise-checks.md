@@ -204,9 +204,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
-| [second-suite-of-a-rejoined-run-alarms-nightly](bugs/second-suite-of-a-rejoined-run-alarms-nightly.md) | P43 |
 | [rebuild-from-a-slow-bucket-is-late](bugs/rebuild-from-a-slow-bucket-is-late.md) | the audit's limit on P84 |
-| [unnoted-join-outlives-its-batch](bugs/unnoted-join-outlives-its-batch.md) | P43 |
 | [wrong-listings-outwit-the-index](bugs/wrong-listings-outwit-the-index.md) | P8, P52 |
 
 ## Checks that were changed

@@ -1,6 +1,6 @@
 # Another run's upload to an older batch made tonight's failure old
 
-Status: fixed, but for [a join that left no entry](unnoted-join-outlives-its-batch.md). WRONG: a false pass of `--fail-on-new`.
+Status: fixed, and since then also for [a join that left no entry](unnoted-join-outlives-its-batch.md). WRONG: a false pass of `--fail-on-new`.
 
 ## How it showed
 

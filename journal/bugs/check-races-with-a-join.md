@@ -1,6 +1,6 @@
 # A check that is asked just as its run joins an older batch counts for that batch
 
-Status: fixed, but for [a later batch that is then deleted](unnoted-join-outlives-its-batch.md). WRONG: a false pass of `--fail-on-new`.
+Status: fixed, and since then also for [a later batch that is then deleted](unnoted-join-outlives-its-batch.md). WRONG: a false pass of `--fail-on-new`.
 
 ## How it showed
 

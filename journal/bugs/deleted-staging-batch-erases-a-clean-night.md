@@ -21,6 +21,7 @@ A check can now be *in doubt* (`CheckTiming.isInDoubt`). The earlier night then 
 - the run has left a batch, and this one has not bound the version, or has one of those entries and got the run with its check.
 
 A run that every night is asked by name is none of these. `PUT /v1/batches/B/checks/S` ends the doubt for a batch that has `+later`, by the entry `+all`. It does not undo `+part`.
+[A later fix](unnoted-join-outlives-its-batch.md#fix) has replaced these conditions, and `+all`.
 
 ## Test
 

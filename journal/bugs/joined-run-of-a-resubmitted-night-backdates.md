@@ -1,6 +1,6 @@
 # A night that was sent again passed, if its run had joined an older batch
 
-Status: fixed, but for [a join that left no entry](unnoted-join-outlives-its-batch.md). WRONG: a false pass of `--fail-on-new`.
+Status: fixed, and since then also for [a join that left no entry](unnoted-join-outlives-its-batch.md). WRONG: a false pass of `--fail-on-new`.
 
 ## How it showed
 

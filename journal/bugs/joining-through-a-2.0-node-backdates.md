@@ -1,6 +1,6 @@
 # Adding a failing run to an older batch through a 2.0 node made its failure old
 
-Status: fixed, but for [a join that left no entry](unnoted-join-outlives-its-batch.md). WRONG: a false pass of `--fail-on-new`.
+Status: fixed, and since then also for [a join that left no entry](unnoted-join-outlives-its-batch.md). WRONG: a false pass of `--fail-on-new`.
 
 ## How it showed
 
