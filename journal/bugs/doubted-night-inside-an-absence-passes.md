@@ -19,3 +19,7 @@ They are also judged with the doubted nights as nights that have the issue. Eith
 ## Cost
 
 It takes no alarm away, and can add some. A doubted night between two sure ones can still make an ongoing issue look back, which errs on the safe side.
+
+## Review
+
+Its finder ran six series on a real node. Both first cases, one more and the earlier bug's now fail the gate, and a rare issue still passes. The false alarm stays: 10, 10, 1 (in doubt) and 2 of 10 exit with 1.

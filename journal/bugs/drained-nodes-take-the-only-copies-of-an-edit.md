@@ -19,3 +19,7 @@ Only the copies of nodes that stay count, as for notes (`ManifestReplicator.repl
 ## Cost
 
 Such a call through a draining node, or a ZooKeeper server of a large cluster, waits for two peers instead of one.
+
+## Review
+
+Somebody else ran the first case once more on the real programs, and it no longer shows. No other case was tried then.

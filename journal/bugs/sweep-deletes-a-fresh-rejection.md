@@ -19,3 +19,7 @@ It deletes only the version that it has read.
 ## Cost
 
 None.
+
+## Review
+
+Somebody else ran the first case once more on the real programs, and it no longer shows. No other case was tried then.

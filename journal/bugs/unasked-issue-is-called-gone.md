@@ -19,3 +19,7 @@ One that it has not asked is open too.
 ## Cost
 
 The issue of a question that an edit has removed stays `ongoing`, with no runs and no alarm, until its nights expire.
+
+## Review
+
+Somebody else ran the first case once more on the real programs, and it no longer shows. No other case was tried then.

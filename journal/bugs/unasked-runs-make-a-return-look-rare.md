@@ -19,3 +19,7 @@ It is of the runs that have decided the failed question (`NightFailures.highestR
 ## Cost
 
 A night that is split between two versions makes its issues look up to twice as common, which can only add an alarm or bring one forward.
+
+## Review
+
+Somebody else ran the first case once more on the real programs, and it no longer shows. No other case was tried then.
