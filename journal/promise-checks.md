@@ -204,6 +204,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
+| [wrong-clock-reorders-nights](bugs/wrong-clock-reorders-nights.md) | P43 |
 | [rebuild-from-a-slow-bucket-is-late](bugs/rebuild-from-a-slow-bucket-is-late.md) | the audit's limit on P84 |
 | [wrong-listings-outwit-the-index](bugs/wrong-listings-outwit-the-index.md) | P8, P52 |
 

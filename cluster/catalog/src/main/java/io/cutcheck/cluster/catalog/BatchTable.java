@@ -129,11 +129,41 @@ public final class BatchTable {
   /** The newest first. */
   public List<Batch> list() throws Unavailable {
     var batches = new ArrayList<Batch>();
+    var roots = new TreeMap<String, Znode>();
     for (String name : names()) {
-      read(name).ifPresent(batches::add);
+      List<Znode> found = znodesOf(name);
+      if (!found.isEmpty()) {
+        batches.add(batchOf(name, found));
+        roots.put(name, found.getFirst());
+      }
     }
-    batches.sort(Comparator.comparing((Batch batch) -> Instant.parse(batch.created())).reversed());
+    Map<String, Instant> order = order(roots);
+    batches.sort(Comparator.comparing((Batch batch) -> order.get(batch.name())).reversed());
     return batches;
+  }
+
+  /** Times by which those of these that exist are in the order in which they began. */
+  Map<String, Instant> order(List<String> batches) throws Unavailable {
+    return order(roots(batches));
+  }
+
+  /**
+   * Whatever the clock said, one began after all that the catalog had, unless a rebuild dates it.
+   */
+  private static Map<String, Instant> order(SortedMap<String, Znode> roots) {
+    var names = new ArrayList<>(roots.keySet());
+    names.sort(Comparator.comparingLong(name -> roots.get(name).created()));
+    var order = new TreeMap<String, Instant>();
+    Instant latest = Instant.MIN;
+    for (String name : names) {
+      Instant start = Instant.parse(startOf(roots.get(name)));
+      if (start.isBefore(latest) && roots.get(name).data().length == 0) {
+        start = latest.plusNanos(1);
+      }
+      order.put(name, start);
+      latest = start.isAfter(latest) ? start : latest;
+    }
+    return order;
   }
 
   public List<String> names() throws Unavailable {
@@ -141,25 +171,30 @@ public final class BatchTable {
   }
 
   public Optional<Batch> read(String name) throws Unavailable {
-    List<Znode> found = znodes.readAll(paths(name)).stream().flatMap(Optional::stream).toList();
-    if (found.isEmpty()) {
-      return Optional.empty();
-    }
+    return Optional.of(znodesOf(name)).filter(it -> !it.isEmpty()).map(it -> batchOf(name, it));
+  }
+
+  private List<Znode> znodesOf(String name) throws Unavailable {
+    return znodes.readAll(paths(name)).stream().flatMap(Optional::stream).toList();
+  }
+
+  private static Batch batchOf(String name, List<Znode> found) {
     int runs = found.stream().skip(2).mapToInt(shard -> shard.children()).sum();
-    return Optional.of(new Batch(name, startOf(found.getFirst()), runs, found.get(1).children()));
+    return new Batch(name, startOf(found.getFirst()), runs, found.get(1).children());
   }
 
   /** When each of these began, if it exists. */
   SortedMap<String, String> starts(List<String> batches) throws Unavailable {
     var starts = new TreeMap<String, String>();
-    List<Optional<Znode>> found =
-        znodes.readAll(batches.stream().map(CatalogPaths::batch).toList());
-    for (int i = 0; i < batches.size(); i++) {
-      if (found.get(i).isPresent()) {
-        starts.put(batches.get(i), startOf(found.get(i).get()));
-      }
-    }
+    roots(batches).forEach((name, root) -> starts.put(name, startOf(root)));
     return starts;
+  }
+
+  private SortedMap<String, Znode> roots(List<String> batches) throws Unavailable {
+    var roots = new TreeMap<String, Znode>();
+    var found = znodes.readAll(batches.stream().map(CatalogPaths::batch).toList()).iterator();
+    batches.forEach(name -> found.next().ifPresent(root -> roots.put(name, root)));
+    return roots;
   }
 
   private static String startOf(Znode batch) {

@@ -3,7 +3,6 @@ package io.cutcheck.cluster.catalog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,14 +47,8 @@ public record CheckTiming(
     static Starts read(Catalog catalog, String batch, List<RunEntry> runs) throws Unavailable {
       var names = new TreeSet<>(Set.of(batch));
       runs.forEach(run -> names.addAll(run.record().batches()));
-      var all = new HashMap<String, Instant>();
-      if (names.size() > 1) {
-        catalog
-            .batches()
-            .starts(List.copyOf(names))
-            .forEach((name, start) -> all.put(name, Instant.parse(start)));
-      }
-      return new Starts(batch, all);
+      return new Starts(
+          batch, names.size() > 1 ? catalog.batches().order(List.copyOf(names)) : Map.of());
     }
 
     /** The first batch that the run joined before this one, though it began later. */
