@@ -73,12 +73,23 @@ public final class MarkTable {
     }
   }
 
-  /** Every transaction that the work commits on this thread goes through a {@link CallGuard}. */
+  /**
+   * Every transaction that the work commits on this thread goes through a {@link CallGuard}. It
+   * fails if it ends in another session, where it may have copied its manifests from a restored
+   * catalog.
+   */
   public <T, E extends Exception> T guarded(CallArrival arrival, CallIntent intent, Work<T, E> work)
       throws IOException, E {
+    long session = znodes.tree().session();
     try {
-      return ScopedValue.where(CallGuard.CURRENT, new CallGuard(znodes, arrival, intent))
-          .call(work::run);
+      T result =
+          ScopedValue.where(CallGuard.CURRENT, new CallGuard(znodes, arrival, intent))
+              .call(work::run);
+      if (znodes.tree().session() != session) {
+        throw new Unavailable(
+            "this node has lost its ZooKeeper session during the call; repeat it");
+      }
+      return result;
     } catch (IOException | RuntimeException e) {
       throw e;
     } catch (Exception e) {

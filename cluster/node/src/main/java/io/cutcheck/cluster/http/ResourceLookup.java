@@ -24,14 +24,20 @@ import java.util.Optional;
 public record ResourceLookup(
     Catalog catalog, SuiteCache questions, SuiteVersionTable versions, long maxBudget) {
   public RunEntry run(HttpCall call) throws Unavailable {
-    String name = call.name("run");
+    return run(call.name("run"));
+  }
+
+  RunEntry run(String name) throws Unavailable {
     catalog.catchUp();
-    RunEntry run = catalog.runs().read(name);
-    catalog.missing().requireUndeleted(run);
-    if (!run.exists()) {
-      throw HttpProblem.notFound("run " + name);
+    // It is no longer missed once a rebuild has given it back, so it is then read again.
+    for (int look = 0; look < 2; look++) {
+      RunEntry run = catalog.runs().read(name);
+      catalog.missing().requireUndeleted(run);
+      if (run.exists()) {
+        return run;
+      }
     }
-    return run;
+    throw HttpProblem.notFound("run " + name);
   }
 
   /** Fails unless what was read under the run's name since is of that very run. */
