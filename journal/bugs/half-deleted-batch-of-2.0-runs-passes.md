@@ -15,7 +15,7 @@ The note leaves the clock out, and the rebuild's deletion hits all of that run's
 One through an older node changes only the clock. So if such a node was a member when the deletion began, or has been seen since, the runs stay, and the batch gets a rejection named `unfinished-deletion`, with the code `lost`.
 It does not pass until it is deleted again. That it is shown at all is [still open](half-deleted-batch-of-an-upgrade-is-shown.md), and is what the first case now ends in, since it deletes within seconds of the upgrade.
 
-A bucket does not tell a new catalog of an older node that joined during the deletion and left before the loss. A run that only such a node has acknowledged again is deleted, [as in other such cases](unseen-older-versions-lose-a-run.md).
+A bucket did not tell a new catalog of an older node that joined during the deletion and left before the loss, so a run that only such a node had acknowledged again was deleted. That is [fixed now](older-nodes-repeat-goes-with-a-half-deleted-batch.md).
 
 ## Test
 

@@ -73,6 +73,22 @@ public final class BatchDeletionNotes {
     store(Note.of(Note.Kind.BATCH_CLEARED, batch, List.of(endOf(call))));
   }
 
+  /**
+   * The notes to store for those that have not ended, if an older version has been seen since they
+   * began. The catalog that knows of that may be lost or restored.
+   *
+   * @param notes the batch's {@link Note.Kind#BATCH_CLEARED}
+   */
+  public List<Note> doubtsAbout(List<Note> notes) throws Unavailable {
+    var doubts = new ArrayList<Note>();
+    for (Note note : unfinished(notes)) {
+      if (new OlderVersions(catalog.znodes()).mayFollow(note)) {
+        doubts.add(Note.of(note.kind(), note.name(), List.of(doubtOf(note))));
+      }
+    }
+    return doubts;
+  }
+
   /** A restored catalog must not go on with one that has ended, and hit what has come since. */
   void dropIfEnded(String batch, List<Long> cleared) throws Unavailable {
     if (catalog.batchDeletions().read(batch).orElse(null) instanceof CallArrival call
@@ -85,12 +101,16 @@ public final class BatchDeletionNotes {
    * Comes before a rebuild changes anything. Until its end, nobody is shown what it will finish.
    */
   public void hideUnfinished(String batch, List<Note> notes) throws Unavailable {
-    for (Note note : notes) {
-      if (note.beginsDeletion()
-          && notes.stream().noneMatch(end -> end.ids().equals(note.ids().subList(1, 2)))) {
-        catalog.missing().noteUnfinished(Note.of(note.kind(), batch, note.ids().subList(0, 2)));
-      }
+    for (Note note : unfinished(notes)) {
+      catalog.missing().noteUnfinished(Note.of(note.kind(), batch, note.ids().subList(0, 2)));
     }
+  }
+
+  private static List<Note> unfinished(List<Note> notes) {
+    return notes.stream()
+        .filter(Note::beginsDeletion)
+        .filter(note -> notes.stream().noneMatch(end -> end.ids().equals(note.ids().subList(1, 2))))
+        .toList();
   }
 
   /**
@@ -111,8 +131,9 @@ public final class BatchDeletionNotes {
   private void finish(Note begun, NoteArchive.Logs logs) throws IOException {
     String batch = begun.name();
     var going = new HashSet<>(begun.ids());
+    boolean isDoubted = catalog.tombstones().clearedOf(batch).contains(doubtOf(begun));
     for (String run : catalog.batches().runs(batch)) {
-      remove(run, begun, going, logs);
+      remove(run, begun, going, isDoubted, logs);
     }
     List<Long> rejections =
         rejectionsOf(batch).stream().filter(id -> going.contains(idOf(id))).toList();
@@ -125,7 +146,8 @@ public final class BatchDeletionNotes {
   }
 
   /** As a recalled deletion, which spares a later copy on a node that is down. */
-  private void remove(String name, Note begun, Set<Long> going, NoteArchive.Logs logs)
+  private void remove(
+      String name, Note begun, Set<Long> going, boolean isDoubted, NoteArchive.Logs logs)
       throws IOException {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
@@ -136,7 +158,7 @@ public final class BatchDeletionNotes {
       boolean isNamed = going.contains(idOf(run));
       boolean isInDoubt =
           isNamed
-              ? new OlderVersions(catalog.znodes()).mayFollow(begun)
+              ? isDoubted || new OlderVersions(catalog.znodes()).mayFollow(begun)
               : going.contains(doubtfulIdOf(run));
       boolean isShared = record.batches().size() > 1;
       if (isInDoubt && (isShared || !record.annotations().pinned())) {
@@ -187,6 +209,10 @@ public final class BatchDeletionNotes {
 
   private static long endOf(CallArrival call) {
     return SharedRecords.idOf("deletion ended", call.nonce() + " " + call.position());
+  }
+
+  private static long doubtOf(Note begun) {
+    return SharedRecords.idOf("deletion doubted", Long.toString(begun.ids().get(1)));
   }
 
   private static long doubtfulIdOf(RunEntry run) {

@@ -172,6 +172,7 @@ public final class ManifestUpdater implements CatalogListener {
         destination.notes().doubtLostDeletions(catalog);
         doubtedIn = link;
       }
+      destination.notes().doubtDeletionsOf(catalog.batchDeletions().batches(), catalog);
     } catch (IOException e) {
       LoggerFactory.getLogger(ManifestUpdater.class).debug("the notes are read again soon", e);
     }

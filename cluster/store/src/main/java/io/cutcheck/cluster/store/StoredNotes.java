@@ -289,13 +289,31 @@ public record StoredNotes(Shelf shelf) {
       if (catalog.notes().doubtAbout(deletion).orElse(null) instanceof Note doubt) {
         Dated dated = Dated.now(doubt, catalog);
         try {
-          if (!lacking(List.of(dated.key())).isEmpty()) {
-            add(dated);
-          }
+          addIfLacking(dated);
         } catch (IOException e) {
           LoggerFactory.getLogger(StoredNotes.class)
               .warn("can't store the note {}: {}", dated.key(), e.getMessage());
         }
+      }
+    }
+  }
+
+  private void addIfLacking(Dated dated) throws IOException {
+    if (!lacking(List.of(dated.key())).isEmpty()) {
+      add(dated);
+    }
+  }
+
+  /** Stores a doubt about each unfinished deletion of these, if an older version has come since. */
+  void doubtDeletionsOf(List<String> batches, Catalog catalog) throws IOException {
+    Note.Kind kind = Note.Kind.BATCH_CLEARED;
+    for (String batch : batches) {
+      var notes = new ArrayList<Note>();
+      for (Listed entry : list(prefix(kind) + batch + "/")) {
+        notes.addAll(readOrRedated(kind, entry));
+      }
+      for (Note doubt : catalog.notes().ofBatchDeletions().doubtsAbout(notes)) {
+        addIfLacking(Dated.now(doubt, catalog));
       }
     }
   }
@@ -306,6 +324,9 @@ public record StoredNotes(Shelf shelf) {
     for (List<Listed> some : listed.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
       doubt(ofExistingRuns(Note.Kind.RUN_DELETED, some, catalog), catalog);
     }
+    var batches = new ArrayList<>(names(Note.Kind.BATCH_CLEARED));
+    batches.retainAll(new HashSet<>(catalog.batches().names()));
+    doubtDeletionsOf(batches, catalog);
   }
 
   /** Those of batches, and of the runs that the catalog has. */

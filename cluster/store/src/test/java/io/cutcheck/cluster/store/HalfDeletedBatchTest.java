@@ -13,14 +13,18 @@ import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.catalog.MarkTable;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The catalog is lost or restored while a batch is being deleted. */
@@ -190,8 +194,7 @@ class HalfDeletedBatchTest {
   @ParameterizedTest
   @EnumSource
   void whatAnOlderNodeMayHaveStoredAgainStaysAndTheBatchDoesNotPass(Medium medium) {
-    // A bucket does not tell the next catalog of an older node that has come and gone.
-    for (boolean cameLater : medium == Medium.DISKS ? List.of(true, false) : List.of(false)) {
+    for (boolean cameLater : List.of(true, false)) {
       Histories.play(
           medium,
           Histories.FORTNIGHT,
@@ -212,6 +215,80 @@ class HalfDeletedBatchTest {
             }
           });
     }
+  }
+
+  /** The catalog that has seen the node is gone, and a bucket has no copy of its mark. */
+  @ParameterizedTest
+  @CsvSource({
+    "DISKS,lost",
+    "DISKS,restored",
+    "DISKS,restored and lost",
+    "BUCKET,lost",
+    "BUCKET,restored",
+    "BUCKET,restored and lost"
+  })
+  void soItDoesIfThatNodeHasComeAndGoneDuringTheDeletion(Medium medium, String fate) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          visitAsOlderNode(history, () -> {});
+          history.sleep(300);
+          RunClient run = uploadWithoutTokens(history, "run");
+          long before = history.backUp();
+          CallArrival call = arrival(history);
+          history.catalog().batchDeletions().decide("night", call);
+          begin(history, call);
+          if ("restored and lost".equals(fate)) {
+            history.restore(before);
+            history.stores().awaitReady();
+          }
+          // Within one tick, its repeat changes no record and stores the same manifest.
+          visitAsOlderNode(history, run::awaitManifest);
+          history.sleep(100);
+          history.restore("restored".equals(fate) ? before : 0);
+          rebuildOnFirstNode(history);
+
+          run.assertAsAcknowledged();
+          assertThat(history.catalog().batches().hasRejections("night")).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void butOneThatHadLeftBeforeItBeganHasNoSay(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          uploadWithoutTokens(history, "run");
+          visitAsOlderNode(history, () -> {});
+          history.sleep(300);
+          CallArrival call = arrival(history);
+          history.catalog().batchDeletions().decide("night", call);
+          begin(history, call);
+          history.sleep(60);
+          history.loseCatalog();
+          rebuildOnFirstNode(history);
+
+          assertThat(history.catalog().batches().names()).isEmpty();
+        });
+  }
+
+  private static void rebuildOnFirstNode(Histories history)
+      throws IOException, InterruptedException {
+    SimulatedNode node = history.cluster().node("n0");
+    assertThat(history.stores().rebuild(node, Optional.empty(), false).problems()).isEmpty();
+    history.stores().awaitReady();
+  }
+
+  private static void visitAsOlderNode(Histories history, BackgroundTasks.Task work)
+      throws Exception {
+    SimulatedNode older = history.cluster().start("older", "");
+    history.sleep(3);
+    work.run();
+    older.leave();
+    history.sleep(3);
   }
 
   /** The catalog gets the upload back before any node takes the deletion up. */

@@ -1,0 +1,30 @@
+# A rebuild deleted a run that an older node had acknowledged again during its batch's deletion
+
+LOST DATA.
+
+## How it showed
+
+The author of [an earlier fix](half-deleted-batch-of-2.0-runs-passes.md), which had caused it, noted the risk, and a developer then showed it in simulation. With a bucket, a node of an older version joined while a batch was being deleted,
+acknowledged one of its runs again, and left. The catalog was lost, and the rebuild deleted the run. So it did on disks too, if the catalog was restored from a copy that was older than that visit.
+
+## Cause
+
+Such a repeat may change nothing that is stored. Only the catalog's mark told of the older node. A bucket has no copy of that, and a restore sets back the disks' copies too.
+
+## Fix
+
+A node that sees an older version stores a note of doubt beside each deletion of a batch that began before and has not ended (`BatchDeletionNotes.doubtsAbout`). It finds those by the catalog's decisions, and after a restore by their notes.
+A rebuild then keeps the runs, and the batch gets the rejection `unfinished-deletion`.
+
+The note follows the sight of the node, and no older node waits for it. If the catalog goes in that moment, or no upgraded node runs meanwhile, it is [a node that nobody has seen](unseen-older-versions-lose-a-run.md).
+By reading, a deletion that goes on with its own catalog still takes a run that an older node acknowledges meanwhile. That call overlaps the deletion, and counts as the earlier.
+
+## Test
+
+`HalfDeletedBatchTest.soItDoesIfThatNodeHasComeAndGoneDuringTheDeletion`, and the bucket's case of `whatAnOlderNodeMayHaveStoredAgainStaysAndTheBatchDoesNotPass`, which had been left out. Both failed without the fix.
+`butOneThatHadLeftBeforeItBeganHasNoSay` shows that other deletions still hold. It was not played on real nodes.
+
+## Cost
+
+With a bucket, as on disks before, [half a batch is shown](half-deleted-batch-of-an-upgrade-is-shown.md) if its deletion began within a minute after the last older node had left, and the catalog is lost before it ends.
+One more note for such a deletion, of a kind that earlier versions keep and ignore. While an older node is about, each node lists the decisions every 15 s, and reads the notes of batches once for each connection.
