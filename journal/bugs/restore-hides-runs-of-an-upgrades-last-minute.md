@@ -1,6 +1,6 @@
 # A restore hid the runs of the minute after an upgrade
 
-Status: open for a copy that is taken while a 1.0 node is a member. Fixed otherwise. WRONG until the rebuild, and a run whose name goes to other logs meanwhile does not come back.
+Status: open for some uploads that a node of an older version has itself answered. Fixed for all that an upgraded node answers. WRONG until the rebuild, and a run whose name goes to other logs meanwhile does not come back.
 
 ## How it showed
 
@@ -18,23 +18,34 @@ A node notes an older one for the last time when that has left. If none is left 
 
 A 2.0 node is told from a 1.0 node by a call that only it knows. It leaves tombstones, and can't forget one within a tick, whatever its retention. So the runs of the tick in which it was last seen are missed like any other.
 
+That left the rest of the tick, if the copy was taken beside a 1.0 node. For that a manifest now has the number of the transaction that recorded its run (`created`). ZooKeeper keeps the number of the last one that gave the run's shard a child or took one,
+whichever version did it. If that is lower, this catalog has never had the run, so nobody has deleted it (`RunTable.isFromBefore`). In a sound catalog it can't be lower.
+
+A new batch's rejection of that tick comes back too, unless the catalog has its receipt, which an older version leaves alone when it deletes the batch. A rejection's note now has the mark of the older versions, by which it is known to have had a receipt,
+and one that comes back gets its receipt again.
+
 ## What is open
 
-If the copy is taken while a 1.0 node is a member, the runs that are uploaded in the rest of that tick, a minute at most, and before that node leaves, are still not missed. They look like runs that it has deleted, and to miss those would refuse a sound cluster.
-Manifests could carry their shard's fence, which shows that nothing was deleted since. That was not built, and would not help with what the 1.0 node itself acknowledges, since it writes no manifest.
-By reading, the same minute is left for a rejection in a batch that the copy lacks, also beside 2.0, which deletes rejections unrecorded.
+- A run that a 1.0 node has acknowledged has no manifest until an upgraded replica adds one, and is not missed without. No fix is possible, by reading: its files are those of a run that 1.0 has deleted before the copy and not yet cleaned up,
+  and to miss that would refuse a sound cluster. Nor does an older version store anything outside the catalog before it answers with a rejection.
+- The tick of the copy is still open for a manifest without `created`, as when a 2.0 node writes it beside a 1.0 node. So it is if the restored catalog gains or loses another run in the same one of its 256 shards before any disk with the manifest is compared.
+  Nothing was built for those.
 
 ## Test
 
-`MissingRunsTest.whatIsStoredJustAfterTheLastOlderNodeHasLeftIsMissed` and `soIsARunThatIsStoredBesideAnOlderNode`, whose case for 1.0 is expected to fail.
-The tester's case passes with real nodes of 1.0 and 2.0.
+`MissingRunsTest.whatIsStoredJustAfterTheLastOlderNodeHasLeftIsMissed` and `soIsARunThatIsStoredBesideAnOlderNode`. The latter's case for 1.0 failed without `created`, and `aNewBatchsRejectionBesideAnOlderNodeIsBackUnlessThatHasDeletedIt` without its part of the fix.
+`butNotOneThatVersionOneHasDeletedThen` is the sound cluster. `OpenBugsTest.aRestoredCatalogMissesARunThatVersionOneHasAcknowledged` is expected to fail.
+
+The tester's case passes with real nodes of 1.0 and 2.0. So does a copy beside a real 1.0 node, all within one tick: the later run and its batch got 503 until the rebuild, and a new batch's rejection was back. A run that the 1.0 node had deleted while a holder was down held nothing up.
 
 ## Cost
 
 One more call to each older node, when it is first asked for its terms. The step can put the clock's next tick off by a minute. `/missing` has the new key `tombstonesLeft`; without it, a node counts as 1.0.
+A manifest has the new key `created`, which older nodes drop. Each rejection takes one more read, and one that comes back after an upgrade one more write.
 
 ## Review
 
+This is of the fix before `created` and the rejections' receipts were added.
 Read, and run on real nodes, by a tester who did not write it. The original case passes with 2.0. A sound cluster was not refused: a node of 2.0, and then one of 1.0, deleted runs that newer nodes had stored, while a holder was down, and all stayed 404.
 Nor did a rolling upgrade from 1.0 under a racing load, with three kills, bring any 503 for missing runs. No run expired early across an upgrade from 2.0.
 Not tried: more than 50 nodes, of which only the first 50 are asked for their version, and the tests without the fix. No existing test was made weaker.

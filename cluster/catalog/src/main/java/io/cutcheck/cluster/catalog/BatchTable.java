@@ -263,7 +263,8 @@ public final class BatchTable {
     Rejected stored = reject(batch, rejected);
     tombstones.addRejection(batch, stored.ids());
     var copy = SharedRecords.ofRejection(batch, stored, starts(List.of(batch)));
-    store(new Note(Note.Kind.REJECTION, batch, stored.ids(), null, null, copy, null, null));
+    Long mark = new OlderVersions(znodes).mark();
+    store(new Note(Note.Kind.REJECTION, batch, stored.ids(), null, null, copy, null, mark));
   }
 
   /**

@@ -64,7 +64,8 @@ public final class CatalogArchive {
                 catalog.batches().starts(again.record().batches()),
                 deleted.indirect().stream().filter(IndirectDeletion::expired).toList(),
                 catalog.bindings().to(suites.keySet(), again.record().batches()),
-                CheckTiming.askedBefore(catalog, again)))
+                CheckTiming.askedBefore(catalog, again),
+                again.created()))
         : Optional.empty();
   }
 

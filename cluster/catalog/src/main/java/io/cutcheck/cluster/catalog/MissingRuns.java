@@ -135,7 +135,8 @@ public final class MissingRuns {
     }
     catalog.catchUp();
     long now = catalog.clock().now();
-    long rememberedSince = Math.max(now - retention.toMillis(), read().deletionsKnownSince());
+    long keptSince = now - retention.toMillis();
+    long knownSince = read().deletionsKnownSince();
     var found = new TreeMap<String, Entry>();
     var calls = new ArrayList<LostCall>();
     for (RunManifest manifest : stored) {
@@ -149,7 +150,7 @@ public final class MissingRuns {
           && !catalog.tombstones().contains(manifest)
           && !isFurtherBehindThanRecalled(manifest)) {
         calls.addAll(lost);
-        if (lacking && !mayHaveBeenDeleted(manifest, rememberedSince)) {
+        if (lacking && !mayHaveBeenDeleted(manifest, keptSince, knownSince)) {
           found.merge(manifest.run() + "," + entry.nonce(), entry, MissingRuns::joined);
         }
       }
@@ -580,11 +581,12 @@ public final class MissingRuns {
   }
 
   /** Whether the catalog would no longer know, as for an old disk in a sound cluster. */
-  private boolean mayHaveBeenDeleted(RunManifest manifest, long rememberedSince)
+  private boolean mayHaveBeenDeleted(RunManifest manifest, long keptSince, long knownSince)
       throws Unavailable {
     RunEntry run = catalog.runs().read(manifest.run());
     return (!run.exists() || run.record().nonce() != manifest.record().nonce())
-        && (manifest.record().clock() < rememberedSince
+        && (manifest.record().clock() < keptSince
+            || manifest.record().clock() < knownSince && !catalog.runs().isFromBefore(manifest)
             || catalog.tombstones().nonces(manifest.run()).size() >= TombstoneTable.MOST_NONCES);
   }
 

@@ -15,7 +15,7 @@ import java.util.Objects;
  * @param question its text
  * @param rejection an upload that a batch has refused
  * @param withBatch null unless a run went with its batch
- * @param olderVersions the {@link OlderVersions} mark at a run's deletion, or null
+ * @param olderVersions the {@link OlderVersions} mark at a deletion or a rejection, or null
  */
 public record Note(
     Kind kind,

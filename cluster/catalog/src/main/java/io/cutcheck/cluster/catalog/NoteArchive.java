@@ -153,6 +153,9 @@ public final class NoteArchive {
     skipped.addAll(catalog.tombstones().rejectionsOf(batch));
     for (Note note : notes) {
       catalog.batches().restore(batch, note.rejection(), skipped);
+      if (note.olderVersions() != null && !skipped.containsAll(note.ids())) {
+        catalog.tombstones().addRejection(batch, note.ids());
+      }
     }
     // One of them may have been cleared just now.
     catalog.catchUp();

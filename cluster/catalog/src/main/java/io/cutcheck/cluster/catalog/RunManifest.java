@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * @param askedBefore for a shared run, the suites that it had when it joined each batch, and those
  *     that the batch {@linkplain Joining owns}, as far as the {@link CheckTiming} knows; null for
  *     other runs, and in older manifests
+ * @param created the number of the transaction that gave that catalog the run; null in older ones
  */
 public record RunManifest(
     String run,
@@ -39,7 +40,8 @@ public record RunManifest(
     SortedMap<String, String> batchStarts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<IndirectDeletion> expiredBefore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, String> bindings,
-    SortedMap<String, List<String>> askedBefore) {
+    SortedMap<String, List<String>> askedBefore,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Long created) {
   public RunManifest {
     NameRule.require(run);
     bindings = bindings == null ? new TreeMap<>() : bindings;
@@ -50,7 +52,18 @@ public record RunManifest(
   /** The manifest of a run that has no checks. */
   public static RunManifest of(String run, RunRecord record) {
     return new RunManifest(
-        run, record, new TreeMap<>(), new TreeMap<>(), List.of(), 0, null, null, null, null, null);
+        run,
+        record,
+        new TreeMap<>(),
+        new TreeMap<>(),
+        List.of(),
+        0,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   public RunManifest withReplicas(List<String> nodes) {
@@ -65,7 +78,8 @@ public record RunManifest(
         batchStarts,
         expiredBefore,
         bindings,
-        askedBefore);
+        askedBefore,
+        created);
   }
 
   /**
@@ -80,7 +94,7 @@ public record RunManifest(
     texts.keySet().retainAll(open.keySet());
     open.replaceAll((_, check) -> check.withoutVerdicts());
     return new RunManifest(
-        run, believed, open, texts, List.of(), entries, null, null, null, null, null);
+        run, believed, open, texts, List.of(), entries, null, null, null, null, null, null);
   }
 
   /** The trace, and then the reports. */

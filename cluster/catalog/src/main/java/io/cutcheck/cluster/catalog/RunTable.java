@@ -57,6 +57,18 @@ public final class RunTable {
     return now.exists() && now.record().nonce() == run.record().nonce();
   }
 
+  /**
+   * Whether the catalog is known to be from before the run was recorded. Its shard would show that
+   * transaction or a later one, whichever version had deleted the run. The caller has caught up.
+   */
+  boolean isFromBefore(RunManifest stored) throws Unavailable {
+    return stored.created() != null
+        && znodes
+            .read(CatalogPaths.shardOf(stored.run()))
+            .filter(shard -> shard.childrenChanged() < stored.created())
+            .isPresent();
+  }
+
   /** In the order given. All fences are read before any record. */
   public List<RunEntry> readAll(List<String> names) throws Unavailable {
     List<String> shards = names.stream().map(CatalogPaths::shardOf).distinct().toList();
@@ -77,7 +89,8 @@ public final class RunTable {
               run.isPresent() ? records.decode(names.get(i), run.get()) : null,
               run.map(Znode::version).orElse(-1),
               fences.get(CatalogPaths.shardOf(names.get(i))),
-              run.map(znode -> znode.children()).orElse(0)));
+              run.map(znode -> znode.children()).orElse(0),
+              run.map(Znode::created).orElse(0L)));
     }
     return entries;
   }

@@ -37,7 +37,7 @@ class CatalogArchiveTest {
 
     assertThat(empty.archive().manifest("run").orElseThrow())
         .usingRecursiveComparison()
-        .ignoringFields("catalog")
+        .ignoringFields("catalog", "created")
         .isEqualTo(manifest());
     assertThat(empty.archive().manifest("run").orElseThrow().catalog()).isEqualTo(empty.id());
     assertThat(empty.batches().runs("night")).containsExactly("run");

@@ -236,7 +236,11 @@ public record StoredNotes(Shelf shelf) {
     var byBatch =
         listed.stream()
             .filter(entry -> entry.catalog().equals(id))
-            .filter(entry -> batches.contains(entry.name()) || entry.clock() >= unmixed)
+            .filter(
+                entry ->
+                    batches.contains(entry.name())
+                        || entry.clock() >= unmixed
+                        || hasReceipt(entry, unmixed))
             .filter(entry -> !retention.isOver(entry.clock(), now))
             .collect(Collectors.groupingBy(Listed::name, TreeMap::new, Collectors.toList()));
     for (var batch : byBatch.entrySet()) {
@@ -253,6 +257,15 @@ public record StoredNotes(Shelf shelf) {
         catalog.notes().restoreRejections(batch.getKey(), notes);
       }
     }
+  }
+
+  /**
+   * Whether a catalog that had this rejection still says so, though it is of the tick in which an
+   * older version was last seen. That forgets no receipt so soon, and a note with a mark had one.
+   */
+  private boolean hasReceipt(Listed rejection, long unmixed) {
+    return rejection.clock() + 1 == unmixed
+        && readIfSound(rejection).filter(note -> note.olderVersions() != null).isPresent();
   }
 
   /** Notes the deletions and queries that the catalog lacks. */

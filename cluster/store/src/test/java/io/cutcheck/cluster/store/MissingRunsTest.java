@@ -3,7 +3,6 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
@@ -12,6 +11,7 @@ import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -229,10 +230,56 @@ class MissingRunsTest {
           restore(history, before);
           missed.set(catchThrowable(() -> missing(history).requireWholeBatch("night")) != null);
         });
-    assumeTrue(
-        leavesTombstones || missed.get(),
-        "an open bug: journal/bugs/restore-hides-runs-of-an-upgrades-last-minute.md");
     assertThat(missed).isTrue();
+  }
+
+  /** The node that is away has the manifest, and all happens in one tick. */
+  @Test
+  void butNotOneThatVersionOneHasDeletedThen() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          missing(history).noteOlderVersion(false);
+          history.upload("run");
+          history.sleep(2);
+          history.cluster().node("n2").leave();
+          assertThat(history.catalog().deleteRun("run")).isPresent();
+          while (history.catalog().tombstones().containsName("run")) {
+            history.catalog().tombstones().expireSome(Long.MAX_VALUE);
+          }
+          missing(history).noteOlderVersion(false);
+          history.stores().start("n2");
+          history.stores().awaitReady();
+
+          missing(history).requireWholeBatches();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DISKS,true", "DISKS,false", "BUCKET,true", "BUCKET,false"})
+  void aNewBatchsRejectionBesideAnOlderNodeIsBackUnlessThatHasDeletedIt(
+      Medium medium, boolean restored) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          missing(history).noteOlderVersion(true);
+          long before = history.backUp();
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), now(history));
+          history.catalog().batches().rejectAndCopy("night", rejected);
+          if (restored) {
+            restore(history, before);
+          }
+          assertThat(history.catalog().batches().hasRejections("night")).isTrue();
+
+          // An older version leaves no sign of that.
+          String path = SharedRecords.PATHS.get(1).replace("*", "night") + "/broken";
+          var deletion = new ZnodeOp(ZnodeOp.Type.DELETE, path, null, -1);
+          assertThat(history.cluster().node("n0").tree().commit(List.of(deletion))).isTrue();
+          restore(history, history.backUp());
+          assertThat(history.catalog().batches().hasRejections("night")).isFalse();
+        });
   }
 
   private static long now(Histories history) throws Unavailable {

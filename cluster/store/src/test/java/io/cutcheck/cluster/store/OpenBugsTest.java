@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.cluster.catalog.CallArrival;
@@ -61,6 +62,29 @@ class OpenBugsTest {
           assertThat(history.catalog().batches().hasRejections("night"))
               .isEqualTo(run.entry().exists());
           return history.catalog().batches().read("night").isEmpty();
+        });
+  }
+
+  @Test
+  void aRestoredCatalogMissesARunThatVersionOneHasAcknowledged() {
+    expectedToFail(
+        "restore-hides-runs-of-an-upgrades-last-minute",
+        Medium.DISKS,
+        history -> {
+          history.catalog().missing().noteOlderVersion(false);
+          long before = history.backUp();
+          history.upload("run");
+          stopAll(history);
+          for (SimulatedNode node : history.cluster().nodes()) {
+            history.stores().diskOf(node).manifests().delete("run"); // That version writes none.
+          }
+          history.restore(before);
+          for (SimulatedNode node : history.cluster().nodes()) {
+            history.stores().start(node.id());
+          }
+          history.stores().awaitReady();
+          Catalog catalog = history.catalog();
+          return catchThrowable(() -> catalog.missing().requireWholeBatch("night")) != null;
         });
   }
 
