@@ -1,6 +1,6 @@
 # Half a batch is shown if its deletion was cut off during an upgrade
 
-Status: open. It loses nothing, and the batch does not pass.
+Status: open, and no complete fix is possible. It loses nothing, and the batch does not pass.
 
 ## How it showed
 
@@ -13,11 +13,18 @@ An older node leaves no token when it acknowledges a run again, so the rebuild c
 
 ## Fix
 
-None was tried: to delete those runs could destroy acknowledged ones.
+None can be complete. Take two histories in which the deletion begins beside an older node, the upgraded nodes are killed, and the catalog is lost. In the second, a client has also sent a run again through the older node, and got 200.
+The first needs the run gone, and the second needs it kept. Both leave no catalog and the same bytes on every disk: 1.0 stores nothing for a repeat, and 2.0 the same manifest, unless the clock has ticked since the run's last upload.
+On three real nodes of each version, such a repeat changed no file in any `store` folder. So the runs are kept, and the batch does not pass.
+
+Two narrower cases could be told apart in principle, and nothing was built for them, since a mistake would destroy an acknowledged run:
+
+- A repeat through 2.0 in a later tick changes the manifest. That it is unchanged shows nothing after a restore, which sets the clock back, or while a replica is away.
+- In the minute after the last older node has left, no such node is a member. But 2.0 can leave the list of members while its process still runs, and that minute is also what tells a restored catalog of it.
 
 ## Test
 
-`OpenBugsTest.aBatchWhoseDeletionWasCutOffBesideAnOlderNodeIsGone`, which is expected to fail.
+`OpenBugsTest.aBatchWhoseDeletionWasCutOffBesideAnOlderNodeIsGone`, which is expected to fail. `TwinHistoriesTest.aRepeatDuringADeletionLooksLikeNone` plays both histories, with the older version's writes imitated, and compares the disks.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A restore can undo a tag or a joining that an older version has acknowledged
 
-Status: open. A batch can pass without a run that it had.
+Status: open. An attempt has failed, and no complete fix is possible. A batch can pass without a run that it had.
 
 ## How it showed
 
@@ -13,11 +13,22 @@ Such a call leaves no token, and that joining does not move the clock. Its manif
 
 ## Fix
 
-None. Taking the manifest's side would make a sound cluster of mixed versions report a loss and bring deleted batches back; that was not built. For tags the clock could decide, but a rebuild sets it back, so a stale copy could win.
+None can be complete, since an older version leaves the same bytes in histories that need opposite answers.
+
+- A run returns to a deleted batch, which is deleted again, and the node is killed before it stores the manifest. The catalog is copied and restored: the batch must stay deleted.
+  If the run had returned once more after the copy, it must be in the batch. The catalog is the same copy, and the manifests are the same. So it is for a tag that is 1, 2 and 1 again.
+- If nodes of 2.0 run after the restore, they overwrite the later manifest, in whatever tick it was written. On three real ones a run was put into a deleted batch again and its tag changed, over a minute after the copy.
+  20 s after the restore, every file in every `store` folder was as before that call.
+
+For tags of a later tick, letting the clock decide was built: `RecordMerger` took the value of a copy without tokens whose clock was further, unless the record had a token for that tag.
+In simulation that brought the value back after a restore, on disks and in a bucket. But it broke the rebuild of a lost catalog, which starts each record's clock anew, so that any stale copy is further.
+In a bucket the rebuild itself ended with the tag's earlier value, and on disks a stale copy did so afterwards. Both are right without the change, so it was taken out.
+
+Taking the manifest's side for a batch was not built. A sound cluster of mixed versions would report a loss, and bring back a deleted batch with only its shared runs, which could pass.
 
 ## Test
 
-`UnorderedCopiesTest.alsoWithinTheTickOfItsLastUpload`, which is expected to fail.
+`UnorderedCopiesTest.alsoWithinTheTickOfItsLastUpload`, which is expected to fail. In `TwinHistoriesTest`, `aLostReturnToABatchLooksLikeItsSecondDeletion` and `aLostValueOfATagLooksLikeAnEarlierOne` play the first pairs, with the older version's writes imitated, and compare the disks.
 
 ## Cost
 
