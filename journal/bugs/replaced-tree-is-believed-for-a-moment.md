@@ -64,3 +64,11 @@ Of the part for embedded servers. Run with real nodes, by someone who did not wr
 Nine ordinary elections under TLS and light load (kill, pause, stop, reboot, an emptied disk, all processes killed) made no leader end the sessions, nor did rolling upgrades from 1.0 and 2.0.
 Uploads and long polls went on across three forced ends: 282 runs, none lost, and all verdicts right. The `LearnerHandler` errors of these runs were closed connections, and twice a fall back to a snapshot.
 An odd tree that gives way, and a bucket, were not run.
+
+Of the part for an external ensemble, by someone who did not write it. **Nothing broke.** Real nodes used one plain ZooKeeper server through relays, mostly with a chroot. Several servers and `--zookeeper-tls` were not run.
+
+- Four nodes took uploads, deletions and reads through 62 rounds of reset connections and killed servers, half on disks and half on a bucket. None of 600 runs was lost or came back, and no answer was wrong.
+- The server's folder was restored four times, once with a node paused and once with connections being reset. All 3,874 reads of the batch were 503, and each rebuild gave the run back.
+- A long search went on through twelve resets of all connections, and was not set aside.
+
+Both new tests failed with the fix taken out. `notEvenInTheFirstMoment` keeps a session across a replaced tree, so it shows the old cause and not the open case of equal counts.
