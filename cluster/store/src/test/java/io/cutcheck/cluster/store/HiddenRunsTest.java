@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.common.Unavailable;
@@ -124,7 +125,7 @@ class HiddenRunsTest {
             history.upload("brief" + i).delete();
           }
           history.sleep(130);
-          assertThat(bucket(history).list("index/pages/")).hasSizeLessThan(4); // Of five or six.
+          assertThat(pagedKeysOfNothing(history)).hasSizeLessThan(100); // Of 600.
           replaceNodes(history);
           history.cluster().node("n1").leave();
           history.cluster().node("n2").leave();
@@ -353,6 +354,21 @@ class HiddenRunsTest {
 
   private static void hideRuns(Histories history) {
     history.bucket().mixUpListings(prefix -> prefix.replace("runs/", "nothing/"));
+  }
+
+  /** The keys in the index's pages whose objects have gone. */
+  private static List<String> pagedKeysOfNothing(Histories history) throws Exception {
+    Bucket bucket = bucket(history);
+    var keys = new ArrayList<String>();
+    for (Bucket.ObjectInfo page : bucket.list("index/pages/")) {
+      byte[] bytes = bucket.get(page.key(), InputStream::readAllBytes).orElseThrow();
+      RecordCodec.decode(bytes, JsonNode.class)
+          .orElseThrow()
+          .get("keys")
+          .forEach(key -> keys.add(key.asText()));
+    }
+    bucket.list("").forEach(object -> keys.removeIf(object.key()::equals));
+    return keys;
   }
 
   private static Bucket bucket(Histories history) {
