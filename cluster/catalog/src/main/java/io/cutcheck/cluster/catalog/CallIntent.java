@@ -120,6 +120,11 @@ public record CallIntent(
         List.of(mark(STORED, RUN, run), pinMark(run, false)));
   }
 
+  /** For a run that a later call has stored again, unless that may have been into this batch. */
+  public static CallIntent releaseFromBatch(String batch, String run) {
+    return deleteBatch(batch).yielding(pinMark(run, false));
+  }
+
   public static CallIntent pin(String run, boolean pinned) {
     return new CallIntent(List.of(pinMark(run, pinned)), List.of(pinMark(run, !pinned)));
   }

@@ -20,6 +20,7 @@ public final class CatalogArchive {
   private static final int CHECKS_AT_ONCE = 10;
 
   private static final int MANIFESTS_AT_ONCE = 32;
+  private static final int READS_AT_ONCE = 16;
 
   private final Catalog catalog;
 
@@ -100,17 +101,42 @@ public final class CatalogArchive {
             catalog.bindings().export(),
             catalog.issues().export(),
             new TreeMap<>());
-    for (String suite : catalog.suites().names()) {
-      catalog.suites().read(suite).ifPresent(text -> shared.suites().put(suite, text));
-    }
-    for (String batch : catalog.batches().names()) {
-      shared.rejected().put(batch, catalog.batches().entries(batch));
-      catalog
-          .batches()
-          .read(batch)
-          .ifPresent(found -> shared.started().put(batch, found.created()));
-    }
+    readEach(catalog.suites().names(), catalog.suites()::read)
+        .forEach((suite, found) -> found.ifPresent(text -> shared.suites().put(suite, text)));
+    List<String> batches = catalog.batches().names();
+    readEach(
+            batches,
+            batch -> Map.entry(catalog.batches().entries(batch), catalog.batches().read(batch)))
+        .forEach(
+            (batch, read) -> {
+              shared.rejected().put(batch, read.getKey());
+              read.getValue().ifPresent(found -> shared.started().put(batch, found.created()));
+            });
     return shared;
+  }
+
+  private interface Reader<T> {
+    T read(String name) throws Unavailable;
+  }
+
+  /** Several at once, since a node that starts waits for all. */
+  private static <T> Map<String, T> readEach(List<String> names, Reader<T> reader)
+      throws Unavailable {
+    try {
+      return names.stream()
+          .gather(Gatherers.mapConcurrent(READS_AT_ONCE, name -> readOne(name, reader)))
+          .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    } catch (UncheckedIOException e) {
+      throw new Unavailable(e.getCause().getMessage(), e.getCause());
+    }
+  }
+
+  private static <T> Map.Entry<String, T> readOne(String name, Reader<T> reader) {
+    try {
+      return Map.entry(name, reader.read(name));
+    } catch (Unavailable e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public void restore(SharedRecords copy) throws Unavailable {

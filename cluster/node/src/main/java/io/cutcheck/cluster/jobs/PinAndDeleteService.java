@@ -70,7 +70,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
               .gather(
                   Gatherers.mapConcurrent(
                       RUNS_AT_ONCE,
-                      run -> unlessLate(() -> remove(run, batch, arrival), overtaken)))
+                      run -> unlessLate(() -> removeOrRelease(run, batch, arrival), overtaken)))
               .toList();
       unlessLate(
           () ->
@@ -113,6 +113,29 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     catalog.notes().awaitDeletions();
     catalog.deleteBatch(batch);
     return Fate.DELETED;
+  }
+
+  /** A run that has come again for another batch, or for none, stays, but not in this one. */
+  private Fate removeOrRelease(String name, String batch, CallArrival arrival) throws IOException {
+    try {
+      return remove(name, batch, arrival);
+    } catch (IOException e) {
+      // A restore may have lost the mark of an upload into this batch.
+      if (!MarkTable.isTooLate(e) || catalog.marks().isOfEarlierEra(arrival)) {
+        throw e;
+      }
+      RunEntry run = catalog.runs().read(name);
+      var release = CallIntent.releaseFromBatch(batch, name);
+      if (run.exists()
+          && run.record().batches().contains(batch)
+          && catalog
+              .marks()
+              .guarded(
+                  arrival, release, catalog.change(run).put(run.record().without(batch))::commit)) {
+        return Fate.LEFT;
+      }
+      throw e;
+    }
   }
 
   /**

@@ -113,6 +113,32 @@ class WholeBatchDeletionTest {
   }
 
   @Test
+  void aRunThatALaterCallHasStoredElsewhereLeavesTheBatch() throws IOException {
+    String batch = fill("batch");
+    var once = new AtomicInteger();
+    Event laterCalls =
+        () -> {
+          if (once.getAndIncrement() == 0) {
+            storeAgain("batch-0", "other");
+            storeAgain("batch-1", null);
+          }
+        };
+
+    delete(batch, 1, laterCalls);
+
+    assertThat(catalog.batches().read(batch)).isEmpty();
+    assertThat(catalog.runs().names()).containsExactlyInAnyOrder("batch-0", "batch-1");
+    assertThat(catalog.batches().runs("other")).containsExactly("batch-0");
+  }
+
+  private void storeAgain(String name, String batch) throws IOException {
+    RunEntry run = catalog.runs().read(name);
+    var change = catalog.change(run).put(run.record().renewed(0, batch));
+    assertThat(catalog.marks().guarded(arrival(), CallIntent.upload(name, batch), change::commit))
+        .isTrue();
+  }
+
+  @Test
   void aRebuildFinishesItIfTheCatalogHasLostTheDecision() throws IOException, InterruptedException {
     String batch = fill("batch");
     Event death =

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
@@ -132,13 +133,15 @@ record NoteReplicator(Peers peers, StoredNotes own, BackgroundTasks tasks) {
 
   /**
    * For a node that has just joined: returns once all others have handed their notes over, or none
-   * has come for so long.
+   * has come for so long. Those of later ticks don't count, or busy clients could keep it waiting.
    */
-  void awaitHandOvers(Duration patience) throws IOException, InterruptedException {
+  void awaitHandOvers(Catalog catalog, Duration patience) throws IOException, InterruptedException {
+    String id = catalog.id();
+    long joined = catalog.clock().now();
     List<Member> unheard = peers.all().stream().filter(node -> !peers.isSelf(node.id())).toList();
     long progressAt = tasks.clock().nanoTime();
     while (!unheard.isEmpty() && !tasks.clock().hasElapsed(patience, progressAt)) {
-      int before = own.shelf().keys("").size();
+      long before = own.countUpTo(id, joined);
       unheard =
           unheard.stream()
               .filter(peers.all()::contains)
@@ -146,7 +149,7 @@ record NoteReplicator(Peers peers, StoredNotes own, BackgroundTasks tasks) {
               .flatMap(Optional::stream)
               .toList();
       tasks.clock().sleep(unheard.isEmpty() ? Duration.ZERO : ASK_AGAIN);
-      progressAt = own.shelf().keys("").size() > before ? tasks.clock().nanoTime() : progressAt;
+      progressAt = own.countUpTo(id, joined) > before ? tasks.clock().nanoTime() : progressAt;
     }
   }
 

@@ -198,7 +198,7 @@ public final class ReplicatedStore implements RunStore {
       return;
     }
     new NoteReplicator(peers, folders.notes(), tasks)
-        .awaitHandOvers(startedEmpty ? WAIT_FOR_SOURCES : Peers.POLL_TIMEOUT);
+        .awaitHandOvers(catalog, startedEmpty ? WAIT_FOR_SOURCES : Peers.POLL_TIMEOUT);
     var owed = new ArrayList<String>();
     for (var some :
         catalog.runs().names().stream()

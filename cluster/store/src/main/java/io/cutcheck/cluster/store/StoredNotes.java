@@ -380,6 +380,13 @@ public record StoredNotes(Shelf shelf) {
     return Optional.empty();
   }
 
+  /** All but those that are dated after this reading of that catalog's clock. */
+  long countUpTo(String catalog, long clock) throws IOException {
+    return list("").stream()
+        .filter(entry -> entry.clock() <= clock || !entry.catalog().equals(catalog))
+        .count();
+  }
+
   /** For each name that has notes, their keys. */
   SortedMap<String, List<String>> keysByName() throws IOException {
     var keys = new TreeMap<String, List<String>>();

@@ -2,8 +2,13 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
+import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
@@ -11,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +57,58 @@ class ReplacedDisksTest {
           } else {
             assertThat(run.entry().exists()).isFalse();
           }
+        });
+  }
+
+  @Test
+  void aNodeThatStartsDoesNotWaitForAReadOfEachBatchAndSuiteInTurn() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          Catalog catalog = history.catalog();
+          for (int i = 0; i < 200; i++) {
+            catalog.suites().put("suite" + i, "text");
+            catalog.batches().reject("batch" + i, new Rejected("run", TextNode.valueOf("why"), 0));
+          }
+          long began = history.cluster().clock().nanoTime();
+
+          SharedRecords all = history.catalog().archive().sharedRecords();
+
+          // A call takes 2 ms on average, so these 800 reads would take 1.6 s in turn.
+          assertThat(history.cluster().clock().since(began)).isLessThan(Duration.ofMillis(400));
+          assertThat(List.of(all.suites(), all.started(), all.rejected()))
+              .allMatch(each -> each.size() == 200);
+        });
+  }
+
+  @Test
+  void norForAPeerOutOfReachAsLongAsNewNotesKeepComing() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          SimulatedNode node = history.cluster().node("n0");
+          StoredNotes notes = history.stores().diskOf(node).notes();
+          history.cluster().network().cut("n0", "n1");
+          var left = new AtomicLong(600);
+          node.tasks()
+              .repeat(
+                  "deletions",
+                  Duration.ofMillis(500),
+                  () -> {
+                    if (left.decrementAndGet() > 0) {
+                      List<Long> ids = List.of(left.get());
+                      var note =
+                          new Note(Note.Kind.RUN_DELETED, "run", ids, null, null, null, null, null);
+                      notes.add(StoredNotes.Dated.now(note, node.catalog()));
+                    }
+                  });
+          long began = history.cluster().clock().nanoTime();
+
+          catchUp(history, node);
+
+          assertThat(history.cluster().clock().since(began)).isLessThan(Duration.ofSeconds(90));
         });
   }
 

@@ -1,0 +1,21 @@
+# A restarted node was not ready within two minutes
+
+## How it showed
+
+One of the authors found it, in the audit with every deck (seed 5101, nine nodes, at a load over 100). A node with a sound disk took 111 s from joining to ready, and had logged after 108 s that no copies of the shared records could be renewed. A tester of every promise met the same limit with seed 45008, which was not traced.
+
+## Cause
+
+By reading and by those times. A starting node has two nodes export the shared records, which read each suite and each of 135 batches in turn. That outlasted each peer's time limits, so it tried all in vain.
+
+## Fix
+
+Sixteen are read at once (`CatalogArchive.sharedRecords`). A far larger or slower catalog can still cost that wait, of up to 72 s and the node's own export.
+
+## Test
+
+`ReplacedDisksTest.aNodeThatStartsDoesNotWaitForAReadOfEachBatchAndSuiteInTurn`, which times the export. It failed without the fix.
+
+## Cost
+
+An export loads the catalog more, for less time.
