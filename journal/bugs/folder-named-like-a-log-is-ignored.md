@@ -19,3 +19,7 @@ Such a folder earns a warning, in a folder and in a tar, unless it is the one th
 ## Cost
 
 A new warning, also in a new check of such a run that is stored already.
+
+## Review
+
+Somebody else ran the first case again, and it no longer shows. The warning also comes through `submit` and the Python client, and a run whose own folder is named like a log earns none. Found: a folder named `manifest.json` was still ignored in silence. A folder named like a log two levels down earned a warning only in a tar without a top folder.

@@ -19,3 +19,7 @@ They keep their digits too.
 ## Cost
 
 None.
+
+## Review
+
+Somebody else read the change and ran the first case again in Chromium. It no longer shows. No other case was tried.

@@ -19,3 +19,7 @@ The package takes `Popen` when it is imported.
 ## Cost
 
 None.
+
+## Review
+
+Somebody else ran the first case again, and it no longer shows. Nor does a stub of `Popen` answer. Two faults were found with the real plug-in. The fix made every marked test crash once gevent had patched `subprocess`. And, as before it, a test that ignored `SIGCHLD` passed whatever the verdict, since Python then reports exit code 0.

@@ -19,3 +19,7 @@ A test without a marker of its own gets those of the nearest marked method that 
 ## Cost
 
 None.
+
+## Review
+
+Somebody else ran the first case again, and it no longer shows. Also run: two levels of overrides, static and class methods, parameters, `unittest`, doctests, an override with its own marker and one without a run. Nothing was found.

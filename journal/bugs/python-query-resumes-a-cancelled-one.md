@@ -23,3 +23,5 @@ None.
 ## Review
 
 Against a real node, the client was paused across the end of its first long poll, and the query was cancelled. It returned `cancelled`, and the query stayed so. With the client from before the fix it ran on. Nothing was found.
+
+A second review put nginx before a real node, under a path. If it rewrote `Location`, a query that outlasted one long poll got 404. The client from before the fix waited.

@@ -19,3 +19,7 @@ It is told, and then opens on the batch.
 ## Cost
 
 None.
+
+## Review
+
+Somebody else ran the first case again, and opened the pages in Chromium. A missed question is shown, and a batch that reaches it still opens on its run. Found: with a run to upload and `--fail-on-new`, the command exited with 1 and the page still showed a pass.

@@ -19,3 +19,7 @@ It is appended, as in the Python client (`ServerHealth.at`).
 ## Cost
 
 A stray path, such as `/v1`, was ignored and now gets 404.
+
+## Review
+
+Somebody else ran the first case again, and it no longer shows. URLs that end in `/`, `//`, a query or a fragment still work, and a stray path gives exit code 2. By reading only: `ClusterClient.ask` doubles the path behind a gateway that rewrites `Location`.

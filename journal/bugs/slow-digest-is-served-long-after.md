@@ -19,3 +19,7 @@ For 5 s at most (`DigestCache`).
 ## Cost
 
 A watched batch whose digest takes over 2.5 s is digested more often.
+
+## Review
+
+Somebody else read the change and ran the first case again. The old digest lasted 5 s. No other case was tried.

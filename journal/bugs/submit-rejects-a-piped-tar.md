@@ -19,3 +19,7 @@ It is refused as by `check`, with exit code 4. A batch gets a rejection, as for 
 ## Cost
 
 None.
+
+## Review
+
+Somebody else ran the first case again, and it no longer shows. A link to a tar, and standard input from a file, are still sent. A batch gets its rejection. The Python client still sends a named pipe as an empty tar, which is rejected as malformed.

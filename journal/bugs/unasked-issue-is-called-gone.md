@@ -23,3 +23,5 @@ The issue of a question that an edit has removed stays `ongoing`, with no runs a
 ## Review
 
 Somebody else ran the first case once more on the real programs, and it no longer shows. No other case was tried then.
+
+A second review ran the first case and read the change. Nothing was found.

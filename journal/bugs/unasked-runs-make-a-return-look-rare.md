@@ -23,3 +23,5 @@ A night that is split between two versions makes its issues look up to twice as 
 ## Review
 
 Somebody else ran the first case once more on the real programs, and it no longer shows. No other case was tried then.
+
+A second review, on a real node, found two faults. Passes of another wording of the question still made an issue look rare. And the fix brought a false alarm beyond the cost above: once only the failed runs of a night were asked one more question, which they failed too, the issue had a rate of 100%. The commit before the fix did not alarm there.
