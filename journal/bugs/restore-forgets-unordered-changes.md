@@ -11,7 +11,7 @@ Nothing said which of two copies has the later tag or membership, and two histor
 ## Fix
 
 The record has [a token for each repeated upload](rebuild-forgets-acknowledged-calls.md), and says which one has last set each tag and joined each batch. `RecordMerger` takes the value of the copy
-that has seen the other's, and also takes a run out of a batch that was deleted since. If neither has, the catalog's stays. A token that the catalog lacks renews the run, with or without a rebuild.
+that has seen the other's, and also takes a run out of a batch that was deleted since. If neither has, the catalog's stays (for tags, [no longer](second-restore-loses-a-tag.md)). A token that the catalog lacks renews the run, with or without a rebuild.
 
 ## Test
 

@@ -143,6 +143,7 @@ public final class MissingRuns {
       if (!isOfThisCatalog(manifest)) {
         continue;
       }
+      restoreRepeat(manifest);
       Entry entry = entryOf(manifest, now);
       boolean lacking = lacks(manifest.run(), entry, _ -> true);
       List<LostCall> lost = LostCall.in(manifest, catalog);
@@ -175,6 +176,17 @@ public final class MissingRuns {
       }
     }
     add(new TreeMap<>(), calls, catalog.clock().now());
+  }
+
+  /** A lost upload that changed nothing is no {@link LostCall}, but could undo a deletion. */
+  private void restoreRepeat(RunManifest saved) throws Unavailable {
+    RunRecord copy = saved.record();
+    if (copy.batches().stream().anyMatch(batch -> copy.joining(batch) != null)
+        && catalog.runs().read(saved.run()).record() instanceof RunRecord known
+        && new RecordMerger(known, copy).lacksOnlyAcknowledgement()
+        && !catalog.tombstones().contains(saved)) {
+      catalog.archive().restoreRenewal(saved);
+    }
   }
 
   /** Hides the batch of a deletion that has begun, until a rebuild has finished that. */
@@ -317,6 +329,34 @@ public final class MissingRuns {
         requireCurrent(known, catalog.runs().read(run));
       }
     }
+  }
+
+  /** Also fails if a rebuild would take a lost upload for one that came after the deletion. */
+  public void requireDeletable(String batch) throws Unavailable {
+    requireAllRunsOf(batch);
+    for (LostCall call : read().openCalls(call -> call.record() != null)) {
+      if (call.wouldRejoin(batch, catalog)) {
+        throw new Unavailable(
+            "the catalog lacks an upload of " + call.name() + " to the batch " + batch + CURE);
+      }
+    }
+  }
+
+  /**
+   * The time for tags that are set now: later than those of the run's lost calls, whatever the
+   * clocks say.
+   */
+  public long timeOfTags(String run, Map<String, String> tags, long millis) throws Unavailable {
+    if (tags.isEmpty()) {
+      return millis;
+    }
+    return read().calls().stream()
+        .map(NotedCall::call)
+        .filter(call -> call.concernsRun(run) && call.record() != null)
+        .flatMap(call -> Stream.ofNullable(call.record().acks()))
+        .flatMap(acks -> acks.times().values().stream())
+        .map(time -> time + 1)
+        .reduce(millis, Math::max);
   }
 
   /** Fails if it lacks anything else too: a deletion, a verdict, a cancellation. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -125,19 +126,25 @@ record RecordMerger(RunRecord known, RunRecord saved) {
     }
     var times = new TreeMap<>(known.acks().times());
     times.putAll(saved.acks() == null ? Map.of() : saved.acks().times());
-    Map<String, Long> joinings = latest(Acknowledgements::batches);
+    Map<String, Long> joinings =
+        latest(Acknowledgements::batches, batch -> isSetLater(Acknowledgements::batches, batch));
     saved.batches().stream()
         .filter(batch -> isLaterByTime(saved.joining(batch), known.joining(batch)))
         .forEach(batch -> joinings.put(batch, saved.joining(batch)));
     return new Acknowledgements(
-        known.origin(), tokens, latest(Acknowledgements::tags), joinings, times);
+        known.origin(),
+        tokens,
+        latest(Acknowledgements::tags, this::isTagSetLater),
+        joinings,
+        times);
   }
 
-  private Map<String, Long> latest(Function<Acknowledgements, Map<String, Long>> setters) {
+  private Map<String, Long> latest(
+      Function<Acknowledgements, Map<String, Long>> setters, Predicate<String> isLater) {
     var all = new TreeMap<>(setters.apply(known.acks()));
     if (saved.acks() != null) {
       var later = new TreeMap<>(setters.apply(saved.acks()));
-      later.keySet().removeIf(key -> !isSetLater(setters, key));
+      later.keySet().removeIf(isLater.negate());
       all.putAll(later);
     }
     return all;
@@ -146,8 +153,14 @@ record RecordMerger(RunRecord known, RunRecord saved) {
   private Map<String, String> laterTags() {
     var later = new TreeMap<>(saved.annotations().tags());
     later.entrySet().removeAll(known.annotations().tags().entrySet());
-    later.keySet().removeIf(key -> !isSetLater(Acknowledgements::tags, key));
+    later.keySet().removeIf(key -> !isTagSetLater(key));
     return later;
+  }
+
+  /** Either of two histories of the catalog may be the later one. */
+  private boolean isTagSetLater(String key) {
+    return isSetLater(Acknowledgements::tags, key)
+        || isOrdered() && isLaterByTime(saved.acks().tags().get(key), known.acks().tags().get(key));
   }
 
   /** Those that both have joined, and that only the earlier of the two is in, or has left. */

@@ -51,7 +51,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
    * later call has stored again. The caller holds the call's guard.
    */
   public BatchDeletion deleteBatch(String batch, CallArrival arrival) throws IOException {
-    catalog.missing().requireAllRunsOf(batch); // The rebuild would bring the rest back.
+    catalog.missing().requireDeletable(batch); // The rebuild would bring the rest back.
     catalog.batches().requireNoneBackSince(batch, arrival);
     store.requireLastingDeletions();
     catalog.batchDeletions().decide(batch, arrival);

@@ -22,7 +22,9 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -219,6 +221,21 @@ class WholeBatchDeletionTest {
     store("new", batch);
     catalog.batches().requireNoneBackSince(batch, repeated);
     assertThat(service.deleteBatch(batch, arrival()).deleted()).isEqualTo(RUNS + 2);
+  }
+
+  @Test
+  void itWaitsForTheRebuildIfThatWouldPutASharedRunBack() throws IOException {
+    String batch = fill("batch");
+    RunEntry shared = catalog.runs().read("batch-1");
+    RunRecord known = shared.record().renewed(0, "other");
+    catalog.change(shared).put(known).commit();
+    RunRecord lost = known.acknowledged(7).uploadedAgain(0, 1, batch, Map.of("try", "2"));
+    catalog.missing().note(List.of(RunManifest.of("batch-1", lost)), Duration.ofDays(1));
+    var service = new PinAndDeleteService(catalog, node.store());
+
+    assertThatThrownBy(() -> service.deleteBatch(batch, arrival()))
+        .hasMessageContaining("lacks an upload of batch-1");
+    assertThat(catalog.batches().runs(batch)).hasSize(RUNS);
   }
 
   /** The event comes before each of the node's transactions but the first so many. */

@@ -113,17 +113,15 @@ public final class ReplicatedStore implements RunStore {
     if ((vacant || disk.runCount() == 0)
         && disk.isForeignTo(catalog)
         && catalog.runs().count() > 0
-        && Files.exists(folders.sharedRecords())) {
+        && !roster.showsSameCluster()) {
       // It comes from another cluster, whose suites must not pass for this one's in a rebuild.
       Path file = folders.sharedRecords();
-      Files.move(
-          file,
-          file.resolveSibling(file.getFileName() + ".foreign"),
-          StandardCopyOption.REPLACE_EXISTING);
-    }
-    if ((vacant || disk.runCount() == 0)
-        && disk.isForeignTo(catalog)
-        && catalog.runs().count() > 0) {
+      if (Files.exists(file)) {
+        Files.move(
+            file,
+            file.resolveSibling(file.getFileName() + ".foreign"),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
       folders.notes().forget(Note.Kind.REJECTION); // The others can't hit this cluster's runs.
     }
     if (vacant) {

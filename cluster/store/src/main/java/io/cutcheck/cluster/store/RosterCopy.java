@@ -12,6 +12,7 @@ import io.cutcheck.cluster.peer.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -102,6 +103,25 @@ final class RosterCopy {
       }
     }
     follow();
+  }
+
+  /**
+   * Whether a disk with another catalog's mark is this cluster's all the same: that catalog is the
+   * lost one, whose rebuild is not finished, or has only stood in for this one for a while.
+   */
+  boolean showsSameCluster() throws IOException {
+    catalog.catchUp();
+    Optional<Saved> copy = saved();
+    var ids = new ArrayList<>(disk.catalogIds());
+    copy.ifPresent(found -> ids.add(found.catalog()));
+    if (copy.filter(RosterCopy::missesRuns).isPresent()
+        && !catalog.succeeds(copy.get().catalog())) {
+      testify(copy); // This disk may be the first to show the loss.
+    }
+    // In this order, since a rebuild names its predecessor before it takes the loss away.
+    return catalog.roster().read().loss() instanceof Loss known && ids.contains(known.catalog())
+        || !disk.isForeignTo(catalog)
+        || copy.isPresent() && catalog.succeeds(copy.get().catalog());
   }
 
   PeerEndpoint endpoint() {

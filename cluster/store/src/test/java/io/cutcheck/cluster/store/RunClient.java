@@ -99,8 +99,13 @@ final class RunClient {
 
   /** The same, into one more batch. */
   void uploadAgainTo(String other) throws InterruptedException {
-    persist(uploadOf(logs, other, Map.of()));
+    uploadAgainTo(other, Map.of());
+  }
+
+  void uploadAgainTo(String other, Map<String, String> tags) throws InterruptedException {
+    persist(uploadOf(logs, other, tags));
     otherBatches.add(other);
+    tagged.putAll(tags);
   }
 
   /** The same, with tags. */
@@ -187,11 +192,11 @@ final class RunClient {
       try (HashedFile file = store.scratch().spool(new ByteArrayInputStream(tar), tar.length)) {
         if (run.exists()) {
           RunRecord confirmed = store.confirmTrace(run, file);
+          long millis =
+              catalog.missing().timeOfTags(name, tags, cluster.clock().now().toEpochMilli());
           return catalog
               .change(run)
-              .put(
-                  confirmed.uploadedAgain(
-                      catalog.clock().now(), cluster.clock().now().toEpochMilli(), joined, tags))
+              .put(confirmed.uploadedAgain(catalog.clock().now(), millis, joined, tags))
               .commit();
         }
         var record =

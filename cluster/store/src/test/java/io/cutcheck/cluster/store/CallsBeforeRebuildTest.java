@@ -1,0 +1,216 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Note;
+import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What happens between the catalog's loss and the end of its rebuild undoes no other call. */
+@Isolated
+class CallsBeforeRebuildTest {
+  private static final List<String> ADDED = List.of("n3", "n4", "n5");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodesWithoutRunsKeepTheirRejectionsIfTheyComeLateToTheRebuild(boolean lostTwice) {
+    play(
+        Medium.DISKS,
+        history -> {
+          rejectOnAddedNodes(history);
+          history.loseCatalog();
+          if (lostTwice) {
+            start(history, ADDED);
+            history.sleep(5);
+            kill(history, ADDED);
+            history.loseCatalog();
+          }
+          history.sleep(5);
+          var first = history.cluster().node("n0");
+          assertThat(history.stores().rebuild(first, Optional.empty(), false).failures())
+              .isPositive();
+          start(history, ADDED);
+          history.sleep(5);
+
+          assertKeptOnAddedNodes(history);
+          history.rebuild();
+          assertThat(history.catalog().batches().hasRejections("night")).isTrue();
+        });
+  }
+
+  @Test
+  void orIfTheyHaveMetABlankCatalogAndTheirOwnReturns() {
+    play(
+        Medium.DISKS,
+        history -> {
+          rejectOnAddedNodes(history);
+          long own = history.backUp();
+          history.loseCatalog();
+          start(history, ADDED);
+          history.sleep(5);
+          kill(history, ADDED);
+          history.restore(own);
+          start(history, ADDED);
+          history.stores().awaitReady();
+
+          assertKeptOnAddedNodes(history);
+        });
+  }
+
+  @Test
+  void butNotThoseOfAnotherCluster() {
+    play(
+        Medium.DISKS,
+        history -> {
+          rejectOnAddedNodes(history);
+          List<String> others = List.of("n0", "n1", "n2");
+          kill(history, others);
+          history.loseCatalog();
+          start(history, List.of("x0", "x1", "x2"));
+          history.stores().awaitReady();
+          var run = new RunClient(history.cluster(), history.stores(), "theirs");
+          run.upload();
+          history.sleep(5);
+          start(history, List.of("n3"));
+          history.stores().awaitReady();
+
+          NodeDisk disk = history.stores().diskOf(history.cluster().node("n3"));
+          assertThat(disk.notes().names(Note.Kind.REJECTION)).isEmpty();
+        });
+  }
+
+  /** They are down afterwards. */
+  private static void rejectOnAddedNodes(Histories history) throws Exception {
+    history.upload("run");
+    history.sleep(5);
+    start(history, ADDED);
+    history.stores().awaitReady();
+    history.sleep(5);
+    for (int i = 0; i < 20; i++) {
+      var rejected = new Rejected("broken", TextNode.valueOf("why"), 0);
+      history.catalog().batches().rejectAndCopy(i == 0 ? "night" : "batch" + i, rejected);
+    }
+    history.sleep(70);
+    assertKeptOnAddedNodes(history);
+    kill(history, ADDED);
+  }
+
+  private static void assertKeptOnAddedNodes(Histories history) throws IOException {
+    for (String node : ADDED) {
+      NodeDisk disk = history.stores().diskOf(history.cluster().node(node));
+      assertThat(disk.replicas().runs()).isEmpty();
+      assertThat(disk.notes().names(Note.Kind.REJECTION)).as(node).isNotEmpty();
+      assertThat(Files.exists(disk.sharedRecords().resolveSibling("shared-records.foreign")))
+          .isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTagThatWasSetBetweenTwoRestoresHolds(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          run.tag(Map.of("t", "1"));
+          long older = history.backUp();
+          run.tag(Map.of("t", "2"));
+          long newer = history.backUp();
+          history.restore(older);
+          run.tag(Map.of("t", "3"));
+          history.restore(newer);
+          history.rebuild();
+
+          run.assertAsAcknowledged();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void alsoIfTheLostOneWasSetByAClockThatIsFarAhead(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          long ahead = history.cluster().clock().now().plus(Duration.ofDays(365)).toEpochMilli();
+          Catalog catalog = history.catalog();
+          RunEntry entry;
+          RunRecord tagged;
+          do {
+            entry = run.entry();
+            tagged = entry.record().acknowledged(7).uploadedAgain(0, ahead, null, Map.of("t", "2"));
+          } while (!catalog.change(entry).put(tagged).commit());
+          catalog.archive().awaitManifests(List.of("run"));
+          history.sleep(5);
+          history.restore(before);
+          history.sleep(10);
+          run.tag(Map.of("t", "3"));
+          history.rebuild();
+
+          run.assertAsAcknowledged();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DISKS,true", "DISKS,false", "BUCKET,true", "BUCKET,false"})
+  void aRebuildPutsNoRunBackIntoABatchThatWasDeletedAfterItsLostUpload(
+      Medium medium, boolean withTag) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          run.uploadAgainTo("other");
+          history.sleep(5);
+          long before = history.backUp();
+          run.uploadAgainTo("other", withTag ? Map.of("try", "2") : Map.of());
+          history.sleep(5);
+          history.cluster().zooKeeper().restore(before);
+          while (!history.cluster().nodes().stream().allMatch(history.stores()::isReady)) {
+            history.cluster().clock().sleep(Duration.ofMillis(1));
+          }
+          if (catchThrowable(() -> history.catalog().missing().requireDeletable("other")) != null) {
+            history.rebuild();
+            history.catalog().missing().requireDeletable("other");
+          }
+          run.leave("other");
+          history.catalog().deleteBatch("other");
+          history.rebuild();
+
+          run.assertAsAcknowledged();
+        });
+  }
+
+  private static void start(Histories history, List<String> nodes) throws Exception {
+    for (String node : nodes) {
+      history.stores().start(node);
+    }
+  }
+
+  private static void kill(Histories history, List<String> nodes) throws InterruptedException {
+    for (String node : nodes) {
+      history.cluster().node(node).kill();
+    }
+  }
+
+  private static void play(Medium medium, Histories.Scenario scenario) {
+    Histories.play(medium, Histories.FORTNIGHT, scenario);
+  }
+}
