@@ -23,3 +23,5 @@ Such a call through a draining node, or a ZooKeeper server of a large cluster, w
 ## Review
 
 Somebody else ran the first case once more on the real programs, and it no longer shows. No other case was tried then.
+Later, on five real nodes, drained ones took a pin, a deletion, a tag, an upload, a rejection, a new suite, a batch's check and, with a staying node paused, an edit (9 s).
+They were destroyed at once and the catalog lost. The rebuild gave everything back. The test fails without the fix. Mutes, merges and large clusters were not tried.

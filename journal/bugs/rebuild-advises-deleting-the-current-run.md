@@ -30,3 +30,9 @@ In the second case an acknowledged run is lost, so the report must stay.
 
 While a 1.0 node is a member, storing a manifest takes two more reads, and for a new state of the run three more and a write. Each such run has one more small znode for `--retention`, among the tombstones, as `had,RUN`.
 That includes the runs whose manifests an upgraded node adds before it is ready. None is written once the catalog is 7/8 full. Other clusters pay nothing. It was not timed.
+
+## Review
+
+Somebody else ran the first case on three real nodes, and both rebuilds exit with 0. The test fails without the fix.
+Beside a 1.0 node a catalog was then restored, and four names got other logs. The run that was deleted before the copy was not reported. One that the restore had lost was, and so was one that had been deleted, sent again and then lost.
+One that the 1.0 node had acknowledged four seconds before the restore was lost and not reported. Probably it had no manifest yet; that was not looked into.

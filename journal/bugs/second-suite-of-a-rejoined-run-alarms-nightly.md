@@ -24,3 +24,7 @@ The run's znode in the batch [notes each suite that was asked by name](unnoted-j
 ## Cost
 
 [That fix's](unnoted-join-outlives-its-batch.md#cost).
+
+## Review
+
+Somebody else ran the first case on a real node. Both gates exit with 1 on the first night, and with 0 on the next three. [Random histories](unnoted-join-outlives-its-batch.md#review) with two suites gave no false alarm, unless there was a restore or an older node.

@@ -25,3 +25,4 @@ One more listing for each summary and digest (not measured). A call gets 503 if,
 
 On one real node, the only run of a batch was replaced 280 times, and its name given to a passing run of another batch. None of 4,001 summaries was empty, had that pass, or got 503.
 But neither did any of 6,894 before the fix, so this shows only that the fix refuses no sound call at that pace.
+Later six clients replaced the runs of one batch at once, and gave their names to passing runs of another (827 uploads, one real node). None of 711 summaries had such a pass or got 503. Both tests fail without the fix.

@@ -39,3 +39,12 @@ A known failure is new once more if only shared runs show it and the night befor
 
 A run's znode in a batch may now have data though no rebuild has made it. A node of the previous build then refuses a check of the whole batch, with 503, if such a run joins during that call.
 A shared run's upload reads and writes up to two znodes more, in the same transaction. A check of a whole batch reads its runs' records once more, and writes a znode and a manifest for each shared run. Nothing was timed.
+
+## Review
+
+Somebody else played random histories of uploads, joins, checks of batches, pins and deletions on real nodes, and asked the later night's digest whether the failure alarms.
+- 50 with a lost catalog in the middle, and again at the end: every answer was right.
+- 145 beside a 2.0 node: no false pass, and 18 false alarms. One kind is not among the costs above: the night has asked the run by name through a current node, after it had joined, and the older node then takes its upload to a second batch, which is deleted.
+- 45 with a restore: no false pass, and two false alarms whose word the restore had lost. An earlier series was cut off after about 75, with ten false alarms, and one pass that was right, since a pin had kept the scratch batch.
+
+The removed lines of the tests only made them expected to fail. The tests were not run without the fix. Calls at the same moment and 1.0 nodes were not tried.

@@ -19,3 +19,9 @@ The work of every writing call fails if it ends in another session than it began
 ## Cost
 
 A write gets 503 if its node's session ends while it is under way, even if nothing was restored. It may have taken effect, as after any 503.
+
+## Review
+
+Somebody else ran the first case on four real nodes: none of 281 acknowledged uploads was lost in five rounds.
+Seven more rounds mixed uploads, tags, pins and edits of suites. All 496 acknowledged calls were accounted for (a pin only if no later call on it was in doubt), and each 503 could be repeated.
+The window is seldom hit: of 59 refusals whose reasons were noted, two were this fix's. The test fails without it. Checks, cancellations and buckets were not tried.
