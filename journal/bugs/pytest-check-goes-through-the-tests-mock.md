@@ -10,7 +10,7 @@ The run is checked before fixtures are torn down, and the function was looked up
 
 ## Fix
 
-The package takes `Popen` when it is imported.
+The package takes that function when it is imported. It first took `Popen`, which [broke gevent](pytest-check-crashes-under-gevent.md).
 
 ## Test
 

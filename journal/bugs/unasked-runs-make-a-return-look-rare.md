@@ -10,7 +10,7 @@ A night's rate was of all its runs, so unasked, cancelled and invalid ones count
 
 ## Fix
 
-It is of the runs that have decided the failed question (`NightFailures.highestRate`). If several versions were asked, the one that decided it most often counts.
+It is of the runs that have decided the failed question (`NightFailures.highestRate`). Its first form [mishandled several versions](other-wording-makes-a-return-look-rare.md).
 
 ## Test
 
@@ -18,7 +18,7 @@ It is of the runs that have decided the failed question (`NightFailures.highestR
 
 ## Cost
 
-A night that is split between two versions makes its issues look up to twice as common, which can only add an alarm or bring one forward.
+None beyond that of its present form.
 
 ## Review
 

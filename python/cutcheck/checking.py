@@ -8,7 +8,8 @@ import shutil
 import tempfile
 import urllib.parse
 from pathlib import Path
-from subprocess import PIPE, STDOUT, Popen  # By name, so that a test's stub in that module can't answer for the program.
+from subprocess import PIPE, STDOUT
+from subprocess import run as _run  # By name, past a stub that a test has left in that module.
 
 # The higher exit codes mean that the program failed, and say nothing about the run.
 _HIGHEST_VERDICT_EXIT = 3
@@ -50,14 +51,16 @@ def check(run, *queries, suite=None, expect=None, params=None, only=(), strict=T
         command += ["--strict"] if strict else []
         command += ["--html", page] if page else []
         words = [word if isinstance(word, bytes) else str(word) for word in command]
-        with Popen(words, stdout=PIPE, stderr=STDOUT, encoding="utf-8", errors="replace") as done:
-            try:
-                output = done.communicate()[0]
-            finally:
-                done.kill()  # If the wait was interrupted.
-    if not 0 <= done.returncode <= _HIGHEST_VERDICT_EXIT:
-        raise OSError(f"{command[0]} failed with exit code {done.returncode}:\n{output}")
-    if done.returncode:
+        # The code under test may have stubbed Popen, or ignore SIGCHLD, after which every child seems to exit with 0.
+        told = Path(scratch, "exit-code")
+        shell = ["/bin/sh", "-c", '"$@"; echo $? >"$0"', str(told)]
+        output = _run(shell + words, stdout=PIPE, stderr=STDOUT, encoding="utf-8", errors="replace").stdout
+        if not told.exists():
+            raise OSError(f"{command[0]} did not run to its end; has the test replaced subprocess.Popen?\n{output}")
+        code = int(told.read_text())
+    if code > _HIGHEST_VERDICT_EXIT:
+        raise OSError(f"{command[0]} failed with exit code {code}:\n{output}")
+    if code:
         saved = f"\npage: {Path(page).absolute().as_uri()}" if page and Path(page).exists() else ""
         raise CheckFailed(f"{output.strip()}{saved}\nlogs: {run}")
     return {name: int(value.replace(",", "")) for name, value in _PEAK.findall(output)}

@@ -96,7 +96,8 @@ class Client:
         body = json.dumps({"query": query, **settings}).encode()
         deadline = time.monotonic() + self._timeout
         verdict, location = self._exchange("POST", url, body, "application/json")
-        url = f"{location}?wait={_WAIT_SECONDS}"  # To post it again would resume it, if somebody has cancelled it.
+        # To post it again would resume it, if somebody has cancelled it. A gateway may have rewritten the rest.
+        url = _url("runs", run, "queries", (location or "").rpartition("/")[2], wait=_WAIT_SECONDS)
         return self._poll(verdict, url, deadline, lambda it: [it])
 
     def cancel(self, run, suite):

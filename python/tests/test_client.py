@@ -150,7 +150,7 @@ def test_waiting_for_a_query_does_not_resume_it_once_somebody_has_cancelled_it()
 
         def answer(self, body):
             self.send_response(200)
-            self.send_header("Location", "/v1/runs/r/queries/q1")
+            self.send_header("Location", "/as-a-gateway-rewrites-it/v1/runs/r/queries/q1")
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 

@@ -1,3 +1,6 @@
+import pytest
+
+
 def test_a_test_fails_with_its_witness_unless_verdicts_are_as_expected(pytester):
     pytester.makefile(".toml", tokens="[two]\nquery = 'possibly all(p.token for p in procs)'")
     pytester.makepyfile(
@@ -92,13 +95,41 @@ def test_a_stub_that_a_test_has_left_in_place_does_not_answer_for_the_program(py
         @pytest.mark.cutcheck('possibly proc("a").broken')
         def test_stubbed(run_log, monkeypatch):
             monkeypatch.setattr(subprocess, "run", lambda *_, **__: subprocess.CompletedProcess([], 0, ""))
-            monkeypatch.setattr(subprocess, "Popen", None)
+            run_log.process("a").set(broken=True)
+
+        @pytest.mark.cutcheck('possibly proc("a").broken')
+        def test_stubbed_below(run_log, monkeypatch):
+            start = subprocess.Popen
+            monkeypatch.setattr(subprocess, "Popen", lambda _, **how: start(["true"], **how))
             run_log.process("a").set(broken=True)
         """
     )
     result = pytester.runpytest()
-    result.assert_outcomes(failed=1)
+    result.assert_outcomes(failed=2)
     result.stdout.fnmatch_lines(["*witness: a=1*"])
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "signal.signal(signal.SIGCHLD, signal.SIG_IGN)",  # Python then reports 0 for every child.
+        "start = subprocess.Popen._execute_child; subprocess.Popen._execute_child = None;"  # As gevent does.
+        " subprocess.Popen = type('Other', (subprocess.Popen,), {'_execute_child': start})",
+    ],
+)
+def test_verdicts_stay_right_when_the_system_under_test_changes_how_children_run(pytester, change):
+    pytester.makeconftest(f"import signal, subprocess\n{change}")
+    pytester.makepyfile(
+        """
+        import pytest
+
+        @pytest.mark.cutcheck('possibly proc("a").broken')
+        @pytest.mark.parametrize("broken", [True, False])
+        def test_it(run_log, broken):
+            run_log.process("a").set(broken=broken)
+        """
+    )
+    pytester.runpytest_subprocess().assert_outcomes(passed=1, failed=1)
 
 
 def test_a_test_without_a_marker_has_that_of_the_method_that_it_overrides(pytester):

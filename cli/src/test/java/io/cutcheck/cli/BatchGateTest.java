@@ -138,6 +138,38 @@ class BatchGateTest {
     assertThat(digest("partly-3", GATE).exit()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"reworded", "probed", "split"})
+  void theRateIsOfAllRunsThatHaveDecidedTheQuestionAsItIsWorded(String how) throws Exception {
+    String name = "rate-" + how;
+    String text = "[params]\non = true\n[x]\nquery = 'possibly on and any(p.x for p in procs)'\n";
+    Path suite = Files.writeString(folder.resolve(name + ".toml"), text);
+    Path more =
+        Files.writeString(
+            Files.createDirectories(folder.resolve(name)).resolve(name + ".toml"),
+            text + "[probe]\nquery = 'possibly any(p.x and p.w for p in procs)'\n");
+    for (int night = 1; night <= 3; night++) {
+      String batch = name + "-" + night;
+      var failing = new ArrayList<Object>();
+      var passing = new ArrayList<Object>();
+      for (int i = 0; i < 24; i++) {
+        boolean fails = night != 2 && i < 3;
+        (fails ? failing : passing).add(fails ? run(batch + "-" + i, "x") : run(batch + "-" + i));
+      }
+      if (night != 2) {
+        submit(suite, batch, failing.toArray());
+      }
+      if (night == 1 && "reworded".equals(how)) {
+        passing.add("--param=on=false");
+      }
+      submit(night == 1 && "split".equals(how) ? more : suite, batch, passing.toArray());
+      if (night == 1 && "probed".equals(how)) {
+        submit(more, batch, failing.toArray());
+      }
+    }
+    assertThat(digest(name + "-3", GATE).exit()).isEqualTo("reworded".equals(how) ? 1 : 0);
+  }
+
   @Test
   void anIssueWhoseQuestionWasNotAskedIsNotGone() throws Exception {
     Path suite = suite("skipped", "x", "y");

@@ -32,7 +32,7 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
    */
   static final String UNREADABLE = "/unreadable.jsonl.folder";
 
-  /** The same for one that is named like a log. */
+  /** The same for one that is named like a log or a manifest. */
   static final String LIKE_A_LOG = "/misnamed.jsonl.folder";
 
   interface Content {
@@ -105,7 +105,7 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
           entries.add(new Entry(path, Files.size(child), () -> Files.newInputStream(child)));
         } else if (isFolder && Files.isReadable(child)) {
           subfolders.put(path + "/", child);
-          if (prefix.isEmpty() && Compression.of(path) != null) {
+          if (prefix.isEmpty() && isNameOfAPart(path)) {
             entries.add(new Entry(path + LIKE_A_LOG, 0, InputStream::nullInputStream));
           }
         } else if (matters(path)) {
@@ -131,6 +131,11 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
     } catch (IOException e) {
       return e instanceof AccessDeniedException;
     }
+  }
+
+  /** Whether a file at this path would be a log or a manifest. */
+  static boolean isNameOfAPart(String path) {
+    return Compression.of(path) != null || ("/" + path).endsWith("/" + Manifest.FILE);
   }
 
   static boolean matters(String path) {

@@ -157,7 +157,8 @@ final class RunFiles implements Closeable {
     }
     if (file.endsWith(Archive.LIKE_A_LOG)) {
       String folder = file.substring(0, file.length() - Archive.LIKE_A_LOG.length());
-      return BadLogException.quote(folder) + " is ignored: it is named like a log, but is a folder";
+      return BadLogException.quote(folder)
+          + " is ignored: it is a folder, where a file is expected";
     }
     String why =
         file.endsWith("/" + Manifest.FILE) || file.equals(Manifest.FILE)

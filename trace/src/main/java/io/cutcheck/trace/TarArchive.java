@@ -180,21 +180,24 @@ final class TarArchive {
       if (end > 0
           && end <= MOST_PATH_CHARS
           && foldersLikeLogs.size() <= Problem.MOST
-          && Compression.of(path.substring(0, end)) != null) {
+          && Archive.isNameOfAPart(path.substring(0, end))) {
         foldersLikeLogs.add(path.substring(0, end));
       }
     }
   }
 
-  /** The run's own folder may have any name. */
+  /** Those that lie beside logs. The run's own folder may have any name. */
   private void addFoldersLikeLogs() {
-    for (Entry entry : entries) {
-      if (Compression.of(entry.name()) != null || entry.path().endsWith(Archive.LIKE_A_LOG)) {
-        foldersLikeLogs.remove(entry.folder().replaceFirst("/$", ""));
-      }
-    }
+    Set<String> homes = new HashSet<>();
+    entries.stream()
+        .filter(entry -> Compression.of(entry.name()) != null)
+        .forEach(log -> homes.add(log.folder()));
     for (String folder : foldersLikeLogs) {
-      entries.add(new Entry(folder + Archive.LIKE_A_LOG, 0, InputStream::nullInputStream));
+      String mark = folder + Archive.LIKE_A_LOG;
+      if (homes.contains(folder.substring(0, folder.lastIndexOf('/') + 1))
+          && !byPath.containsKey(mark)) {
+        entries.add(new Entry(mark, 0, InputStream::nullInputStream));
+      }
     }
   }
 

@@ -288,7 +288,7 @@ class ArchiveTest {
 
   @Test
   void soDoesOneThatIsNamedLikeALog(@TempDir Path run) throws Exception {
-    String warning = "\"b.jsonl\" is ignored: it is named like a log, but is a folder";
+    String warning = "\"b.jsonl\" is ignored: it is a folder, where a file is expected";
     Files.writeString(run.resolve("a.jsonl"), "{}\n");
     Files.createDirectory(run.resolve("b.jsonl"));
 
@@ -297,6 +297,12 @@ class ArchiveTest {
     assertThat(Traces.read(tar("run/a.jsonl", "run/b.jsonl/")).warnings()).contains(warning);
     assertThat(Traces.read(tar("a.jsonl", "b.jsonl/part-0", "b.jsonl/part-1")).warnings())
         .containsOnlyOnce(warning);
+    Files.createDirectory(run.resolve("manifest.json"));
+    for (RunSource source : List.of(RunSource.of(run), tar("run/a.jsonl", "run/manifest.json/"))) {
+      assertThat(Traces.read(source).warnings()).anyMatch(it -> it.startsWith("\"manifest.json\""));
+    }
+    assertThat(Traces.read(tar("a.jsonl", "art/out.jsonl/")).warnings())
+        .noneMatch(it -> it.contains("folder"));
     assertThat(Traces.read(tar("run.jsonl/", "run.jsonl/a.jsonl")).warnings())
         .noneMatch(it -> it.contains("folder"));
   }

@@ -13,6 +13,7 @@ import io.cutcheck.view.issues.NightFailures;
 import io.cutcheck.view.issues.NightFailures.Failure;
 import io.cutcheck.view.text.Truncation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,6 +41,7 @@ public final class DigestAccumulator {
   private final RunGroups notices;
   private final List<String> some = new ArrayList<>();
   private final Map<String, List<Failure>> failures = new LinkedHashMap<>();
+  private final Map<String, BitSet> decidedIn = new HashMap<>();
   private final Map<String, Integer> tags = new HashMap<>();
   private int runs;
   private int running;
@@ -95,9 +98,12 @@ public final class DigestAccumulator {
   public void add(RunTraits run, List<VerdictSummary> verdicts, String warning) {
     List<Failure> ofRun = new ArrayList<>();
     boolean troubled = warning != null;
+    var decided = new BitSet();
+    decidedIn.put(run.name(), decided);
     for (int index = 0; index < verdicts.size(); index++) {
       VerdictSummary verdict = verdicts.get(index);
       counts.get(index).merge(verdict.status(), 1, Integer::sum);
+      decided.set(index, verdict.status().isDecided());
       partlyConfirmed[index] += verdict.partlyConfirmed() ? 1 : 0;
       Kind kind = verdict.problemKind(questions.get(index).expect());
       if (kind != null) {
@@ -214,9 +220,11 @@ public final class DigestAccumulator {
             .collect(Collectors.toSet());
     Map<String, String> asked =
         questions.stream().collect(Collectors.toMap(Question::name, NightVersions.Wordings::id));
-    var decided = new HashMap<String, Integer>();
-    IntStream.range(0, questions.size())
-        .forEach(index -> decided.put(questions.get(index).name(), decidedOf(index)));
+    var decided = new HashMap<String, Predicate<String>>();
+    for (int index = 0; index < questions.size(); index++) {
+      int at = index;
+      decided.put(questions.get(at).name(), run -> decidedIn.get(run).get(at));
+    }
     return new NightVersions.Part(suite, asked, open, decided, failures);
   }
 

@@ -8,6 +8,7 @@ import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures;
 import io.cutcheck.view.issues.NightFailures.Failure;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * Joins the failures that a night's runs have under several versions of one suite. Each run counts
@@ -68,14 +70,14 @@ public final class NightVersions {
    *
    * @param asked each question's wording, by its name
    * @param open the questions that one of its runs has not decided
-   * @param decided for each question, how many of its runs have
+   * @param decided for each question, whether one of its runs has
    * @param failures for each of its runs
    */
   record Part(
       String suite,
       Map<String, String> asked,
       Set<String> open,
-      Map<String, Integer> decided,
+      Map<String, Predicate<String>> decided,
       Map<String, List<Failure>> failures) {}
 
   private final List<Part> parts = new ArrayList<>();
@@ -112,7 +114,6 @@ public final class NightVersions {
 
     var night = new NightFailures(batch, parts.isEmpty() ? "" : parts.getFirst().suite(), asked);
     parts.forEach(part -> part.open().forEach(night::addOpen));
-    parts.forEach(part -> part.decided().forEach(night::addDecided));
     Map<List<Object>, Boolean> counted = new HashMap<>();
     for (String run : runs) {
       Set<String> unasked = new HashSet<>(asked);
@@ -135,7 +136,29 @@ public final class NightVersions {
       unasked.forEach(night::addOpen);
       doubted.getOrDefault(run, List.of()).forEach(night::addInDoubt);
     }
+    night.noteDecided(question -> deciding(question, List.copyOf(runs), wordings));
     return night;
+  }
+
+  /** Another wording's passes count only in a night that lacks the preferred one. */
+  private BitSet deciding(String question, List<String> runs, Wordings wordings) {
+    List<Part> asking = parts.stream().filter(part -> part.asked().containsKey(question)).toList();
+    List<Part> alike =
+        asking.stream()
+            .filter(
+                part ->
+                    wordings.areAll() || wordings.preferred().contains(part.asked().get(question)))
+            .toList();
+    var deciding = new BitSet();
+    for (Part part : alike.isEmpty() ? asking : alike) {
+      for (int at = 0; at < runs.size(); at++) {
+        if (part.failures().containsKey(runs.get(at))
+            && part.decided().get(question).test(runs.get(at))) {
+          deciding.set(at);
+        }
+      }
+    }
+    return deciding;
   }
 
   /** Whether a failure that this version found counts for the night. */

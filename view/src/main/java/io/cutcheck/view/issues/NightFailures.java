@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Which runs of one batch failed in which way. It takes a bit for each run and fingerprint, so that
@@ -57,7 +59,7 @@ public final class NightFailures {
   /** The runs that were added without such a failure, since it may not be this night's. */
   private final Map<Fingerprint, BitSet> inDoubt = new HashMap<>();
 
-  private final Map<String, Integer> decided = new HashMap<>();
+  private final Map<String, BitSet> decided = new HashMap<>();
   private int unread;
   private boolean hasOtherWordings;
 
@@ -103,9 +105,10 @@ public final class NightFailures {
     open.add(question);
   }
 
-  /** Notes that at least so many runs have decided it. Without that, all count. */
-  public void addDecided(String question, int atLeast) {
-    decided.merge(question, atLeast, Math::max);
+  /** Notes which runs have decided each question that has failed. Without that, all count. */
+  public void noteDecided(Function<String, BitSet> runsByQuestion) {
+    Stream.concat(failures.keySet().stream(), inDoubt.keySet().stream())
+        .forEach(print -> decided.computeIfAbsent(print.question(), runsByQuestion));
   }
 
   /** Notes that some run has no verdicts at all. */
@@ -133,12 +136,11 @@ public final class NightFailures {
    */
   Issue.Night highestRate(List<Fingerprint> prints) {
     int failed = mostWith(prints);
-    int tried =
-        prints.stream()
-            .filter(print -> failures.containsKey(print) || inDoubt.containsKey(print))
-            .mapToInt(print -> decided.getOrDefault(print.question(), runs))
-            .min()
-            .orElse(runs);
+    var deciding = new BitSet();
+    prints.stream()
+        .filter(print -> failures.containsKey(print) || inDoubt.containsKey(print))
+        .forEach(print -> deciding.or(decided.getOrDefault(print.question(), deciding)));
+    int tried = deciding.isEmpty() ? runs : deciding.cardinality();
     return new Issue.Night(batch, failed, Math.max(failed, tried));
   }
 

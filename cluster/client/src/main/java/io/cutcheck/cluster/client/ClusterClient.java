@@ -168,7 +168,9 @@ public final class ClusterClient implements AutoCloseable {
     ObjectNode verdict = json(response);
     while (isRunning(verdict)) {
       // Posting it again would resume a query that someone has cancelled.
-      verdict = get(response.headers().firstValue("Location").orElseThrow() + wait);
+      String location = response.headers().firstValue("Location").orElseThrow();
+      verdict =
+          get(runPath(run) + "/queries" + location.substring(location.lastIndexOf('/')) + wait);
     }
     return verdict;
   }

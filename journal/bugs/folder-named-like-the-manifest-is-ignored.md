@@ -1,0 +1,21 @@
+# A folder in the place of the manifest earned no warning
+
+## How it showed
+
+A tester of [that fix](folder-named-like-a-log-is-ignored.md#review) found it, on the real programs. `--strict` passed though a log was missing. That fix also warned of a folder two levels down in a tar without a top folder.
+
+## Cause
+
+It knew only the names of logs, and went by depth.
+
+## Fix
+
+A folder beside the logs that is named like one of them or like the manifest earns the warning, and no other.
+
+## Test
+
+`ArchiveTest.soDoesOneThatIsNamedLikeALog`, whose new lines failed without the fix.
+
+## Cost
+
+None.

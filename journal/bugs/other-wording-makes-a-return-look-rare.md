@@ -1,0 +1,21 @@
+# Another wording's passes made an issue look rare
+
+## How it showed
+
+A tester of [that fix](unasked-runs-make-a-return-look-rare.md#review) found it, on a real node. The other 17 runs had passed the question with another parameter, and the gate exited with 0.
+
+## Cause
+
+Decided runs were counted by the question's name.
+
+## Fix
+
+A night keeps which runs have decided each failed question, in the wording that counts (`NightVersions.deciding`). An issue's rate is of the runs that have decided any of its failed questions.
+
+## Test
+
+`BatchGateTest.theRateIsOfAllRunsThatHaveDecidedTheQuestionAsItIsWorded`, case `reworded`. It failed without the fix.
+
+## Cost
+
+A bit for each run and failed question of a night.
