@@ -29,3 +29,9 @@ Two narrower cases could be told apart in principle, and nothing was built for t
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the proof read it, and ran its test. No difference between the two histories was found. But that shows only that a rebuild can't choose between keeping and deleting the runs.
+It does not rule out an answer that suits both: to keep the runs, and answer 503 for the batch until it is deleted again, as during any deletion. And to refuse a batch's deletion beside an older node would prevent both histories, though not one in which such a node joins later. Neither was built.
+On real nodes the second history [loses the run](older-nodes-repeat-goes-with-a-half-deleted-batch.md) if the catalog is not lost.

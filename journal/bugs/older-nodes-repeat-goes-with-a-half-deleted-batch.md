@@ -28,3 +28,11 @@ By reading, a deletion that goes on with its own catalog still takes a run that 
 
 With a bucket, as on disks before, [half a batch is shown](half-deleted-batch-of-an-upgrade-is-shown.md) if its deletion began within a minute after the last older node had left, and the catalog is lost before it ends.
 One more note for such a deletion, of a kind that earlier versions keep and ignore. While an older node is about, each node lists the decisions every 15 s, and reads the notes of batches once for each connection.
+
+## Review
+
+Read, and run on real nodes by a tester who did not write it, once each. A slow bucket held up the deletion of 61 runs of 2.0, while a real 2.0 node joined, acknowledged one again, and left.
+After a lost catalog, and after a restored one, the run stayed and the batch had `unfinished-deletion`. Before the fix (2728ba34), the lost catalog's rebuild deleted it. Disks and a 1.0 visitor were not tried so. No existing test was made weaker.
+
+**A deletion that keeps its catalog still loses such a run, with no fault.** A client saw the batch leave the list and its first run go, and only then sent the last again, through an older node. It got 200, and the run was deleted:
+twice with 2.0, once with 1.0. So that call can't count as the earlier. Through an upgraded node it gets 503.

@@ -33,3 +33,8 @@ Taking the manifest's side for a batch was not built. A sound cluster of mixed v
 ## Cost
 
 None.
+
+## Review
+
+A tester who did not write the proof read it, and ran its tests; nothing was run on real nodes. No difference between the histories was found, so no fix can always give the right tag or batch.
+The first pair does not show that the batch must be able to pass: to list the run as rejected there would be safe in both, at the cost of a false alarm after a kill. Where 2.0 has overwritten the manifests, nothing is left to go by.

@@ -50,3 +50,11 @@ Read, and run on real nodes, by a tester who did not write it. The original case
 Nor did a rolling upgrade from 1.0 under a racing load, with three kills, bring any 503 for missing runs. No run expired early across an upgrade from 2.0.
 Not tried: more than 50 nodes, of which only the first 50 are asked for their version, and the tests without the fix. No existing test was made weaker.
 The load that first showed it, an upgrade from 1.0, was run up to its second rebuild, without the final reading (6,918 attempts). No run was hidden. Six that were deleted while 1.0 nodes were members came back with the first rebuild, which exited 4 over name clashes, as before the fix.
+
+Another tester read `created` and the receipts, and ran them on real nodes. With a copy taken beside four 1.0 nodes, and in a bucket beside two of 2.0, 12 later runs got 503 until the rebuild, and a new batch's rejection was back. Beside two of 1.0, 2728ba34 answered 404 for all.
+Rolling upgrades of four nodes from 1.0, 2.0 and 2728ba34, with 60 runs, 320 rejections, deletions while a node was down, and then a kill of all, ended with nothing refused and nothing back.
+A rebuild afterwards brought back runs that 1.0 had deleted, as is documented, and two batches of rejections that 2.0 had deleted. 2728ba34 does the latter too.
+`CatalogArchiveTest` now ignores `created`, rightly: like `catalog` it belongs to one catalog, and all that it compared before is still compared. No other test was made weaker. They pass, and were not run without the fix.
+
+**It is not fixed for all that an upgraded node answers.** If an older node stays a member after the restore, beside an upgraded one, and the node with the note starts 110 s later, a new batch's rejection does not come back until a rebuild, which nothing asks for.
+The batch passed, in two runs of two. `hasReceipt` covers only the tick in which an older node was last seen, and that moves on.

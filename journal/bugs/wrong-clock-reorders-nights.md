@@ -25,3 +25,11 @@ The newest of several drafts is still chosen by the clock too, by reading.
 ## Cost
 
 None.
+
+## Review
+
+Read, and run on one real node, by a tester who did not write it. The original case passes. The order of 40 batches was right through rolling upgrades from 1.0, 2.0 and 2728ba34, and after a lost catalog's rebuild.
+The tests pass, and were not run without the fix. No existing test was made weaker.
+
+**The fix makes one case worse**, in two runs of two. One night begins by a fast clock, and later ones by a right one. If a rebuild brings one of the later back, it comes before all from the wrong one on, since only they are lifted to that date.
+A clean night so became the oldest, and the next night's returned issue passed the gate. 2728ba34 fails that gate, as it should.
