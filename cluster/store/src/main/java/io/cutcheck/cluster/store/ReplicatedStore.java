@@ -190,8 +190,16 @@ public final class ReplicatedStore implements RunStore {
   @Override
   public void catchUp() throws IOException, InterruptedException {
     catalog.catchUp();
+    long began = clock.nanoTime();
     renewSharedRecords();
-    whileAdvancing(staleManifests(), this::renewManifest);
+    long shared = clock.since(began).toMillis();
+    List<String> stale = staleManifests();
+    whileAdvancing(stale, this::renewManifest);
+    LOG.info(
+        "renewing the shared records took {} ms, and {} manifests {} ms",
+        shared,
+        stale.size(),
+        clock.since(began).toMillis() - shared);
     if (peers.isLarge()) {
       return;
     }
