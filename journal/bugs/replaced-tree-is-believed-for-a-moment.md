@@ -72,3 +72,9 @@ Of the part for an external ensemble, by someone who did not write it. **Nothing
 - A long search went on through twelve resets of all connections, and was not set aside.
 
 Both new tests failed with the fix taken out. `notEvenInTheFirstMoment` keeps a session across a replaced tree, so it shows the old cause and not the open case of equal counts.
+
+## An odd leader that sends its tree
+
+`SessionEndTest.itEndsWhenAnOddTreeGivesWay` once failed in a full run under load. One server had lagged at the kill and the other came late, so the odd leader sent both a snapshot. No tree was left to give way, and the session went on in the odd one.
+That is one more open case, for a catalog that an earlier version had split, on disks too. No server can tell it from an ordinary catch-up, and to end all sessions at each snapshot was not built.
+`alsoWhenAnOddLeaderSendsItsTreeToAllOthers` plays it on purpose, and is expected to fail. The first test now waits until the servers are at one position, so that it always plays the case of its name. Its assertions are unchanged.

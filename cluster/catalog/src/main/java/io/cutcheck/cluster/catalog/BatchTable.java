@@ -333,7 +333,8 @@ public final class BatchTable {
       String path = parent + "/" + entry.run();
       Znode found = znodes.read(path).orElse(null);
       if (found == null) {
-        if (znodes.commit(znodes.create(path, entry))) {
+        if (znodes.commit(
+            List.of(znodes.create(path, entry), znodes.set(CatalogPaths.BATCHES, null, -1)))) {
           return entry;
         }
         continue;
@@ -553,8 +554,11 @@ public final class BatchTable {
    * keeps a batch from passing stays for as long as it has runs that could.
    */
   public void expire(String batch, long clock) throws Unavailable {
+    List<String> names = names(batch, _ -> true);
+    // Each new entry changes this version. Its own would be that of an old one under its name.
+    int fence = names.isEmpty() ? 0 : znodes.read(CatalogPaths.BATCHES).orElseThrow().version();
     List<Znode> old =
-        rejections(batch, names(batch, _ -> true)).stream()
+        rejections(batch, names).stream()
             .filter(found -> found.as(Rejected.class).clock() < clock)
             .toList();
     List<String> runs = old.isEmpty() ? List.of() : runs(batch);
@@ -563,7 +567,10 @@ public final class BatchTable {
       Rejected rejected = found.as(Rejected.class);
       boolean isShown = rejected.warnings().isEmpty() != isMember.test(rejected.run());
       if (runs.isEmpty() || !isShown) {
-        remove(batch, List.of(found));
+        String path = CatalogPaths.rejected(batch) + "/" + rejected.run();
+        znodes.commit(
+            List.of(
+                znodes.expect(CatalogPaths.BATCHES, fence), znodes.delete(path, found.version())));
       }
     }
     if (read(batch).orElse(null) instanceof Batch going && removeIfEmpty(batch)) {

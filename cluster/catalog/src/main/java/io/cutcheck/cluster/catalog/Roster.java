@@ -59,7 +59,8 @@ public record Roster(boolean used, SortedMap<String, Holder> nodes, Loss loss) {
 
   /** Whether an acknowledged run may lie on these holders alone. */
   public boolean mayHaveOnlyCopies(List<String> some, int copies) {
-    return some.size() > copies / 2 && (machines(some) > 1 || machines(holders(_ -> true)) == 1);
+    return some.size() > copies / 2
+        && (copies == 1 || machines(some) > 1 || machines(holders(_ -> true)) == 1);
   }
 
   public Roster with(Loss sign) {

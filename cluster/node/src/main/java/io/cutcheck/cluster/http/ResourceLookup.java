@@ -40,6 +40,13 @@ public record ResourceLookup(
     throw HttpProblem.notFound("run " + name);
   }
 
+  /** With all that was acknowledged of it, which a rebuild may be giving back. */
+  RunEntry wholeRun(String name) throws Unavailable {
+    run(name);
+    catalog.missing().requireWholeRun(name);
+    return run(name);
+  }
+
   /** Fails unless what was read under the run's name since is of that very run. */
   public void requireStill(RunEntry run) throws Unavailable {
     if (!catalog.runs().isStill(run)) {

@@ -117,8 +117,7 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
   }
 
   private void describe(HttpCall call) throws IOException {
-    RunEntry run = lookup.run(call);
-    lookup.catalog().missing().requireWholeRun(run.name());
+    RunEntry run = lookup.wholeRun(call.name("run"));
     ObjectNode answer = outline(run);
     var checks = answer.putArray("checks");
     var queries = answer.putArray("running_queries");

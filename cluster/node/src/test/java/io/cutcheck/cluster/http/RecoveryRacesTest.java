@@ -88,6 +88,27 @@ class RecoveryRacesTest {
     assertThat(new ResourceLookup(own, null, null, 0).run("lost").exists()).isTrue();
   }
 
+  @Test
+  void oneThatIsMendedThenIsNotShownAsItWas() throws Exception {
+    Catalog catalog = node.catalog();
+    catalog.change(catalog.runs().read("lost")).put(record).commit();
+    RunRecord joined = record.renewed(record.clock(), "night");
+    catalog.missing().note(List.of(RunManifest.of("lost", joined)), Duration.ofDays(1));
+    Catalog own =
+        through(
+            (_, method, arguments) -> {
+              Object answer = method.invoke(tree, arguments);
+              if (Arrays.deepToString(arguments).contains("/lost")
+                  && !hasHappened.getAndSet(true)) {
+                catalog.change(catalog.runs().read("lost")).put(joined).commit();
+              }
+              return answer;
+            });
+
+    assertThat(new ResourceLookup(own, null, null, 0).wholeRun("lost").record().batches())
+        .containsExactly("night");
+  }
+
   private Catalog through(InvocationHandler handler) {
     Class<?>[] types = {ZnodeTree.class};
     return new Catalog(

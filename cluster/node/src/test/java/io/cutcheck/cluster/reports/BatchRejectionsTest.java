@@ -27,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch is never shown with neither a refused upload nor the run that mends it. */
 class BatchRejectionsTest {
@@ -149,8 +151,9 @@ class BatchRejectionsTest {
     assertThat(catalog.batches().names()).containsExactly("batch");
   }
 
-  @Test
-  void norDoesOneThatComesAgainWhileTheOldOneExpires() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatComesAgainWhileTheOldOneExpires(boolean afterItHasGone) throws IOException {
     catalog.batches().reject("batch", new Rejected(REFUSED, TextNode.valueOf("why"), 0));
     var again = new Rejected(REFUSED, TextNode.valueOf("why"), 9);
     var done = new AtomicBoolean();
@@ -158,6 +161,9 @@ class BatchRejectionsTest {
     InvocationHandler refusing =
         (_, method, arguments) -> {
           if (method.getName().equals("commit") && !done.getAndSet(true)) {
+            if (afterItHasGone) {
+              catalog.batches().expire("batch", 5);
+            }
             catalog.batches().reject("batch", again);
           }
           return method.invoke(tree, arguments);

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -251,6 +253,16 @@ class AbsentNodesTest {
           history.stores().awaitReady();
           run.assertReadable();
         });
+  }
+
+  @Test
+  void butNotWithoutAMachineOfAClusterThatKeepsOneCopy() {
+    Roster two =
+        new Roster(true, new TreeMap<>(), null).enrolling("a", "", "1").enrolling("b", "", "2");
+
+    assertThat(two.mayHaveOnlyCopies(List.of("b"), 1)).isTrue();
+    assertThat(two.mayHaveOnlyCopies(List.of(), 1)).isFalse();
+    assertThat(two.mayHaveOnlyCopies(List.of("b"), 3)).isFalse();
   }
 
   @Test

@@ -1,0 +1,21 @@
+# A run was shown without its pin and tags just as a rebuild gave them back
+
+## How it showed
+
+A tester of [that fix](run-is-404-as-a-rebuild-returns-it.md#review) found it, on real nodes: 84 of 9,690 reads.
+
+## Cause
+
+The record was read before it was found to be whole.
+
+## Fix
+
+It is read again afterwards (`ResourceLookup.wholeRun`).
+
+## Test
+
+`RecoveryRacesTest.oneThatIsMendedThenIsNotShownAsItWas`. It failed without the fix.
+
+## Cost
+
+Three more calls to the catalog for a run's description.
