@@ -255,6 +255,17 @@ Another, who wrote none of them, has read these as they changed between `2772ea2
 | `tipping_events` | new in that range. Its last change keeps every condition, and adds three. It judges only `held`, so a wrong `never_held` is left to other checks. All 3,143 were kept on seed 44170 |
 | `earlier_versions` | new too. Its last change takes in the ten commands, demands that each is there and has flags, and no longer lets a missing parameter hide a lost flag. All 53 were kept against 1.0 |
 
+Another, who wrote neither the test nor its change, has checked `HiddenRunsTest.theIndexKeepsEachRunOfManyAndForgetsTheRest`. It asked for fewer than four pages, and now for fewer than 100 paged keys whose objects have gone.
+That is stricter about forgetting, but **was weaker** about the number of pages. So it now also asks that each page has its 100 keys, which only its author has checked. Four bugs were planted, on CI's three seeds:
+
+| planted | pages | keys left over | old form | new form |
+| --- | --- | --- | --- | --- |
+| nothing | 3 | 0 | passes | passes |
+| no page is weeded | 10 to 12 | 479 to 582 | fails | fails |
+| weeding keeps every key | 3 or 4 | 600 | fails on one seed | fails |
+| a weeded page is not deleted | 19 to 22 | 600 | fails | fails |
+| a page is written at 10 keys | 55 to 59 | 75 to 87 | fails | passed, and fails with the addition |
+
 ## What the races still lack
 
 They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` and `audit large` have some of those, but keep their clients from a lost catalog. No run has had all 31 faults.

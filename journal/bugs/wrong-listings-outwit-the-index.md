@@ -58,12 +58,12 @@ A suite's bare name takes one more read of the catalog, and has no answer while 
 Run with real nodes, by someone who did not write the fix. **It found one new way, and one gap.** Both need wrong listings.
 
 - An edit of a suite was repeated while its first call waited for a put of the head, and that put failed. The repetition was acknowledged, but the first call took the key out of the index.
-  The rebuild then succeeded without the edit, and a bad run passed, three times of three. The version with four heads kept the edit in two runs of two.
+  The rebuild then succeeded without the edit, and a bad run passed, three times of three. The version with four heads kept the edit in two runs of two. [Fixed since](failed-call-unindexes-its-repetition.md).
 - During a survey, an edit that listings leave out was 404 by its exact name, and missing from the suite's list of versions. The bare name got 503, as it should.
 
 Late puts did no harm. Three in ten puts of a head timed out, the node was killed six times, and each time all puts landed again, the earliest last. The index had all 164 runs. With four heads it lacked 125 of 175.
 Rolling upgrades under load, from four heads and from 2.0, lost nothing. From four heads the index had all 440 runs. From 2.0 it had those stored after the upgrade, and lacked most earlier ones, as said above.
-With 200 ms for each request to the bucket, a node's first upload in a new session took 11.5 s, and later ones 1.7 s. With `--zookeeper` that follows each election. Pruning and the adoption of a head were only read.
+With 200 ms for each request to the bucket, a node's first upload in a new session took 11.5 s, and later ones 1.7 s. With `--zookeeper` that follows each election. Pruning and the adoption of a head were only read. That led to [one more fix](slow-join-sets-a-head-back.md).
 
 The tests of late puts and of bare names failed with the fix taken out, and no changed test is weaker.
 The page count in `theIndexKeepsEachRunOfManyAndForgetsTheRest` failed on 7 of 110 seeds, through no fault of the index: the notes of the deletions rightly stay, and a page has no fixed size. It also passed when no key was forgotten.

@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -243,6 +245,102 @@ class HiddenRunsTest {
         });
   }
 
+  /** The other call waits for the same put, or an earlier process has acknowledged it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailedCallLeavesItsKeyToAnotherThatStoredTheSame(boolean restarted) {
+    play(
+        history -> {
+          history.cluster().node("n1").leave();
+          history.cluster().node("n2").leave();
+          history.upload("first");
+          history.sleep(5);
+          Callable<?> store = () -> history.catalog().suites().put("other", "text");
+          if (restarted) {
+            history.cluster().node("n0").call(store);
+            restart(history, () -> {});
+          }
+          var failing = new AtomicBoolean(true);
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if ("PUT".equals(verb) && "shared-records".equals(key)) {
+                      throw new Unavailable("the request timed out");
+                    }
+                    if ("PUT".equals(verb)
+                        && key.startsWith("index/versions/")
+                        && failing.getAndSet(false)) {
+                      history.cluster().clock().sleep(Duration.ofMillis(1500));
+                      throw new Unavailable("the request timed out");
+                    }
+                  });
+          SimulatedNode node = history.cluster().node("n0");
+          Future<?> failed = node.tasks().submit(store);
+          history.sleep(1);
+          if (!restarted) {
+            node.call(store);
+          }
+          assertThatThrownBy(failed::get).hasCauseInstanceOf(Unavailable.class);
+          history.upload("later");
+
+          history.bucket().lose("shared-records");
+          history.bucket().mixUpListings(prefix -> prefix.replace("issues/", "nothing/"));
+          history.loseCatalog();
+          history.bucket().setGateway((_, _, _) -> {});
+          assertThat(history.stores().rebuild(node, Optional.empty(), false).problems()).isEmpty();
+          assertThat(history.catalog().suites().read("other")).contains("text");
+        });
+  }
+
+  /** The head has gone as if adopted. The first call to see that is slow, and others pass it. */
+  @Test
+  void aSlowLookAtAHeadThatHasGoneDoesNotSetItsNumberBack() {
+    play(
+        history -> {
+          history.cluster().node("n1").leave();
+          history.cluster().node("n2").leave();
+          history.upload("first");
+          history.sleep(5);
+          history.bucket().lose("index/versions/");
+          history.restore(history.backUp());
+          history.sleep(5);
+          var slow = new AtomicReference<Thread>();
+          var isPassed = new AtomicBoolean();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if ("GET".equals(verb)
+                        && key.startsWith("index/heads/")
+                        && Thread.currentThread().equals(slow.get())) {
+                      while (!isPassed.get()) {
+                        history.sleep(1);
+                      }
+                    }
+                  });
+          Future<?> passed =
+              history
+                  .cluster()
+                  .node("n0")
+                  .tasks()
+                  .submit(
+                      () -> {
+                        slow.set(Thread.currentThread());
+                        return history.catalog().suites().put("other", "text");
+                      });
+          history.sleep(3);
+          for (int i = 0; i < 8; i++) {
+            history.upload("quick" + i);
+          }
+          isPassed.set(true);
+          passed.get();
+          history.upload("run");
+          restart(history, () -> {});
+          assertThat(hiddenManifests(history)).contains("runs/run/manifest");
+        });
+  }
+
   @Test
   void oldVersionsOfAHeadGoAndTheLatestIsStillFound() {
     play(
@@ -356,16 +454,15 @@ class HiddenRunsTest {
     history.bucket().mixUpListings(prefix -> prefix.replace("runs/", "nothing/"));
   }
 
-  /** The keys in the index's pages whose objects have gone. */
+  /** The keys in the index's pages whose objects have gone. Each page must be full. */
   private static List<String> pagedKeysOfNothing(Histories history) throws Exception {
     Bucket bucket = bucket(history);
     var keys = new ArrayList<String>();
     for (Bucket.ObjectInfo page : bucket.list("index/pages/")) {
       byte[] bytes = bucket.get(page.key(), InputStream::readAllBytes).orElseThrow();
-      RecordCodec.decode(bytes, JsonNode.class)
-          .orElseThrow()
-          .get("keys")
-          .forEach(key -> keys.add(key.asText()));
+      JsonNode paged = RecordCodec.decode(bytes, JsonNode.class).orElseThrow().get("keys");
+      assertThat(paged.size()).as("the keys of a page").isGreaterThanOrEqualTo(100);
+      paged.forEach(key -> keys.add(key.asText()));
     }
     bucket.list("").forEach(object -> keys.removeIf(object.key()::equals));
     return keys;

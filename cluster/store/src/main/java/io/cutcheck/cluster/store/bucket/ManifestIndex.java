@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -43,6 +45,7 @@ final class ManifestIndex {
   private static final String NODES = "index/nodes";
   private static final String PAGES = "index/pages/";
   private static final String SINCE = "index/since";
+  private static final Object SHARED = new Object();
 
   /** An earlier version wrote so many heads of each node there, in turn. */
   private static final String HEADS = "index/heads/";
@@ -76,7 +79,10 @@ final class ManifestIndex {
   private final BucketLayout layout;
   private final HeadVersions versions;
   private final String self;
-  private final Set<String> keys = new LinkedHashSet<>();
+
+  /** Each with the one call that has asked for it, or else {@link #SHARED}. */
+  private final Map<String, Object> keys = new LinkedHashMap<>();
+
   private final Set<String> pages = new LinkedHashSet<>();
   private final Semaphore turn = new Semaphore(1);
   private final AtomicLong stored = new AtomicLong();
@@ -86,6 +92,9 @@ final class ManifestIndex {
 
   /** The highest number that is known to be stored. */
   private long latest;
+
+  /** How often {@link #join} has set that. A slower one must not undo it. */
+  private long renumberings;
 
   private long firstOwn;
   private Version pending;
@@ -260,11 +269,12 @@ final class ManifestIndex {
     if (more.isEmpty()) {
       return;
     }
-    List<String> added = new ArrayList<>();
+    var call = new Object();
     try {
-      store(change(() -> more.stream().filter(keys::add).forEach(added::add)));
+      store(change(() -> more.forEach(key -> keys.merge(key, call, (_, _) -> SHARED))));
     } catch (IOException e) {
-      change(() -> added.forEach(keys::remove)); // Or they would pile up while puts fail.
+      // Or they would pile up while puts fail.
+      change(() -> more.forEach(key -> keys.remove(key, call)));
       throw e;
     }
   }
@@ -335,14 +345,20 @@ final class ManifestIndex {
   private void join() throws IOException {
     long session = catalog.session();
     enrolIfMissing();
-    long known = lastPut instanceof Version last ? last.number() : 0;
+    long known;
+    long renumbered;
+    synchronized (this) {
+      known = latest;
+      renumbered = renumberings;
+    }
     long number = versions.latest(self);
     Part found = union(partsOf(self, number));
     change(
         () -> {
-          keys.addAll(found.keys());
+          found.keys().forEach(key -> keys.put(key, SHARED));
           pages.addAll(found.pages());
-          if (number < known || number > highestSent()) {
+          if (renumberings == renumbered && (number < known || number > highestSent())) {
+            renumberings++;
             latest = number;
             pending = null;
           }
@@ -401,7 +417,7 @@ final class ManifestIndex {
   }
 
   private synchronized Part snapshot() {
-    return new Part(List.copyOf(keys), List.copyOf(pages), changes);
+    return new Part(List.copyOf(keys.keySet()), List.copyOf(pages), changes);
   }
 
   private void visit(Part head, KeyVisitor visitor) throws IOException {
