@@ -60,8 +60,14 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | --- | --- | --- |
 | a larger budget, or a search after a crash, goes on only if its checkpoint has had room (P69) | costs only time, and follows from any bound | Each of a run's 10,000 queries may leave 32 MiB, and may be asked again, so [keeping all fills the disks](bugs/checkpoints-fill-disks.md). The verdict is that of a fresh search, an open job's checkpoint is never dropped, and `--query-space` buys more room |
 | an acknowledgement may wait for protected work (P72) | costs only time | Where an upload and a check don't both fit, one must wait, and if that is always the check it [never ends](bugs/long-job-restarts-for-ever.md). The upload is passed on first, and gets 503 after 90 s |
+| a check that is two minutes late keeps a quarter of a node's time from uploads (P72) | costs only time | Or [it never ends](bugs/growing-line-finishes-nothing.md) while they keep coming |
+| a cluster refuses a new suite of over 500,000 tokens and uses, which `check` takes (P19, P23, P25) | costs availability, for good | [Such a suite filled a node's heap](bugs/small-suite-fills-node-heap.md). It has to be split |
+| suites' texts, ad-hoc queries, tags, readers' calls, headers and strangers' connections have [bounds](../docs/promises.md#limits) that follow the heap (P55, P59, P74, P98) | costs availability | Each could fill a heap or the catalog. Beyond them a call gets 503 or a 4xx, and never another answer |
+| a rebuild may forget a deletion that is older than `--retention` (P53, P84) | can bring a deleted run back, and loses nothing | Its note has gone by then, [unless a disk of the roster is away](bugs/long-absent-disk-returns-deleted-run.md). It takes a copy that no node of the roster has, or a restore from before it |
 | a full catalog takes no more runs | costs availability | [The other way is to lose its servers](bugs/runs-and-tags-fill-the-catalog.md) |
 | between a restore and its rebuild, what the catalog has lost gets 503 | costs availability | [The other way is a false pass](bugs/restored-catalog-is-read-until-rebuilt.md) |
+
+Somebody who wrote none of it has compared `docs/promises.md` with that of `54240ace`, and found fourteen promises worded more weakly. They are the rows above, E14 and E17.
 
 The README's known issues are exceptions too. [promise-checks.md](promise-checks.md#the-promises) says which promises each breaks.
 
@@ -70,3 +76,6 @@ The README's known issues are exceptions too. [promise-checks.md](promise-checks
 `SchedulerTest.everyClassGetsItsShare…` and `RunClient.assertReadable` keep every assertion; the first now plays 20 seeds. Both are as strict.
 `overload.py` allows one more query for each job that was taken from the fullest node. That is right for a query, but too generous by one for any other job, which the logs do not tell apart.
 `StoreSimulationTest.aMisleadingBucket…` lets a verdict be computed again only if the node that published it was killed, which the promises allow.
+
+Another reader has gone through every line that `SchedulingRulesTest`, `SchedulerTest`, `RunClient` and `Api` have lost since `54240ace`. The first three are as strict.
+`Api.send` is not: it repeats one kind of 503, and so hides a wrong refusal of a plain write. [Two tests](bugs/held-back-call-undoes-later-ones.md) make up for that, but for rare ones.

@@ -23,3 +23,5 @@ None.
 ## Review
 
 Somebody else ran the first case again, and opened the pages in Chromium. A missed question is shown, and a batch that reaches it still opens on its run. Found: with a run to upload and `--fail-on-new`, the command exited with 1 and the page still showed a pass.
+
+The review's other case was left as it is. With runs on its command line, `submit --fail-on-new --html` saves a page of those runs, as its terminal output is, while the gate judges the whole batch, which may have others.

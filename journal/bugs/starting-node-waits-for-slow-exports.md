@@ -10,7 +10,7 @@ By reading and by those times. A starting node has two nodes export the shared r
 
 ## Fix
 
-Sixteen are read at once (`CatalogArchive.sharedRecords`). A far larger or slower catalog can still cost that wait, of up to 72 s and the node's own export.
+Sixteen are read at once (`CatalogArchive.sharedRecords`). The audit with seed 5102, which had broken the same limit, then still showed 22 s for this step, so the bindings' batches are now read in bulk too. A node logs the time. A far larger or slower catalog can still cost that wait, of up to 72 s and the node's own export.
 
 ## Test
 

@@ -14,6 +14,7 @@ import java.net.SocketException;
 import java.net.http.HttpClient;
 import java.net.http.HttpClient.Version;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -161,6 +163,42 @@ class LateCallsTest {
           try (Socket fresh = begin(1, put(pin, ""), false)) {
             return new String(fresh.getInputStream().readAllBytes(), UTF_8).contains(" 204 ");
           }
+        });
+  }
+
+  /** {@link Api} repeats such a refusal, so other tests would not notice that it is frequent. */
+  @Test
+  void soIsEachKindOfWriteAtItsFirstAttempt() {
+    var round = new AtomicInteger();
+    Api api = cluster.api(1);
+    Eventually.holds(
+        "a round without a refusal",
+        () -> {
+          String name = "first" + round.incrementAndGet();
+          Call upload = upload(name, "batch=" + name);
+          Call ask = put(at(name) + "/checks/" + name, "");
+          String suite = "/v1/suites/" + name;
+          for (Call call :
+              List.of(
+                  post(suite + "/versions", ONE),
+                  post(suite + "/versions", OTHER),
+                  upload,
+                  delete(at(name)),
+                  upload,
+                  ask,
+                  delete(ask.path()),
+                  ask,
+                  put(at(name) + "/pin", ""),
+                  delete(at(name) + "/pin"),
+                  delete("/v1/batches/" + name),
+                  upload,
+                  delete(suite))) {
+            var body = BodyPublishers.ofByteArray(call.body());
+            if (api.send(api.request(call.path()).method(call.method(), body)).status() >= 300) {
+              return false;
+            }
+          }
+          return true;
         });
   }
 

@@ -205,9 +205,14 @@ public final class SuiteBindingTable {
   /** A copy that is made during a rebuild must not show those beside the later batch's start. */
   private SortedMap<String, String> withoutLeftOvers(List<String> keys) throws Unavailable {
     var found = znodes.readAll(keys.stream().map(SuiteBindingTable::path).toList()).iterator();
+    var batches =
+        znodes
+            .readAll(keys.stream().map(key -> CatalogPaths.batch(batchOf(key))).toList())
+            .iterator();
     var bound = new TreeMap<String, String>();
     for (String key : keys) {
-      if (found.next().orElse(null) instanceof Znode znode && !isLeftOver(key, znode)) {
+      long redated = redatedAt(batches.next());
+      if (found.next().orElse(null) instanceof Znode znode && !isLeftOver(key, znode, redated)) {
         bound.put(key, znode.as(Binding.class).stored());
       }
     }
@@ -320,9 +325,12 @@ public final class SuiteBindingTable {
    * it. Whether the entry is from before that, and the deletion has named it.
    */
   private boolean isLeftOver(String key, Znode found) throws Unavailable {
+    return isLeftOver(key, found, redatedAt(batchOf(key)));
+  }
+
+  private boolean isLeftOver(String key, Znode found, long redatedAt) throws Unavailable {
     long id = SharedRecords.idOf(key, found.as(Binding.class).stored());
-    return found.changed() < redatedAt(batchOf(key))
-        && tombstones.clearedOf(batchOf(key)).contains(id);
+    return found.changed() < redatedAt && tombstones.clearedOf(batchOf(key)).contains(id);
   }
 
   /** From now on it is the later batch's own. */
@@ -335,11 +343,11 @@ public final class SuiteBindingTable {
 
   /** The transaction in which a rebuild last gave the batch a start, or met its deletion; or 0. */
   private long redatedAt(String batch) throws Unavailable {
-    return znodes
-        .read(CatalogPaths.batch(batch))
-        .filter(found -> found.version() > 0)
-        .map(Znode::changed)
-        .orElse(0L);
+    return redatedAt(znodes.read(CatalogPaths.batch(batch)));
+  }
+
+  private static long redatedAt(Optional<Znode> batch) {
+    return batch.filter(found -> found.version() > 0).map(Znode::changed).orElse(0L);
   }
 
   /**

@@ -70,14 +70,15 @@ class ReplacedDisksTest {
           for (int i = 0; i < 200; i++) {
             catalog.suites().put("suite" + i, "text");
             catalog.batches().reject("batch" + i, new Rejected("run", TextNode.valueOf("why"), 0));
+            catalog.bindings().bind("batch" + i, "suite" + i, "suite" + i);
           }
           long began = history.cluster().clock().nanoTime();
 
           SharedRecords all = history.catalog().archive().sharedRecords();
 
-          // A call takes 2 ms on average, so these 800 reads would take 1.6 s in turn.
+          // A call takes 2 ms on average, so these 1,000 reads would take 2 s in turn.
           assertThat(history.cluster().clock().since(began)).isLessThan(Duration.ofMillis(400));
-          assertThat(List.of(all.suites(), all.started(), all.rejected()))
+          assertThat(List.of(all.suites(), all.started(), all.rejected(), all.bindings()))
               .allMatch(each -> each.size() == 200);
         });
   }
