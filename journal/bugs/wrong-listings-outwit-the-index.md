@@ -59,7 +59,7 @@ Run with real nodes, by someone who did not write the fix. **It found one new wa
 
 - An edit of a suite was repeated while its first call waited for a put of the head, and that put failed. The repetition was acknowledged, but the first call took the key out of the index.
   The rebuild then succeeded without the edit, and a bad run passed, three times of three. The version with four heads kept the edit in two runs of two. [Fixed since](failed-call-unindexes-its-repetition.md).
-- During a survey, an edit that listings leave out was 404 by its exact name, and missing from the suite's list of versions. The bare name got 503, as it should.
+- During a survey, an edit that listings leave out was 404 by its exact name, and missing from the suite's list of versions. The bare name got 503, as it should. [Fixed since](survey-denies-a-suites-version.md).
 
 Late puts did no harm. Three in ten puts of a head timed out, the node was killed six times, and each time all puts landed again, the earliest last. The index had all 164 runs. With four heads it lacked 125 of 175.
 Rolling upgrades under load, from four heads and from 2.0, lost nothing. From four heads the index had all 440 runs. From 2.0 it had those stored after the upgrade, and lacked most earlier ones, as said above.

@@ -11,7 +11,7 @@ import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.SuiteError;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -86,10 +86,7 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     String name = call.name("suite");
     catalog.catchUp();
     catalog.missing().requireHeard();
-    var names = new ArrayList<String>();
-    for (SuiteVersion version : lookup.versions().candidates(name)) {
-      lookup.versions().text(version).ifPresent(_ -> names.add(version.exactName()));
-    }
+    List<String> names = lookup.versions().exactNames(name);
     if (names.isEmpty()) {
       throw HttpProblem.notFound("suite " + name);
     }

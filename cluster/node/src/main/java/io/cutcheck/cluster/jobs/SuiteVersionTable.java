@@ -54,6 +54,10 @@ public final class SuiteVersionTable {
   public Optional<SuiteVersion> meaning(String name) throws Unavailable {
     Optional<SuiteVersion> exact = SuiteVersion.parse(name);
     if (exact.isPresent()) {
+      if (catalog.missing().awaitsSurvey()
+          && catalog.suites().read(exact.get().storedName()).isEmpty()) {
+        catalog.missing().requireSurveyed();
+      }
       return exact;
     }
     catalog.missing().requireSurveyed();
@@ -79,6 +83,16 @@ public final class SuiteVersionTable {
   /** Empty if there is no such version, or it marks a deletion. */
   public Optional<String> text(SuiteVersion version) throws Unavailable {
     return catalog.suites().read(version.storedName()).filter(text -> !text.isEmpty());
+  }
+
+  /** The candidates that have a text. */
+  public List<String> exactNames(String name) throws Unavailable {
+    catalog.missing().requireSurveyed();
+    var names = new ArrayList<String>();
+    for (SuiteVersion version : candidates(name)) {
+      text(version).ifPresent(_ -> names.add(version.exactName()));
+    }
+    return names;
   }
 
   /** The newest version of each suite that is not deleted, sorted by name. */

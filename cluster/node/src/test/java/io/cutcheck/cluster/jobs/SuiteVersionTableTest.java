@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -54,6 +56,29 @@ class SuiteVersionTableTest {
           catalog.suites().put("nightly@v2", "hidden");
           catalog.missing().endSurvey();
           assertThat(versions.meaning("nightly")).contains(SuiteVersion.numbered("nightly", 2));
+        });
+  }
+
+  @Test
+  void norIsAVersionDeniedUntilThen() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Catalog catalog = cluster.start("a", "").catalog();
+          catalog.open();
+          var versions = new SuiteVersionTable(catalog, Long.MAX_VALUE);
+          versions.put("nightly", "first");
+          catalog.missing().beginSurvey(1);
+
+          assertThat(
+                  List.<ThrowingCallable>of(
+                      () -> versions.meaning("nightly@v2"), () -> versions.exactNames("nightly")))
+              .allSatisfy(call -> assertThatExceptionOfType(Unavailable.class).isThrownBy(call));
+
+          catalog.suites().put("nightly@v2", "hidden");
+          catalog.missing().endSurvey();
+          assertThat(versions.exactNames("nightly")).containsExactly("nightly@v2", "nightly@v1");
+          assertThat(versions.text(versions.meaning("nightly@v3").orElseThrow())).isEmpty();
         });
   }
 
