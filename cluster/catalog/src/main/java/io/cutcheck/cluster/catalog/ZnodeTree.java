@@ -12,7 +12,10 @@ import java.util.function.Consumer;
  * sees this session's own writes, and may lag behind those of others.
  */
 public interface ZnodeTree {
-  /** The session's id. Within one {@link #connection} the tree never goes back in time. */
+  /**
+   * The session's id. Within one {@link #connection} the tree never goes back in time. Each time
+   * between two sessions has an id of its own, since what is kept under it is read in the next.
+   */
   long session();
 
   /**

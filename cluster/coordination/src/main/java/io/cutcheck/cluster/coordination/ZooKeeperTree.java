@@ -68,10 +68,12 @@ record ZooKeeperTree(
 
   @Override
   public long session() {
+    long standIn = ~connections.get();
     try {
-      return curator.getZookeeperClient().getZooKeeper().getSessionId();
+      long id = curator.getZookeeperClient().getZooKeeper().getSessionId();
+      return id == 0 ? standIn : id;
     } catch (Exception none) {
-      return 0;
+      return standIn;
     }
   }
 

@@ -104,6 +104,32 @@ class SessionEndTest {
     }
   }
 
+  /** What a call keeps under it was read in the next session, and must not outlive that. */
+  @Test
+  void eachTimeWithoutASessionHasAnIdOfItsOwn() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.stock(folder, 2)) {
+      var flags =
+          CoordinationFlags.parse(
+              "--zookeeper", servers.connectString(0, 1), "--session-timeout", "10");
+      servers.start(0, 1);
+      try (var node = Coordination.start(flags.resolve(folder, 2))) {
+        var ids = new ArrayList<Long>();
+        long before = 0;
+        for (int round = 0; round < 2; round++) {
+          long connections = before;
+          Eventually.holds(
+              "it to join", () -> node.ready() && node.tree().connection() > connections);
+          before = node.tree().connection();
+          servers.kill(0, 1);
+          Eventually.holds("it to have no session", () -> node.isInSession(0));
+          ids.add(node.tree().session());
+          servers.start(0, 1);
+        }
+        assertThat(ids).doesNotHaveDuplicates();
+      }
+    }
+  }
+
   @Test
   void itEndsWhenMostServersAreEmptiedBesideOneThatLagged() throws Exception {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
