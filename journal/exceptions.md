@@ -60,7 +60,7 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | --- | --- | --- |
 | a larger budget, or a search after a crash, goes on only if its checkpoint has had room (P69) | costs only time, and follows from any bound | Each of a run's 10,000 queries may leave 32 MiB, and may be asked again, so [keeping all fills the disks](bugs/checkpoints-fill-disks.md). The verdict is that of a fresh search, an open job's checkpoint is never dropped, and `--query-space` buys more room |
 | an acknowledgement may wait for protected work (P72) | costs only time | Where an upload and a check don't both fit, one must wait, and if that is always the check it [never ends](bugs/long-job-restarts-for-ever.md). The upload is passed on first, and gets 503 after 90 s |
-| a check that is two minutes late keeps a quarter of a node's time from uploads (P72) | costs only time | Or [it never ends](bugs/growing-line-finishes-nothing.md) while they keep coming |
+| a check that is two minutes late keeps a quarter of a node's time from uploads (P72) | costs only time | Or [it waits](bugs/overloaded-histories-miss-their-limits.md) for as long as they keep coming |
 | a cluster refuses a new suite of over 500,000 tokens and uses, which `check` takes (P19, P23, P25) | costs availability, for good | [Such a suite filled a node's heap](bugs/small-suite-fills-node-heap.md). It has to be split |
 | suites' texts, ad-hoc queries, tags, readers' calls, headers and strangers' connections have [bounds](../docs/promises.md#limits) that follow the heap (P55, P59, P74, P98) | costs availability | Each could fill a heap or the catalog. Beyond them a call gets 503 or a 4xx, and never another answer |
 | a rebuild may forget a deletion that is older than `--retention` (P53, P84) | can bring a deleted run back, and loses nothing | Its note has gone by then, [unless a disk of the roster is away](bugs/long-absent-disk-returns-deleted-run.md). It takes a copy that no node of the roster has, or a restore from before it |
