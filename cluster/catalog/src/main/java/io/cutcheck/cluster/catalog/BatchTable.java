@@ -81,7 +81,7 @@ public final class BatchTable {
     }
 
     /** One without ids gets none, or it would be cleared with the other. */
-    private Rejected after(Rejected earlier) {
+    Rejected after(Rejected earlier) {
       Stream<Long> all = Stream.concat(ids.stream(), earlier.ids.stream());
       return ids.isEmpty() ? this : with(all.distinct().limit(MOST_IDS).toList());
     }
@@ -133,7 +133,9 @@ public final class BatchTable {
     for (String name : names()) {
       List<Znode> found = znodesOf(name);
       if (!found.isEmpty()) {
-        batches.add(batchOf(name, found));
+        Batch all = batchOf(name, found);
+        int unseen = all.rejected() > 0 && znodes.read(ExpiredRuns.path(name)).isPresent() ? 1 : 0;
+        batches.add(new Batch(name, all.created(), all.runs(), all.rejected() - unseen));
         roots.put(name, found.getFirst());
       }
     }
@@ -410,6 +412,10 @@ public final class BatchTable {
         .toList();
   }
 
+  public ExpiredRuns expired() {
+    return new ExpiredRuns(znodes);
+  }
+
   public boolean has(String batch, String run) throws Unavailable {
     return znodes.read(CatalogPaths.member(batch, run)).isPresent();
   }
@@ -566,7 +572,7 @@ public final class BatchTable {
     for (Znode found : old) {
       Rejected rejected = found.as(Rejected.class);
       boolean isShown = rejected.warnings().isEmpty() != isMember.test(rejected.run());
-      if (runs.isEmpty() || !isShown) {
+      if (runs.isEmpty() || !isShown && !ExpiredRuns.NAME.equals(rejected.run())) {
         String path = CatalogPaths.rejected(batch) + "/" + rejected.run();
         znodes.commit(
             List.of(

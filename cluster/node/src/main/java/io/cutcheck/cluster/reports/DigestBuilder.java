@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.ExpiredRuns;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
@@ -13,6 +14,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.RetryPolicy;
 import io.cutcheck.cluster.jobs.StatusLetters;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
@@ -92,7 +95,21 @@ public final class DigestBuilder {
    */
   public DigestAccumulator accumulate(String batch, NamedSuite named, int limit, Duration patience)
       throws Unavailable, InterruptedException {
-    return inTurn(() -> accumulate(BatchChecks.read(catalog, batch, named), limit, patience));
+    DigestAccumulator accumulator =
+        inTurn(() -> accumulate(BatchChecks.read(catalog, batch, named), limit, patience));
+    List<Predicate<String>> passing =
+        named.suite().questions().stream().map(DigestBuilder::passing).toList();
+    if (catalog.batches().expired().mayHaveFailed(batch, named.storedName(), passing)) {
+      accumulator.addWithout(
+          Kind.UNCHECKED,
+          "runs that did not pass have expired; upload them again",
+          ExpiredRuns.NAME);
+    }
+    return accumulator;
+  }
+
+  private static Predicate<String> passing(Question question) {
+    return letter -> question.expect().isMetBy(StatusLetters.status(letter, 0));
   }
 
   /** Counting holds a record of each run, so only a few may do it at once. */

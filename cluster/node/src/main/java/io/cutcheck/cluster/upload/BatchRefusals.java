@@ -84,6 +84,7 @@ record BatchRefusals(Catalog catalog) {
           .rejectAndCopy(batch, Rejected.ofWarnings(run, warnings, catalog.clock().now()));
     }
     catalog.batches().forgetRejections(batch, mended);
+    catalog.batches().expired().noteUpload(batch, run);
   }
 
   private void add(String batch, String name, ObjectNode problem) throws Unavailable {
