@@ -114,6 +114,7 @@ public final class BatchTable {
   private final TombstoneTable tombstones;
   private final List<CatalogListener> listeners;
   private final RandomGenerator random;
+  private final BatchOrder order;
 
   BatchTable(
       Znodes znodes,
@@ -124,6 +125,7 @@ public final class BatchTable {
     this.tombstones = tombstones;
     this.listeners = listeners;
     this.znodes = znodes;
+    this.order = new BatchOrder(znodes);
   }
 
   /** The newest first. */
@@ -139,33 +141,25 @@ public final class BatchTable {
         roots.put(name, found.getFirst());
       }
     }
-    Map<String, Instant> order = order(roots);
-    batches.sort(Comparator.comparing((Batch batch) -> order.get(batch.name())).reversed());
+    Map<String, Instant> times = order.of(roots);
+    batches.sort(Comparator.comparing((Batch batch) -> times.get(batch.name())).reversed());
     return batches;
   }
 
   /** Times by which those of these that exist are in the order in which they began. */
   Map<String, Instant> order(List<String> batches) throws Unavailable {
-    return order(roots(batches));
+    return order.of(roots(batches));
   }
 
-  /**
-   * Whatever the clock said, one began after all that the catalog had, unless a rebuild dates it.
-   */
-  private static Map<String, Instant> order(SortedMap<String, Znode> roots) {
-    var names = new ArrayList<>(roots.keySet());
-    names.sort(Comparator.comparingLong(name -> roots.get(name).created()));
-    var order = new TreeMap<String, Instant>();
-    Instant latest = Instant.MIN;
-    for (String name : names) {
-      Instant start = Instant.parse(startOf(roots.get(name)));
-      if (start.isBefore(latest) && roots.get(name).data().length == 0) {
-        start = latest.plusNanos(1);
-      }
-      order.put(name, start);
-      latest = start.isAfter(latest) ? start : latest;
+  /** What {@link RunManifest#batchesFollow} is to say of these. */
+  SortedMap<String, List<String>> follows(List<String> batches) throws Unavailable {
+    return batches.isEmpty() ? new TreeMap<>() : order.follows(roots(batches), this);
+  }
+
+  void restoreFollows(String batch, RunManifest manifest) throws Unavailable {
+    if (manifest.batchesFollow().get(batch) instanceof List<String> follows) {
+      order.restore(batch, manifest.batchStarts().get(batch), follows);
     }
-    return order;
   }
 
   public List<String> names() throws Unavailable {
@@ -192,14 +186,14 @@ public final class BatchTable {
     return starts;
   }
 
-  private SortedMap<String, Znode> roots(List<String> batches) throws Unavailable {
+  SortedMap<String, Znode> roots(List<String> batches) throws Unavailable {
     var roots = new TreeMap<String, Znode>();
     var found = znodes.readAll(batches.stream().map(CatalogPaths::batch).toList()).iterator();
     batches.forEach(name -> found.next().ifPresent(root -> roots.put(name, root)));
     return roots;
   }
 
-  private static String startOf(Znode batch) {
+  static String startOf(Znode batch) {
     return batch.data().length > 0
         ? batch.as(String.class)
         : Instant.ofEpochMilli(batch.createdMillis()).toString();

@@ -66,7 +66,8 @@ public final class CatalogArchive {
                 deleted.indirect().stream().filter(IndirectDeletion::expired).toList(),
                 catalog.bindings().to(suites.keySet(), again.record().batches()),
                 CheckTiming.askedBefore(catalog, again),
-                again.created()))
+                again.created(),
+ catalog.batches().follows(again.record().batches())))
         : Optional.empty();
   }
 
@@ -171,6 +172,7 @@ public final class CatalogArchive {
         continue; // It was deleted, and a batch of its name is a later one.
       }
       catalog.batches().restoreStart(batch.getKey(), batch.getValue());
+      catalog.batches().restoreFollows(batch.getKey(), manifest);
       Set<Long> cleared = catalog.tombstones().clearedOf(batch.getKey());
       if (!cleared.contains(SharedRecords.idOf(batch.getKey(), batch.getValue()))) {
         if (!cleared.isEmpty()) {

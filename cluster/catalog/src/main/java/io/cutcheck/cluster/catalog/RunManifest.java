@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  *     that the batch {@linkplain Joining owns}, as far as the {@link CheckTiming} knows; null for
  *     other runs, and in older manifests
  * @param created the number of the transaction that gave that catalog the run; null in older ones
+ * @param batchesFollow for a batch whose date belies its {@linkplain BatchOrder place}, the starts of
+ *     those that it comes after all the same
  */
 public record RunManifest(
     String run,
@@ -41,11 +43,13 @@ public record RunManifest(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<IndirectDeletion> expiredBefore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, String> bindings,
     SortedMap<String, List<String>> askedBefore,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Long created) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Long created,
+ @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, List<String>> batchesFollow) {
   public RunManifest {
     NameRule.require(run);
     bindings = bindings == null ? new TreeMap<>() : bindings;
     batchStarts = batchStarts == null ? new TreeMap<>() : batchStarts;
+    batchesFollow = batchesFollow == null ? new TreeMap<>() : batchesFollow;
     expiredBefore = expiredBefore == null ? List.of() : List.copyOf(expiredBefore);
   }
 
@@ -63,7 +67,8 @@ public record RunManifest(
         null,
         null,
         null,
-        null);
+        null,
+ null);
   }
 
   public RunManifest withReplicas(List<String> nodes) {
@@ -79,7 +84,8 @@ public record RunManifest(
         expiredBefore,
         bindings,
         askedBefore,
-        created);
+        created,
+ batchesFollow);
   }
 
   /**
@@ -94,7 +100,7 @@ public record RunManifest(
     texts.keySet().retainAll(open.keySet());
     open.replaceAll((_, check) -> check.withoutVerdicts());
     return new RunManifest(
-        run, believed, open, texts, List.of(), entries, null, null, null, null, null, null);
+        run, believed, open, texts, List.of(), entries, null, null, null, null, null, null, null);
   }
 
   /** The trace, and then the reports. */

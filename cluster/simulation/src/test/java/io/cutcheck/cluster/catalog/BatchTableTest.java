@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.VersionedTree;
 import java.time.Instant;
@@ -42,31 +43,86 @@ class BatchTableTest {
     assertThat(order.get("b")).isAfter(order.get("c"));
   }
 
+  @Test
+  void andStaySoThroughARebuildAndAnother() throws Unavailable {
+    Catalog once = rebuilt(nightsByAWrongClock(), new VersionedTree());
+    Catalog twice = rebuilt(once, new VersionedTree());
+
+    assertThat(namesOf(once)).containsExactly("a", "b", "c", "d");
+    assertThat(namesOf(twice)).containsExactly("a", "b", "c", "d");
+    Map<String, Instant> order = twice.batches().order(List.of("b", "c"));
+    assertThat(order.get("b")).isAfter(order.get("c"));
+  }
+
+  @Test
+  void alsoBesideThoseThatARestoredCatalogHasKept() throws Unavailable {
+    var restored = new VersionedTree();
+    begin(restored, "d", 1000);
+    begin(restored, "c", 9000);
+
+    assertThat(namesOf(rebuilt(nightsByAWrongClock(), restored)))
+        .containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void andBesideOneThatHasBegunSinceTheLoss() throws Unavailable {
+    var lost = new VersionedTree();
+    begin(lost, "first", 1000);
+    begin(lost, "fast", 9000);
+    begin(lost, "third", 3000);
+    var anew = new VersionedTree();
+    begin(anew, "since", 4000);
+
+    assertThat(namesOf(rebuilt(LaggingSession.open(lost), anew)))
+        .containsExactly("since", "third", "fast", "first");
+  }
+
   /** It is expected to fail, and then counts as skipped. */
   @Test
-  void andStaySoThroughARebuild() throws Unavailable {
-    BatchTable rebuilt = LaggingSession.open(new VersionedTree()).batches();
-    for (var batch : nightsByAWrongClock().archive().sharedRecords().started().entrySet()) {
-      rebuilt.createIfAbsent(batch.getKey(), batch.getValue());
-    }
+  void evenIfTheWrongDateWasTheLastBeforeTheLoss() throws Unavailable {
+    var lost = new VersionedTree();
+    begin(lost, "fast", 9000);
+    var anew = new VersionedTree();
+    begin(anew, "since", 4000);
 
     assumeTrue(
-        rebuilt.list().stream().map(Batch::name).toList().equals(List.of("a", "b", "c", "d")),
+        namesOf(rebuilt(LaggingSession.open(lost), anew)).equals(List.of("since", "fast")),
         "an open bug: journal/bugs/wrong-clock-reorders-nights.md");
+  }
+
+  private static List<String> namesOf(Catalog catalog) throws Unavailable {
+    return catalog.batches().list().stream().map(Batch::name).toList();
+  }
+
+  /** From the manifest of a run of each batch, as it is stored. */
+  private static Catalog rebuilt(Catalog lost, VersionedTree tree) throws Unavailable {
+    Catalog rebuilt = LaggingSession.open(tree);
+    for (String name : lost.batches().names().stream().sorted().toList()) {
+      var record =
+          new RunRecord(Sha256.of(new byte[1]), List.of(), List.of(name), 1, 1, 1, true, "", 0, 1);
+      assertThat(lost.change(lost.runs().read(name)).put(record).commit()).isTrue();
+      var stored = CatalogJson.MAPPER.valueToTree(lost.archive().manifest(name).orElseThrow());
+      rebuilt.archive().restoreStarts(CatalogJson.MAPPER.convertValue(stored, RunManifest.class));
+    }
+    return rebuilt;
   }
 
   /** They begin from d to a. The clock is fast for c, and slow for a. */
   private static Catalog nightsByAWrongClock() throws Unavailable {
     var tree = new VersionedTree();
-    LaggingSession.open(tree);
-    Map<String, Long> millis = Map.of("d", 1000L, "c", 9000L, "b", 3000L, "a", 100L);
-    for (String name : List.of("d", "c", "b", "a")) {
-      var paths = new ArrayList<>(List.of(CatalogPaths.batch(name), CatalogPaths.rejected(name)));
-      paths.addAll(CatalogPaths.batchShards(name));
-      tree.commit(
-          paths.stream().map(it -> new ZnodeOp(ZnodeOp.Type.CREATE, it, new byte[0], -1)).toList(),
-          millis.get(name));
-    }
+    begin(tree, "d", 1000);
+    begin(tree, "c", 9000);
+    begin(tree, "b", 3000);
+    begin(tree, "a", 100);
     return LaggingSession.open(tree);
+  }
+
+  private static void begin(VersionedTree tree, String name, long millis) throws Unavailable {
+    LaggingSession.open(tree);
+    var paths = new ArrayList<>(List.of(CatalogPaths.batch(name), CatalogPaths.rejected(name)));
+    paths.addAll(CatalogPaths.batchShards(name));
+    tree.commit(
+        paths.stream().map(it -> new ZnodeOp(ZnodeOp.Type.CREATE, it, new byte[0], -1)).toList(),
+        millis);
   }
 }

@@ -128,6 +128,7 @@ class UnorderedCopiesTest {
                   null,
                   null,
                   null,
+                  null,
                   null);
           catalog.missing().note(List.of(gone), Histories.FORTNIGHT);
 
