@@ -95,7 +95,7 @@ public final class BackupFilter {
             .map(BatchTable.Rejected::run)
             .collect(Collectors.toSet());
     return catalog.batches().uncleared(batch, saved, cleared).stream()
-        .filter(upload -> !known.contains(upload.run()))
+        .filter(upload -> !known.contains(upload.run()) && !ExpiredRuns.NAME.equals(upload.run()))
         .map(upload -> new BatchTable.Rejected(upload.run(), upload.problem(), upload.clock()))
         .toList();
   }

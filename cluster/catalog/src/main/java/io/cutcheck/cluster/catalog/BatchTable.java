@@ -566,7 +566,11 @@ public final class BatchTable {
     for (Znode found : old) {
       Rejected rejected = found.as(Rejected.class);
       boolean isShown = rejected.warnings().isEmpty() != isMember.test(rejected.run());
-      if (runs.isEmpty() || !isShown && !ExpiredRuns.NAME.equals(rejected.run())) {
+      boolean isOfExpired = ExpiredRuns.NAME.equals(rejected.run());
+      if (runs.isEmpty() && isOfExpired) {
+        tombstones.clearOf(batch, rejected.ids()); // Or a stale copy would bring the batch back.
+      }
+      if (runs.isEmpty() || !isShown && !isOfExpired) {
         String path = CatalogPaths.rejected(batch) + "/" + rejected.run();
         znodes.commit(
             List.of(

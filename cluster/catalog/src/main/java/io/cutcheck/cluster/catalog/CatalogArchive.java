@@ -67,7 +67,7 @@ public final class CatalogArchive {
                 catalog.bindings().to(suites.keySet(), again.record().batches()),
                 CheckTiming.askedBefore(catalog, again),
                 again.created(),
- catalog.batches().follows(again.record().batches())))
+                catalog.batches().follows(again.record().batches())))
         : Optional.empty();
   }
 

@@ -63,7 +63,8 @@ public final class ExpiredRuns {
         znodes.read(path(batch)).map(it -> it.as(Rejected.class).problem()).orElse(blank());
     List<String> seen = lettersOf(known, suite);
     for (int at = 0; at < passing.size() && !seen.isEmpty(); at++) {
-      if (at >= seen.size() || !List.of(seen.get(at).split("")).stream().allMatch(passing.get(at))) {
+      if (at >= seen.size()
+          || !List.of(seen.get(at).split("")).stream().allMatch(passing.get(at))) {
         return true;
       }
     }
@@ -121,8 +122,7 @@ public final class ExpiredRuns {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       Znode found = znodes.read(path(batch)).orElse(null);
       Rejected old = found == null ? null : found.as(Rejected.class);
-      // One without ids is only a backup's word.
-      if (old != null && old.problem().has(IN_USE) && !old.ids().isEmpty()) {
+      if (old != null && old.problem().has(IN_USE)) {
         return;
       }
       JsonNode problem = change.apply(old == null ? null : old.problem());

@@ -28,8 +28,8 @@ import java.util.stream.Stream;
  *     that the batch {@linkplain Joining owns}, as far as the {@link CheckTiming} knows; null for
  *     other runs, and in older manifests
  * @param created the number of the transaction that gave that catalog the run; null in older ones
- * @param batchesFollow for a batch whose date belies its {@linkplain BatchOrder place}, the starts of
- *     those that it comes after all the same
+ * @param batchesFollow for a batch whose date belies its {@linkplain BatchOrder place}, the starts
+ *     of those that it comes after all the same
  */
 public record RunManifest(
     String run,
@@ -44,7 +44,7 @@ public record RunManifest(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, String> bindings,
     SortedMap<String, List<String>> askedBefore,
     @JsonInclude(JsonInclude.Include.NON_NULL) Long created,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, List<String>> batchesFollow) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, List<String>> batchesFollow) {
   public RunManifest {
     NameRule.require(run);
     bindings = bindings == null ? new TreeMap<>() : bindings;
@@ -68,7 +68,7 @@ public record RunManifest(
         null,
         null,
         null,
- null);
+        null);
   }
 
   public RunManifest withReplicas(List<String> nodes) {
@@ -85,7 +85,7 @@ public record RunManifest(
         bindings,
         askedBefore,
         created,
- batchesFollow);
+        batchesFollow);
   }
 
   /**

@@ -78,8 +78,10 @@ class ExpiredFailuresTest {
   @Test
   void theBatchStillGoesWithItsLastRun() throws Exception {
     expire("outage", "hh");
+    SharedRecords stale = catalog.archive().sharedRecords();
     catalog.runs().expire(catalog.runs().read("lasting"));
     catalog.batches().expire("night", 1);
+    catalog.archive().restore(stale);
 
     assertThat(catalog.batches().names()).isEmpty();
   }
