@@ -1,6 +1,6 @@
 # A wrong clock changed the order of the nights
 
-Status: open only for batches that a rebuild has brought back. WRONG: a false pass of `--fail-on-new`.
+Status: open only in the cases under "What is left", each of which needs a wrong clock and a rebuild. WRONG: a false pass of `--fail-on-new`.
 
 ## How it showed
 
@@ -12,19 +12,25 @@ Batches were sorted by the time of day at which their znodes were made.
 
 ## Fix
 
-A batch now comes after all that the catalog had when it began, by the numbers of the transactions (`BatchTable.order`). That goes for batches that older versions have begun too. The dates that are shown stay as the clock gave them.
+A batch now comes after all that the catalog had when it began, by the numbers of the transactions (`BatchOrder`). That goes for batches that older versions have begun too. The dates that are shown stay as the clock gave them.
 
-A batch that a rebuild has made has only its date, so a rebuild after a lost or restored catalog brings the wrong order back. Nothing was built for that, for lack of time.
-Manifests would need the order beside the date, which also names the batch in its deletion. To date each batch after the last would carry one wrong date into all later ones.
-The newest of several drafts is still chosen by the clock too, by reading.
+A rebuild loses those numbers. So a manifest names the starts of the batches that its own follows though their dates are later (`batchesFollow`), and a rebuild keeps that list beside the batch's date.
+Those batches are put just before it. While clocks are right there is no list, and nothing changes.
+
+## What is left
+
+- A batch that begins between the loss and the rebuild has only its date to be compared by. If the last night before the loss had a date in the future, it comes before that one. No record links the two, and nothing was built for that.
+- There is no list in the manifests that older versions have written, nor if it would name over 64 batches, or the catalog has over 2,000. Such batches come back by their dates, and so before all that the catalog has kept from a fast clock's night on, as the review found.
+- The newest of several drafts is still chosen by the clock, by reading.
 
 ## Test
 
-`BatchTableTest.nightsAreInTheOrderInWhichTheyBeganWhateverTheClockSaid`, which fails without the fix. `andStaySoThroughARebuild` is expected to fail.
+`BatchTableTest.nightsAreInTheOrderInWhichTheyBeganWhateverTheClockSaid`, `andStaySoThroughARebuildAndAnother`, `alsoBesideThoseThatARestoredCatalogHasKept` and `andBesideOneThatHasBegunSinceTheLoss` fail without the fix.
+The second replaces a test that was expected to fail, and rebuilt from the starts alone: it goes through manifests, as a rebuild does. `evenIfTheWrongDateWasTheLastBeforeTheLoss` is expected to fail.
 
 ## Cost
 
-None.
+A manifest has a new field after a wrong clock, which older nodes ignore, and takes one or two more reads of the catalog. A node reads the starts of all batches once for each batch of which it writes manifests.
 
 ## Review
 
@@ -33,3 +39,5 @@ The tests pass, and were not run without the fix. No existing test was made weak
 
 **The fix makes one case worse**, in two runs of two. One night begins by a fast clock, and later ones by a right one. If a rebuild brings one of the later back, it comes before all from the wrong one on, since only they are lifted to that date.
 A clean night so became the oldest, and the next night's returned issue passed the gate. 2728ba34 fails that gate, as it should.
+
+That review is of the first part. The list in the manifests came after it, and mends that case wherever there is a list.
