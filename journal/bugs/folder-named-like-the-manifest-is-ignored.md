@@ -19,3 +19,7 @@ A folder beside the logs that is named like one of them or like the manifest ear
 ## Cost
 
 None.
+
+## Review
+
+A tester who had not written it reran the first case, and checked twelve more folders and tars with `--strict`: such a folder beside the logs, deeper down, as the run's own, as a link, and in a tar without entries for folders. None was wrongly passed or refused. Uploads of them were not tried.

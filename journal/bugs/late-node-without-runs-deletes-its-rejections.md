@@ -23,3 +23,7 @@ So does one that has met a blank catalog, when the real one is back.
 ## Cost
 
 A few reads when such a disk is bound. No change of format.
+
+## Review
+
+A tester who had not written it reran the first case on six real nodes, and a longer one: the added nodes met a blank catalog, their own came back, and it was then lost twice with an unfinished rebuild each time. No rejection was lost. A stray disk was not tried.

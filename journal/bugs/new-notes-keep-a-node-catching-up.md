@@ -19,3 +19,7 @@ Only notes up to the tick in which the node joined count, so new ones hold it up
 ## Cost
 
 Two reads of the catalog as a node starts.
+
+## Review
+
+A tester who had not written it read it, and restarted one of three real nodes with an empty store while a client deleted runs. It was ready in 11 s, and its disk alone then gave a rebuild all 250 rejections. A peer that can't hand over was not tried.

@@ -19,3 +19,7 @@ A night keeps which runs have decided each failed question, in the wording that 
 ## Cost
 
 A bit for each run and failed question of a night.
+
+## Review
+
+A tester who had not written it reran the first case on a real node, and the gate now fails. The change has [caused another false pass](second-version-makes-a-steady-issue-alarm.md#review).

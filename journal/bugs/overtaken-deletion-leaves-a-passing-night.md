@@ -19,3 +19,7 @@ Such a run stays, and leaves the batch, unless something has been uploaded into 
 ## Cost
 
 A run that came again without a batch is counted under `in_other_batches`.
+
+## Review
+
+A tester who had not written it reran the first case, which passes, and raced uploads against deletions on three real nodes. No uploaded run was lost, nor by a restore or a loss of the catalog afterwards. But about one such deletion in ten still kept a few runs in the old batch, by reading because the release is tried only once. That was reported.

@@ -19,3 +19,7 @@ The second case of `test_verdicts_stay_right_when_the_system_under_test_changes_
 ## Cost
 
 A test that leaves a stub of `Popen` in place gets an error, where the first fix had checked it.
+
+## Review
+
+A tester who had not written it reran the first case with gevent, and it passes. The test of stubs has become milder: a stub of `Popen` must now only keep a test from passing, as the cost says.

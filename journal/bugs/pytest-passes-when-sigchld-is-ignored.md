@@ -19,3 +19,7 @@ A shell writes the program's exit code to a file, and without that file the chec
 ## Cost
 
 The package needs `/bin/sh`, as the launcher needs a shell.
+
+## Review
+
+A tester who had not written it reran the first case with the real plug-in, and the test now fails as it should. But an interrupted check now kills only the shell, and the program goes on searching. The version before it left nothing running. That was reported.

@@ -19,3 +19,7 @@ The Python and Java clients take only its last part, the query's id.
 ## Cost
 
 None.
+
+## Review
+
+A tester who had not written it reran the first case with nginx and polls of 3 s, and it passes. The Java client's change was only read.

@@ -23,3 +23,7 @@ A batch's deletion gets 503 while a lost call has an upload to that batch, of a 
 ## Cost
 
 Such a batch can't be deleted until the rebuild. A loss that [no node which is up knows of](loss-is-unknown-until-a-disk-shows-it.md) still goes unseen. No change of format.
+
+## Review
+
+A tester who had not written it reran the first case, which passes. In 200 random histories with one restore, on one real node and on three, the runs ended as acknowledged, and no deletion was refused after the rebuild. A case written for it still showed the false pass, and was reported: the run had left the batch by an earlier deletion, and the restore lost its return.

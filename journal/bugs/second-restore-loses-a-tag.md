@@ -22,3 +22,7 @@ Batches are merged as before.
 ## Cost
 
 One more read of the catalog for a repeated upload with tags. If the loss is not known when the tag is set again, or a node of an earlier version sets it, the order rests on the clocks. No change of format.
+
+## Review
+
+A tester who had not written it reran the first case, which passes, and ran 200 random histories with two restores on real nodes (120 on a disk, 80 with a bucket). Two on the disk lost a tag, and so did a case written for it: if the older copy lacks the run, and it is uploaded anew between the restores, the earlier value wins. That was reported. Wrong clocks were not tried.

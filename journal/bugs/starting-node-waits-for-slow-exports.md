@@ -19,3 +19,7 @@ Sixteen are read at once (`CatalogArchive.sharedRecords`). The audit with seed 5
 ## Cost
 
 An export loads the catalog more, for less time.
+
+## Review
+
+A tester who had not written it read it, and restarted one of three real nodes with an empty store, beside 250 suites and 250 batches. It was ready in 11 s. The first case, with its load, was not rerun.
