@@ -236,18 +236,19 @@ public record StoredNotes(Shelf shelf) {
     var byBatch =
         listed.stream()
             .filter(entry -> entry.catalog().equals(id))
-            .filter(
-                entry ->
-                    batches.contains(entry.name())
-                        || entry.clock() >= unmixed
-                        || hasReceipt(entry, unmixed))
             .filter(entry -> !retention.isOver(entry.clock(), now))
             .collect(Collectors.groupingBy(Listed::name, TreeMap::new, Collectors.toList()));
     for (var batch : byBatch.entrySet()) {
       Set<Long> known = catalog.notes().knownRejections(batch.getKey());
       var notes = new ArrayList<Note>();
       var lacking = batch.getValue().stream().filter(entry -> !known.contains(entry.id())).toList();
-      lacking.forEach(entry -> readIfSound(entry).ifPresent(notes::add));
+      for (Listed entry : lacking) {
+        boolean isSure = batches.contains(entry.name()) || entry.clock() >= unmixed;
+        // A note with a mark has had a receipt, which such a deletion would have left.
+        readIfSound(entry)
+            .filter(note -> isSure || note.olderVersions() != null)
+            .ifPresent(notes::add);
+      }
       if (!notes.isEmpty()) {
         // Those that were cleared tell which earlier ones went with them.
         Set<Long> cleared = catalog.tombstones().clearedOf(batch.getKey());
@@ -257,15 +258,6 @@ public record StoredNotes(Shelf shelf) {
         catalog.notes().restoreRejections(batch.getKey(), notes);
       }
     }
-  }
-
-  /**
-   * Whether a catalog that had this rejection still says so, though it is of the tick in which an
-   * older version was last seen. That forgets no receipt so soon, and a note with a mark had one.
-   */
-  private boolean hasReceipt(Listed rejection, long unmixed) {
-    return rejection.clock() + 1 == unmixed
-        && readIfSound(rejection).filter(note -> note.olderVersions() != null).isPresent();
   }
 
   /** Notes the deletions and queries that the catalog lacks. */

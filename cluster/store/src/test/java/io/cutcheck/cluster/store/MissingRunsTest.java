@@ -15,6 +15,7 @@ import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
@@ -279,6 +280,48 @@ class MissingRunsTest {
           assertThat(history.cluster().node("n0").tree().commit(List.of(deletion))).isTrue();
           restore(history, history.backUp());
           assertThat(history.catalog().batches().hasRejections("night")).isFalse();
+        });
+  }
+
+  /** The older node is seen in later ticks, before any node that can read the note is back. */
+  @ParameterizedTest
+  @CsvSource({"DISKS,true", "DISKS,false", "BUCKET,true", "BUCKET,false"})
+  void soItIsForANodeThatStartsLate(Medium medium, boolean restored) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          missing(history).noteOlderVersion(true);
+          long before = history.backUp();
+          var rejected = new BatchTable.Rejected("broken", TextNode.valueOf("why"), now(history));
+          history.catalog().batches().rejectAndCopy("night", rejected);
+          if (!restored) {
+            String path = SharedRecords.PATHS.get(1).replace("*", "night") + "/broken";
+            var deletion = new ZnodeOp(ZnodeOp.Type.DELETE, path, null, -1);
+            assertThat(history.cluster().node("n0").tree().commit(List.of(deletion))).isTrue();
+            history.catalog().batches().expire("night", 0);
+            assertThat(history.catalog().batches().names()).isEmpty();
+            before = history.backUp();
+          }
+          List<SimulatedNode> nodes = history.cluster().nodes();
+          for (SimulatedNode node : nodes) {
+            node.kill();
+          }
+          history.restore(before);
+          SimulatedNode early = history.cluster().start("early", "");
+          for (int tick = 0; tick < 3; tick++) {
+            early.catalog().clock().advance(Duration.ofMinutes(1));
+            history.sleep(61);
+          }
+          assertThat(early.catalog().clock().now()).isGreaterThan(rejected.clock());
+          early.catalog().missing().noteOlderVersion(true);
+          early.leave();
+          for (SimulatedNode node : nodes) {
+            history.stores().start(node.id());
+          }
+          history.stores().awaitReady();
+
+          assertThat(history.catalog().batches().hasRejections("night")).isEqualTo(restored);
         });
   }
 
