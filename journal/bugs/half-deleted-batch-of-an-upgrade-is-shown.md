@@ -1,6 +1,6 @@
 # Half a batch is shown if its deletion was cut off during an upgrade
 
-Status: open, and no complete fix is possible. It loses nothing, and the batch does not pass.
+Status: open. An attempt has failed, and no rebuild can tell whether to delete the runs. It loses nothing, and the batch does not pass.
 
 ## How it showed
 
@@ -16,6 +16,12 @@ An older node leaves no token when it acknowledges a run again, so the rebuild c
 None can be complete. Take two histories in which the deletion begins beside an older node, the upgraded nodes are killed, and the catalog is lost. In the second, a client has also sent a run again through the older node, and got 200.
 The first needs the run gone, and the second needs it kept. Both leave no catalog and the same bytes on every disk: 1.0 stores nothing for a repeat, and 2.0 the same manifest, unless the clock has ticked since the run's last upload.
 On three real nodes of each version, such a repeat changed no file in any `store` folder. So the runs are kept, and the batch does not pass.
+
+To keep the runs and answer 503 for the batch, as the review proposes, was built. `BatchDeletionTable.requireNone` also failed while the batch had the rejection `unfinished-deletion`, and the list of batches and the history of issues left such a batch out.
+It was run on three real nodes: 2.0 stored 120 runs, two nodes were upgraded, all were killed during the deletion, the catalog was lost, and all three started upgraded.
+After the rebuild the half was hidden. But then the client sent the whole night anew, and all 120 runs were acknowledged. The batch and its summary stayed 503, also after another rebuild, and the list of batches was empty.
+Unlike a deletion's 503, this one does not end by itself, and the cure that it named deleted all 120 runs. Without the change the same steps show all 120, with the one that fails, and the rejection.
+To hide an acknowledged night's failure is worse than to show a half that says what it is and can't pass, so it was taken out. No form was built that ends the 503 once the night is whole again.
 
 Two narrower cases could be told apart in principle, and nothing was built for them, since a mistake would destroy an acknowledged run:
 
@@ -33,5 +39,5 @@ None.
 ## Review
 
 A tester who did not write the proof read it, and ran its test. No difference between the two histories was found. But that shows only that a rebuild can't choose between keeping and deleting the runs.
-It does not rule out an answer that suits both: to keep the runs, and answer 503 for the batch until it is deleted again, as during any deletion. And to refuse a batch's deletion beside an older node would prevent both histories, though not one in which such a node joins later. Neither was built.
+It does not rule out an answer that suits both: to keep the runs, and answer 503 for the batch until it is deleted again, as during any deletion. And to refuse a batch's deletion beside an older node would prevent both histories, though not one in which such a node joins later. Neither was built then; the first has been since, as told above.
 On real nodes the second history [loses the run](older-nodes-repeat-goes-with-a-half-deleted-batch.md) if the catalog is not lost.

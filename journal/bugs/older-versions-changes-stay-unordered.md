@@ -1,6 +1,6 @@
 # A restore can undo a tag or a joining that an older version has acknowledged
 
-Status: open. An attempt has failed, and no complete fix is possible. A batch can pass without a run that it had.
+Status: open. Two attempts have failed, and no complete fix is possible. A batch can pass without a run that it had.
 
 ## How it showed
 
@@ -24,6 +24,11 @@ For tags of a later tick, letting the clock decide was built: `RecordMerger` too
 In simulation that brought the value back after a restore, on disks and in a bucket. But it broke the rebuild of a lost catalog, which starts each record's clock anew, so that any stale copy is further.
 In a bucket the rebuild itself ended with the tag's earlier value, and on disks a stale copy did so afterwards. Both are right without the change, so it was taken out.
 
+To list the run as rejected, as the review proposes, was built too. `MissingRuns.note` listed it as `lost` in each batch that a manifest was in and the record had left, if one of the two had no tokens,
+and the manifest's clock was no earlier and it had left that batch as often. It was tried in simulation, with the older version's writes imitated. On disks the batch had the rejection after the restore, before the rebuild and after it. In a bucket it had none at either time.
+And it failed a sound upgrade, with no restore and no kill. A run returned to a deleted batch, one node was stopped, an older version deleted the batch again, and a new batch of that name got a good run.
+When the node came back, its stale manifest gave that new batch a rejection, for a run that was never in it. Without the change it has none. A rolling upgrade stops each node in turn, so it was taken out.
+
 Taking the manifest's side for a batch was not built. A sound cluster of mixed versions would report a loss, and bring back a deleted batch with only its shared runs, which could pass.
 
 ## Test
@@ -37,4 +42,4 @@ None.
 ## Review
 
 A tester who did not write the proof read it, and ran its tests; nothing was run on real nodes. No difference between the histories was found, so no fix can always give the right tag or batch.
-The first pair does not show that the batch must be able to pass: to list the run as rejected there would be safe in both, at the cost of a false alarm after a kill. Where 2.0 has overwritten the manifests, nothing is left to go by.
+The first pair does not show that the batch must be able to pass: to list the run as rejected there would be safe in both, at the cost of a false alarm after a kill. Where 2.0 has overwritten the manifests, nothing is left to go by. That listing has been tried since, as told above.

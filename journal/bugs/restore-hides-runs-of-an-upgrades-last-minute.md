@@ -1,6 +1,6 @@
 # A restore hid the runs of the minute after an upgrade
 
-Status: open for some uploads that a node of an older version has itself answered. Fixed for all that an upgraded node answers. WRONG until the rebuild, and a run whose name goes to other logs meanwhile does not come back.
+Status: open for some uploads that a node of an older version has itself answered. Fixed for what an upgraded node answers, but for the rare cases below. WRONG until the rebuild, and a run whose name goes to other logs meanwhile does not come back.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ A 2.0 node is told from a 1.0 node by a call that only it knows. It leaves tombs
 That left the rest of the tick, if the copy was taken beside a 1.0 node. For that a manifest now has the number of the transaction that recorded its run (`created`). ZooKeeper keeps the number of the last one that gave the run's shard a child or took one,
 whichever version did it. If that is lower, this catalog has never had the run, so nobody has deleted it (`RunTable.isFromBefore`). In a sound catalog it can't be lower.
 
-A new batch's rejection of that tick comes back too, unless the catalog has its receipt, which an older version leaves alone when it deletes the batch. A rejection's note now has the mark of the older versions, by which it is known to have had a receipt,
+A new batch's rejection comes back too, [also some ticks later](late-nodes-rejection-stays-lost-beside-an-older-node.md), unless the catalog has its receipt, which an older version leaves alone when it deletes the batch. A rejection's note now has the mark of the older versions, by which it is known to have had a receipt,
 and one that comes back gets its receipt again.
 
 ## What is open
@@ -30,6 +30,7 @@ and one that comes back gets its receipt again.
   and to miss that would refuse a sound cluster. Nor does an older version store anything outside the catalog before it answers with a rejection.
 - The tick of the copy is still open for a manifest without `created`, as when a 2.0 node writes it beside a 1.0 node. So it is if the restored catalog gains or loses another run in the same one of its 256 shards before any disk with the manifest is compared.
   Nothing was built for those.
+- By reading, a new batch's rejection stays lost until the rebuild if the catalog had seen no older node by then, and sees one after the restore, before any node has compared the note. That note has no mark. Nothing was built for that either.
 
 ## Test
 
@@ -57,4 +58,4 @@ A rebuild afterwards brought back runs that 1.0 had deleted, as is documented, a
 `CatalogArchiveTest` now ignores `created`, rightly: like `catalog` it belongs to one catalog, and all that it compared before is still compared. No other test was made weaker. They pass, and were not run without the fix.
 
 **It is not fixed for all that an upgraded node answers.** If an older node stays a member after the restore, beside an upgraded one, and the node with the note starts 110 s later, a new batch's rejection does not come back until a rebuild, which nothing asks for.
-The batch passed, in two runs of two. `hasReceipt` covers only the tick in which an older node was last seen, and that moves on.
+The batch passed, in two runs of two. `hasReceipt` covers only the tick in which an older node was last seen, and that moves on. That has been [fixed since](late-nodes-rejection-stays-lost-beside-an-older-node.md).
