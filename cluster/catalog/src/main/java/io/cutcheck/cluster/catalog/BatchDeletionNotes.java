@@ -191,12 +191,25 @@ public final class BatchDeletionNotes {
   /** An older version may have uploaded runs again, so they stay. Half a batch must not pass. */
   private void listAsCutOff(String batch) throws Unavailable {
     if (catalog.batches().entries(batch).stream().noneMatch(one -> CUT_OFF.equals(one.run()))) {
-      ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "lost");
-      problem.put(
-          "message", "the batch's deletion was cut off, and it lacks runs; delete it again");
-      var rejection = new BatchTable.Rejected(CUT_OFF, problem, catalog.clock().now());
-      catalog.batches().reject(batch, rejection); // No note: each rebuild finds the same.
+      catalog.batches().reject(batch, cutOff()); // No note: each rebuild finds the same.
     }
+  }
+
+  /**
+   * For a deletion that has spared runs, under its guard. Nothing shows whether an older version
+   * has acknowledged them for this batch, so it must not pass.
+   */
+  public void leaveUnfinished(String batch, CallArrival call) throws Unavailable {
+    if (!catalog.batches().runs(batch).isEmpty()) {
+      catalog.batches().rejectAndCopy(batch, cutOff());
+      catalog.marks().noteUploadAfter(call, batch);
+    }
+  }
+
+  private BatchTable.Rejected cutOff() throws Unavailable {
+    ObjectNode problem = JsonNodeFactory.instance.objectNode().put("code", "lost");
+    problem.put("message", "the batch's deletion was cut off, and it lacks runs; delete it again");
+    return new BatchTable.Rejected(CUT_OFF, problem, catalog.clock().now());
   }
 
   private List<Long> rejectionsOf(String batch) throws Unavailable {

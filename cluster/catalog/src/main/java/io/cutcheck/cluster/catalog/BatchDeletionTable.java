@@ -1,8 +1,12 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.common.Unavailable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The deletions of batches that are decided and not yet done. A batch has too many runs for one
@@ -10,21 +14,59 @@ import java.util.Optional;
  * delete the rest, on behalf of the very same call.
  */
 public final class BatchDeletionTable {
+  /** In a decision, the least {@link RunRecord#clock} that shows a later upload. */
+  private static final String LATER_FROM = "laterFrom";
+
   private final Znodes znodes;
 
   BatchDeletionTable(Znodes znodes) {
     this.znodes = znodes;
   }
 
-  /** Under the call's guard. It replaces an unfinished one, all of whose runs it is meant for. */
+  /** The same where all nodes are of this version. */
   public void decide(String batch, CallArrival call) throws Unavailable {
+    decide(batch, call, false);
+  }
+
+  /**
+   * Under the call's guard. It replaces an unfinished one, all of whose runs it is meant for.
+   *
+   * @param isMixed whether an older version may be about. Such a node writes nothing for a repeated
+   *     upload unless the clock has moved, so the decision moves it
+   */
+  public void decide(String batch, CallArrival call, boolean isMixed) throws Unavailable {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
-      if (znodes.commit(znodes.create(path(batch), call))
-          || znodes.commit(znodes.set(path(batch), call, -1))) {
+      Znode clock = ClusterClock.read(znodes);
+      long next = clock.as(Long.class) + ClusterClock.STEP;
+      Znode old = znodes.read(path(batch)).orElse(null);
+      // A call that was sent before that decision is not meant for what has come since either.
+      boolean isAsOld = old != null && old.changed() > call.earliest();
+      ObjectNode record = CatalogJson.MAPPER.valueToTree(call);
+      record.put(LATER_FROM, isAsOld ? Math.min(next, laterFrom(old)) : next);
+      var change = new ArrayList<ZnodeOp>();
+      change.add(
+          old == null ? znodes.create(path(batch), record) : znodes.set(path(batch), record, -1));
+      if (isMixed) {
+        change.add(znodes.set(CatalogPaths.CLOCK, next, clock.version()));
+      }
+      if (znodes.commit(change)) {
         return;
       }
     }
     throw Catalog.contended(batch);
+  }
+
+  /**
+   * Tells the records that an older version, which leaves no mark, may have acknowledged again
+   * since the decision. Once that has ended, any of such a version's may be among them.
+   */
+  public Predicate<RunRecord> renewedByOlderVersion(String batch) throws Unavailable {
+    long from = znodes.read(path(batch)).map(BatchDeletionTable::laterFrom).orElse(Long.MIN_VALUE);
+    return run -> run.acks() == null && run.clock() >= from;
+  }
+
+  private static long laterFrom(Znode decision) {
+    return decision.as(JsonNode.class).path(LATER_FROM).asLong(Long.MAX_VALUE);
   }
 
   /** Takes this call's deletion off the list. That undoes nothing, so no guard has a say. */

@@ -210,6 +210,10 @@ public record CallIntent(
     return mark(STORED, RUN, run);
   }
 
+  static String uploadTo(String batch) {
+    return mark(STORED, BATCH, batch);
+  }
+
   static String deletionOf(String run) {
     return mark(DELETED, RUN, run);
   }

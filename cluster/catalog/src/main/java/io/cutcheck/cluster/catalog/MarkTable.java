@@ -130,6 +130,11 @@ public final class MarkTable {
     }
   }
 
+  /** Leaves the batch's mark for an older version, so that no resending of the call gets by. */
+  void noteUploadAfter(CallArrival deletion, String batch) throws Unavailable {
+    leave(CallIntent.uploadTo(batch), ~deletion.nonce());
+  }
+
   private void leave(String name, long call) throws Unavailable {
     String path = CatalogPaths.mark(name);
     var mark = new Mark(call, false, ClusterClock.read(znodes).as(Long.class));

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.MarkTable;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.StoredKnowledge;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -32,7 +34,8 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     DELETED,
     LEFT,
     PINNED,
-    KEPT_BY_A_LATER_CALL
+    KEPT_BY_A_LATER_CALL,
+    KEPT_BY_AN_OLDER_NODE
   }
 
   /** False if there is no such run. */
@@ -54,12 +57,13 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     catalog.missing().requireDeletable(batch); // The rebuild would bring the rest back.
     catalog.batches().requireNoneBackSince(batch, arrival);
     store.requireLastingDeletions();
-    catalog.batchDeletions().decide(batch, arrival);
+    catalog.batchDeletions().decide(batch, arrival, store.mayHaveOlderNodes());
     return finishDeletion(batch, arrival);
   }
 
   /** Does what is left of a deletion that is decided. Several nodes may, at the same time. */
   BatchDeletion finishDeletion(String batch, CallArrival arrival) throws IOException {
+    Predicate<RunRecord> isRenewed = catalog.batchDeletions().renewedByOlderVersion(batch);
     List<String> runs = catalog.batches().runs(batch, arrival);
     catalog.notes().ofBatchDeletions().begin(batch, runs, arrival, store.mayHaveOlderNodes());
     var overtaken = new AtomicReference<IOException>();
@@ -70,12 +74,13 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
               .gather(
                   Gatherers.mapConcurrent(
                       RUNS_AT_ONCE,
-                      run -> unlessLate(() -> removeOrRelease(run, batch, arrival), overtaken)))
+                      run ->
+                          unlessLate(
+                              () -> removeOrRelease(run, batch, arrival, isRenewed), overtaken)))
               .toList();
+      MarkTable.Work<Fate, IOException> rest = () -> removeRest(batch, arrival, fates);
       unlessLate(
-          () ->
-              catalog.marks().guarded(arrival, CallIntent.deleteBatch(batch), () -> remove(batch)),
-          overtaken);
+          () -> catalog.marks().guarded(arrival, CallIntent.deleteBatch(batch), rest), overtaken);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -83,6 +88,11 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     catalog.batchDeletions().end(batch, arrival);
     if (overtaken.get() != null) {
       throw overtaken.get();
+    }
+    if (fates.contains(Fate.KEPT_BY_AN_OLDER_NODE)) {
+      throw new Unavailable(
+          "a node of an older version may have stored run %s again while this call was under way; repeat it if you still mean it"
+              .formatted(runs.get(fates.indexOf(Fate.KEPT_BY_AN_OLDER_NODE))));
     }
     return new BatchDeletion(
         Collections.frequency(fates, Fate.DELETED),
@@ -108,17 +118,23 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   }
 
   /** All that the batch has besides its runs. */
-  private Fate remove(String batch) throws IOException {
+  private Fate removeRest(String batch, CallArrival arrival, List<Fate> fates) throws IOException {
     // An earlier attempt may have deleted runs, and failed before their notes were stored.
     catalog.notes().awaitDeletions();
+    if (fates.contains(Fate.KEPT_BY_AN_OLDER_NODE)) {
+      catalog.notes().ofBatchDeletions().leaveUnfinished(batch, arrival);
+      return Fate.KEPT_BY_AN_OLDER_NODE;
+    }
     catalog.deleteBatch(batch);
     return Fate.DELETED;
   }
 
   /** A run that has come again for another batch, or for none, stays, but not in this one. */
-  private Fate removeOrRelease(String name, String batch, CallArrival arrival) throws IOException {
+  private Fate removeOrRelease(
+      String name, String batch, CallArrival arrival, Predicate<RunRecord> isRenewed)
+      throws IOException {
     try {
-      return remove(name, batch, arrival);
+      return remove(name, batch, arrival, isRenewed);
     } catch (IOException e) {
       // A restore may have lost the mark of an upload into this batch.
       if (!MarkTable.isTooLate(e) || catalog.marks().isOfEarlierEra(arrival)) {
@@ -141,7 +157,9 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   /**
    * Each change is conditional on the record, so a run that is pinned or shared meanwhile stays.
    */
-  private Fate remove(String name, String batch, CallArrival arrival) throws IOException {
+  private Fate remove(
+      String name, String batch, CallArrival arrival, Predicate<RunRecord> isRenewed)
+      throws IOException {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
       if (!run.exists()) {
@@ -154,6 +172,9 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
       boolean isShared = record.batches().size() > 1;
       if (!isShared && record.annotations().pinned()) {
         return Fate.PINNED;
+      }
+      if (isRenewed.test(record)) {
+        return Fate.KEPT_BY_AN_OLDER_NODE;
       }
       // A restored catalog may have lost the pin or the batch that keeps the run.
       StoredKnowledge stored =

@@ -3,10 +3,12 @@ package io.cutcheck.cluster.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.catalog.RunAnnotations;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +134,93 @@ class WholeBatchDeletionTest {
     assertThat(catalog.batches().read(batch)).isEmpty();
     assertThat(catalog.runs().names()).containsExactlyInAnyOrder("batch-0", "batch-1");
     assertThat(catalog.batches().runs("other")).containsExactly("batch-0");
+  }
+
+  @Test
+  void aRunThatAnOlderNodeHasAcknowledgedSinceStaysAndItsBatchDoesNotPass() throws IOException {
+    String batch = fill("batch");
+    CallArrival call = arrival();
+    decideBesideAnOlderNode(batch, call);
+    repeatAsOlderNode("batch-0", batch);
+
+    // The client sends the same call again, before the deletion ends and after.
+    assertThatThrownBy(() -> delete(batch, call, besideAnOlderNode()))
+        .hasMessageContaining("may have stored run batch-0 again");
+    assertThatThrownBy(() -> delete(batch, call, besideAnOlderNode()))
+        .hasMessageContaining("could undo");
+
+    assertThat(catalog.batches().runs(batch)).containsExactly("batch-0");
+    assertThat(catalog.batches().hasRejections(batch)).isTrue();
+    assertThat(catalog.batchDeletions().batches()).isEmpty();
+    assertThat(delete(batch, arrival(), besideAnOlderNode()).deleted()).isOne();
+    assertThat(catalog.batches().read(batch)).isEmpty();
+  }
+
+  @Test
+  void soItDoesIfAnotherNodeFinishesButWhatAnOlderNodeHasOnlyMovedGoes() throws IOException {
+    String batch = fill("batch");
+    catalog.clock().step();
+    repeatAsOlderNode("batch-2", batch);
+    decideBesideAnOlderNode(batch, arrival());
+    repeatAsOlderNode("batch-0", null);
+    writeAsOlderNode("batch-1", record -> record.withReplicas(List.of("another")));
+
+    var coordinator = new AbandonedDeletions(new PinAndDeleteService(catalog, node.store()));
+    coordinator.look();
+    coordinator.look();
+
+    assertThat(catalog.runs().names()).containsExactly("batch-0");
+    assertThat(catalog.batches().hasRejections(batch)).isTrue();
+    assertThat(catalog.batchDeletions().batches()).isEmpty();
+  }
+
+  /** The node dies just after that. */
+  private void decideBesideAnOlderNode(String batch, CallArrival call) {
+    InvocationHandler dying =
+        (_, method, arguments) -> {
+          if (catalog.batchDeletions().batches().contains(batch)) {
+            throw new IllegalStateException("killed");
+          }
+          return method.invoke(besideAnOlderNode(), arguments);
+        };
+    assertThatThrownBy(() -> delete(batch, call, storeOf(dying))).hasMessage("killed");
+  }
+
+  private RunStore besideAnOlderNode() {
+    return storeOf(
+        (_, method, arguments) ->
+            "mayHaveOlderNodes".equals(method.getName())
+                ? Boolean.TRUE
+                : method.invoke(node.store(), arguments));
+  }
+
+  private RunStore storeOf(InvocationHandler handler) {
+    return (RunStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {RunStore.class}, handler);
+  }
+
+  private PinAndDeleteService.BatchDeletion delete(String batch, CallArrival call, RunStore store)
+      throws IOException {
+    var service = new PinAndDeleteService(catalog, store);
+    return catalog
+        .marks()
+        .guarded(call, CallIntent.deleteBatch(batch), () -> service.deleteBatch(batch, call));
+  }
+
+  private void repeatAsOlderNode(String name, String batch) throws IOException {
+    long now = catalog.clock().now();
+    writeAsOlderNode(name, record -> record.renewed(now, batch));
+  }
+
+  /** It leaves no mark, drops the tokens, and writes nothing unless what it knows of changes. */
+  private void writeAsOlderNode(String name, UnaryOperator<RunRecord> change) throws IOException {
+    RunEntry run = catalog.runs().read(name);
+    ObjectNode json = CatalogJson.MAPPER.valueToTree(run.record());
+    RunRecord known = CatalogJson.MAPPER.convertValue(json.without("acks"), RunRecord.class);
+    if (!change.apply(known).equals(known)) {
+      assertThat(catalog.change(run).put(change.apply(known)).commit()).isTrue();
+    }
   }
 
   private void storeAgain(String name, String batch) throws IOException {
