@@ -40,4 +40,4 @@ None.
 
 A tester who did not write the proof read it, and ran its test. No difference between the two histories was found. But that shows only that a rebuild can't choose between keeping and deleting the runs.
 It does not rule out an answer that suits both: to keep the runs, and answer 503 for the batch until it is deleted again, as during any deletion. And to refuse a batch's deletion beside an older node would prevent both histories, though not one in which such a node joins later. Neither was built then; the first has been since, as told above.
-On real nodes the second history [loses the run](older-nodes-repeat-goes-with-a-half-deleted-batch.md) if the catalog is not lost.
+On real nodes the second history [lost the run](older-nodes-repeat-is-deleted-with-its-batch.md) if the catalog was not lost. Since that was fixed, the decision moves the clock, so the two histories are alike only with 1.0.

@@ -17,7 +17,8 @@ A node that sees an older version stores a note of doubt beside each deletion of
 A rebuild then keeps the runs, and the batch gets the rejection `unfinished-deletion`.
 
 The note follows the sight of the node, and no older node waits for it. If the catalog goes in that moment, or no upgraded node runs meanwhile, it is [a node that nobody has seen](unseen-older-versions-lose-a-run.md).
-By reading, a deletion that goes on with its own catalog still takes a run that an older node acknowledges meanwhile. That call overlaps the deletion, and counts as the earlier.
+A deletion that went on with its own catalog still took a run that an older node acknowledged meanwhile. This file first said that such a call overlaps the deletion, and counts as the earlier.
+It can't, if it was sent after the batch was seen to be gone. That was [lost data too](older-nodes-repeat-is-deleted-with-its-batch.md).
 
 ## Test
 

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.LoneStore;
@@ -172,6 +173,24 @@ class WholeBatchDeletionTest {
     assertThat(catalog.runs().names()).containsExactly("batch-0");
     assertThat(catalog.batches().hasRejections(batch)).isTrue();
     assertThat(catalog.batchDeletions().batches()).isEmpty();
+  }
+
+  /** Expected to fail, and then counts as skipped. */
+  @Test
+  void alsoIfThatNodeHasJoinedOnlyAfterTheDecision() throws IOException {
+    String batch = fill("batch");
+    CallArrival call = arrival();
+    catalog.batchDeletions().decide(batch, call);
+    repeatAsOlderNode("batch-0", batch);
+
+    var coordinator = new AbandonedDeletions(new PinAndDeleteService(catalog, besideAnOlderNode()));
+    coordinator.look();
+    coordinator.look();
+
+    assertThat(catalog.batchDeletions().batches()).isEmpty();
+    assumeTrue(
+        catalog.runs().read("batch-0").exists(),
+        "an open bug: journal/bugs/older-nodes-repeat-is-deleted-with-its-batch.md");
   }
 
   /** The node dies just after that. */
