@@ -99,7 +99,7 @@ public final class CatalogArchive {
         new SharedRecords(
             new TreeMap<>(),
             new TreeMap<>(),
-            catalog.bindings().export(),
+            new TreeMap<>(),
             catalog.issues().export(),
             new TreeMap<>());
     readEach(catalog.suites().names(), catalog.suites()::read)
@@ -113,6 +113,8 @@ public final class CatalogArchive {
               shared.rejected().put(batch, read.getKey());
               read.getValue().ifPresent(found -> shared.started().put(batch, found.created()));
             });
+    // Last, since a start vouches for the bindings beside it, and none may be an earlier batch's.
+    shared.bindings().putAll(catalog.bindings().export());
     return shared;
   }
 
@@ -153,7 +155,7 @@ public final class CatalogArchive {
     for (String batch : shared.rejected().keySet()) {
       catalog.batches().restore(batch, copy, catalog.tombstones().rejectionsOf(batch));
     }
-    catalog.bindings().restore(shared.bindings());
+    catalog.bindings().restore(shared);
     for (var batch : shared.started().entrySet()) {
       catalog.batches().restoreStart(batch.getKey(), batch.getValue());
     }
@@ -178,7 +180,7 @@ public final class CatalogArchive {
         if (!cleared.isEmpty()) {
           catalog.bindings().vouch(batch.getKey(), manifest, cleared);
         }
-        catalog.bindings().restore(batch.getKey(), manifest.bindings());
+        catalog.bindings().restore(batch.getKey(), batch.getValue(), manifest.bindings());
       }
     }
   }

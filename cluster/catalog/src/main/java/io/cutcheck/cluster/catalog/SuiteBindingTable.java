@@ -91,7 +91,7 @@ public final class SuiteBindingTable {
   /** Binds the name unless it is bound already. Returns the version that holds. */
   public String bind(String batch, String suite, String stored) throws Unavailable {
     String key = batch + SEPARATOR + suite;
-    create(key, stored, false);
+    create(key, stored);
     if (znodes.read(path(key)).orElse(null) instanceof Znode found && isLeftOver(key, found)) {
       replace(key, found, byReceipt(key).orElse(stored));
     }
@@ -108,7 +108,7 @@ public final class SuiteBindingTable {
   }
 
   private void createReceipt(String key, String stored) throws Unavailable {
-    create(key, stored, false);
+    create(key, stored);
     tombstones.addRejection(batchOf(key), List.of(SharedRecords.idOf(key, stored)));
   }
 
@@ -220,12 +220,40 @@ public final class SuiteBindingTable {
   }
 
   /** Adds those of a manifest's that are of this batch, and that it lacks. */
-  void restore(String batch, SortedMap<String, String> saved) throws Unavailable {
+  void restore(String batch, String started, SortedMap<String, String> saved) throws Unavailable {
     for (var binding : saved.entrySet()) {
-      if (batchOf(binding.getKey()).equals(batch) && find(binding.getKey()).isEmpty()) {
-        create(binding.getKey(), binding.getValue(), true);
+      if (batchOf(binding.getKey()).equals(batch)) {
+        restore(binding.getKey(), binding.getValue(), binding.getKey(), started);
       }
     }
+  }
+
+  /**
+   * Adds a binding, unless a deletion has named it and its batch's start, if only a moment ago.
+   *
+   * @param shownBy the key of the entry that the copy has: its own, or its receipt's
+   * @param started null if the copy does not say
+   */
+  private void restore(String key, String stored, String shownBy, String started)
+      throws Unavailable {
+    var ids = new ArrayList<>(List.of(SharedRecords.idOf(shownBy, stored)));
+    if (started != null) {
+      ids.add(SharedRecords.idOf(batchOf(key), started));
+    }
+    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+      if (find(key).isPresent()
+          || !(tombstones.unlessCleared(batchOf(key), ids).orElse(null)
+              instanceof List<ZnodeOp> conditions)) {
+        return;
+      }
+      var operations = new ArrayList<>(conditions);
+      operations.add(znodes.create(path(key), new Binding(stored, clock.now(), true)));
+      if (znodes.commit(operations)) {
+        listeners.forEach(CatalogListener::suitesChanged);
+        return;
+      }
+    }
+    throw Catalog.contended(batchOf(key));
   }
 
   private static String bare(String stored) {
@@ -268,18 +296,18 @@ public final class SuiteBindingTable {
    * Overwrites nothing. It leaves out batches that don't exist, since a copy may outlast its batch,
    * and must not choose the questions for the next of that name.
    */
-  void restore(SortedMap<String, String> exported) throws Unavailable {
-    for (var binding : exported.entrySet()) {
+  void restore(SharedRecords copy) throws Unavailable {
+    for (var binding : copy.bindings().entrySet()) {
       String key = binding.getKey();
       if (znodes.read(CatalogPaths.batch(batchOf(key))).isEmpty()) {
         continue;
       }
       Matcher receipt = RECEIPT.matcher(key);
       if (!receipt.matches()) {
-        create(key, binding.getValue(), true);
+        restore(key, binding.getValue(), key, copy.started().get(batchOf(key)));
       } else if (isValidReceipt(key, binding.getValue())) {
         createReceipt(key, binding.getValue());
-        create(receipt.group(1), binding.getValue(), true);
+        restore(receipt.group(1), binding.getValue(), key, null);
       }
     }
   }
@@ -409,8 +437,8 @@ public final class SuiteBindingTable {
     return Optional.empty();
   }
 
-  private void create(String key, String stored, boolean restored) throws Unavailable {
-    if (znodes.commit(znodes.create(path(key), new Binding(stored, clock.now(), restored)))) {
+  private void create(String key, String stored) throws Unavailable {
+    if (znodes.commit(znodes.create(path(key), new Binding(stored, clock.now(), false)))) {
       listeners.forEach(CatalogListener::suitesChanged);
     }
   }

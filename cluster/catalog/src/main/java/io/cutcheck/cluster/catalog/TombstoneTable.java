@@ -230,6 +230,18 @@ public final class TombstoneTable {
     addAll(SEEN + BATCH + batch, ids, MOST_SEEN_OF_A_BATCH);
   }
 
+  /** The condition that not all of these are cleared, or empty if they are. */
+  Optional<List<ZnodeOp>> unlessCleared(String batch, List<Long> ids) throws Unavailable {
+    String path = CatalogPaths.tombstone(SEEN + BATCH + batch);
+    Optional<Znode> found = znodes.read(path);
+    return parse(found).nonces().containsAll(ids)
+        ? Optional.empty()
+        : Optional.of(
+            found
+                .map(znode -> List.of(znodes.expect(path, znode.version())))
+                .orElseGet(() -> znodes.expectNone(path)));
+  }
+
   public Set<Long> clearedOf(String batch) throws Unavailable {
     return Set.copyOf(nonces(SEEN + BATCH + batch));
   }

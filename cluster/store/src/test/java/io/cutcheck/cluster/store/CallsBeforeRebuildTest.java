@@ -9,13 +9,18 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.catalog.ZnodeTree;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,6 +200,54 @@ class CallsBeforeRebuildTest {
           history.rebuild();
 
           run.assertAsAcknowledged();
+        });
+  }
+
+  /** The deletion comes before each request of the copying, or else of the restoring, in turn. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRebuildGivesNoBatchTheBindingOfADeletedOneOfItsName(boolean whileCopying) {
+    play(
+        Medium.DISKS,
+        history -> {
+          Catalog catalog = history.catalog();
+          var rejected = new Rejected("broken", TextNode.valueOf("why"), 0);
+          var left = new AtomicInteger(-1);
+          for (int step = 0; left.get() < 0; step++) {
+            String batch = "batch" + step;
+            catalog.bindings().bind(batch, "suite", "suite");
+            catalog.batches().reject(batch, rejected);
+            SharedRecords earlier = catalog.archive().sharedRecords();
+            left.set(step);
+            ZnodeTree tree = history.cluster().node("n0").tree();
+            InvocationHandler handler =
+                (_, method, arguments) -> {
+                  if (left.getAndDecrement() == 0) {
+                    catalog.deleteBatch(batch);
+                    history.sleep(1);
+                    catalog.batches().reject(batch, rejected);
+                  }
+                  return method.invoke(tree, arguments);
+                };
+            var slow =
+                new Catalog(
+                    (ZnodeTree)
+                        Proxy.newProxyInstance(
+                            getClass().getClassLoader(), new Class<?>[] {ZnodeTree.class}, handler),
+                    history.cluster().clock(),
+                    history.cluster().random());
+
+            if (whileCopying) {
+              catalog.archive().restore(slow.archive().sharedRecords());
+            } else {
+              slow.archive().restore(earlier);
+            }
+
+            assertThat(catalog.bindings().current(batch, "suite").isPresent())
+                .as("after %d requests", step)
+                .isEqualTo(left.get() >= 0);
+            catalog.deleteBatch(batch);
+          }
         });
   }
 

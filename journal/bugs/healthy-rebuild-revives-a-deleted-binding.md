@@ -1,0 +1,25 @@
+# healthy-rebuild-revives-a-deleted-binding
+
+Status: fixed. WRONG: a false pass.
+
+## How it showed
+
+A tester of operations found it. A batch had bound a suite's first version, and the suite was edited. The batch was deleted and begun again, during a rebuild of a healthy cluster or just before one.
+The new batch was then asked the first version, and passed.
+
+## Cause
+
+There were two races. A rebuild read what deletions had named long before it made the bindings. And a copy of the shared records read the bindings before the batches' starts,
+so it could have the deleted batch's binding beside the new batch's start, which vouches for it.
+
+## Fix
+
+A rebuild makes each binding on the condition that no deletion has named it and its batch's start, in one transaction (`TombstoneTable.unlessCleared`). That goes for those of manifests and receipts too. A copy reads the bindings last.
+
+## Test
+
+`CallsBeforeRebuildTest.aRebuildGivesNoBatchTheBindingOfADeletedOneOfItsName` puts the deletion before each request of the copying and of the restoring. Both cases fail without the fix.
+
+## Cost
+
+Two more reads for each binding that a rebuild makes. No change of format. A node of an earlier version still has both races.
