@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -391,6 +392,40 @@ class LostCallsTest {
           }
           run.delete();
           history.restore(latest);
+          history.sleep(30);
+          history.rebuild();
+          assertThat(run.entry().exists()).isFalse();
+        });
+  }
+
+  /** The sweep has found the catalog level, and is about to judge the provisional notes. */
+  @Test
+  void aSweepThatARestoreOvertakesKeepsTheNoteOfADeletion() {
+    play(
+        Medium.BUCKET,
+        history -> {
+          RunClient run = history.upload("run");
+          long before = history.backUp();
+          history.sleep(10);
+          restore(history, before);
+          run.delete();
+          var waiting = new AtomicBoolean();
+          var restored = new AtomicBoolean();
+          history
+              .bucket()
+              .setGateway(
+                  (_, key, _) -> {
+                    while ("provisional/".equals(key) && !restored.get()) {
+                      waiting.set(true);
+                      history.cluster().clock().sleep(Duration.ofMillis(10));
+                    }
+                  });
+          history.rebuild();
+          while (!waiting.get()) {
+            history.sleep(1);
+          }
+          history.cluster().zooKeeper().restore(before);
+          restored.set(true);
           history.sleep(30);
           history.rebuild();
           assertThat(run.entry().exists()).isFalse();

@@ -418,8 +418,9 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
         throw e;
       }
     }
+    long session = catalog.session();
     if (ownership.mayDestroy()) {
-      shelf(Collections.emptyNavigableSet()).settle(catalog);
+      shelf(Collections.emptyNavigableSet()).settle(catalog, session);
       notes.sweep(catalog, retention);
       collector.aside().expire();
       index.sweep();

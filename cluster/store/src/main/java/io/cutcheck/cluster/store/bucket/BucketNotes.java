@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store.bucket;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Note;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.RecordCodec;
 import io.cutcheck.cluster.store.StoredNotes;
 import java.io.IOException;
@@ -59,14 +60,20 @@ record BucketNotes(
     layout.bucket().delete(NOTES + key);
   }
 
-  /** For a catalog that is not behind: its own deletions stand, and those of a copy are void. */
-  void settle(Catalog catalog) throws IOException {
+  /**
+   * For a catalog that is not behind: its own deletions stand, and those of a copy are void.
+   *
+   * @param session in which it was found not to be. That of another may have lost its own
+   */
+  void settle(Catalog catalog, long session) throws IOException {
     for (String key : keysIn(PROVISIONAL, "")) {
       if (StoredNotes.isKey(key)
           && layout.read(PROVISIONAL + key, Note.class).orElse(null) instanceof Note note) {
         catalog.catchUp();
         if (catalog.tombstones().knowsOf(note)) {
           index.put(NOTES + key, RecordCodec.encode(note));
+        } else if (catalog.session() != session) {
+          throw new Unavailable("this node has lost its ZooKeeper session");
         } else if (recovering.getAsBoolean()) {
           return;
         }
