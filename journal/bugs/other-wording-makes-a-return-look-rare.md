@@ -10,7 +10,7 @@ Decided runs were counted by the question's name.
 
 ## Fix
 
-A night keeps which runs have decided each failed question, in the wording that counts (`NightVersions.deciding`). An issue's rate is of the runs that have decided any of its failed questions.
+A night keeps which runs have decided each failed question, in the wording that counts (`NightVersions.deciding`). For an issue of several questions, see [the next fix](second-question-makes-a-return-look-rare.md).
 
 ## Test
 

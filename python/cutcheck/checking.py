@@ -1,10 +1,12 @@
 """Checks a run with the cutcheck program."""
 
+import contextlib
 import importlib.metadata
 import json
 import os
 import re
 import shutil
+import signal
 import tempfile
 import urllib.parse
 from pathlib import Path
@@ -51,19 +53,29 @@ def check(run, *queries, suite=None, expect=None, params=None, only=(), strict=T
         command += ["--strict"] if strict else []
         command += ["--html", page] if page else []
         words = [word if isinstance(word, bytes) else str(word) for word in command]
-        # The code under test may have stubbed Popen, or ignore SIGCHLD, after which every child seems to exit with 0.
-        told = Path(scratch, "exit-code")
-        shell = ["/bin/sh", "-c", '"$@"; echo $? >"$0"', str(told)]
-        output = _run(shell + words, stdout=PIPE, stderr=STDOUT, encoding="utf-8", errors="replace").stdout
-        if not told.exists():
-            raise OSError(f"{command[0]} did not run to its end; has the test replaced subprocess.Popen?\n{output}")
-        code = int(told.read_text())
+        code, output = _execute(words, Path(scratch))
     if code > _HIGHEST_VERDICT_EXIT:
         raise OSError(f"{command[0]} failed with exit code {code}:\n{output}")
     if code:
         saved = f"\npage: {Path(page).absolute().as_uri()}" if page and Path(page).exists() else ""
         raise CheckFailed(f"{output.strip()}{saved}\nlogs: {run}")
     return {name: int(value.replace(",", "")) for name, value in _PEAK.findall(output)}
+
+
+def _execute(words, scratch):
+    """Shells tell the exit code, since the code under test may have stubbed Popen, or ignore SIGCHLD. Either makes it 0."""
+    told, pid = scratch / "exit-code", scratch / "pid"
+    shells = ["/bin/sh", "-c", '"$@"; echo $? >"$0"', told, "/bin/sh", "-c", 'echo $$ >"$0"; exec "$@"', pid]
+    try:
+        output = _run([*map(str, shells), *words], stdout=PIPE, stderr=STDOUT, encoding="utf-8", errors="replace").stdout
+    except BaseException:
+        with contextlib.suppress(OSError, ValueError):  # Only the outer shell was killed.
+            if not told.exists():
+                os.kill(int(pid.read_text()), signal.SIGKILL)
+        raise
+    if not told.exists():
+        raise OSError(f"{words[0]} did not run to its end; has the test replaced subprocess.Popen?\n{output}")
+    return int(told.read_text()), output
 
 
 def _suite_text(queries, expect):

@@ -1,4 +1,10 @@
+import os
+import signal
+import threading
+
 import pytest
+
+from cutcheck import check
 
 
 def test_a_test_fails_with_its_witness_unless_verdicts_are_as_expected(pytester):
@@ -155,3 +161,31 @@ def test_a_test_without_a_marker_has_that_of_the_method_that_it_overrides(pytest
     result = pytester.runpytest()
     result.assert_outcomes(passed=1, failed=1)
     result.stdout.fnmatch_lines(["FAILED*TestOverrides*"])
+
+
+def test_a_check_that_is_interrupted_ends_the_program(tmp_path, monkeypatch):
+    alive = tmp_path / "alive"
+    os.mkfifo(alive)
+    program = tmp_path / "program"
+    program.write_text(f"#!/bin/sh\nexec sleep 100 3>'{alive}'\n")
+    program.chmod(0o755)
+    monkeypatch.setenv("CUTCHECK", str(program))
+
+    def interrupt():
+        with alive.open() as pipe:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            pipe.read()  # Until the program has gone.
+
+    def time_out(*_):
+        raise LookupError("out of time")
+
+    watcher = threading.Thread(target=interrupt, daemon=True)
+    before = signal.signal(signal.SIGUSR1, time_out)
+    try:
+        watcher.start()
+        with pytest.raises(LookupError):
+            check(tmp_path, "possibly true")
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    watcher.join(30)
+    assert not watcher.is_alive()

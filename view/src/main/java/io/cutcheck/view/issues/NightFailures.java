@@ -135,20 +135,35 @@ public final class NightFailures {
    * what has failed don't, or either would make an issue look rare.
    */
   Issue.Night highestRate(List<Fingerprint> prints) {
-    int failed = mostWith(prints);
-    var deciding = new BitSet();
-    prints.stream()
-        .filter(print -> failures.containsKey(print) || inDoubt.containsKey(print))
-        .forEach(print -> deciding.or(decided.getOrDefault(print.question(), deciding)));
-    int tried = deciding.isEmpty() ? runs : deciding.cardinality();
-    return new Issue.Night(batch, failed, Math.max(failed, tried));
+    var failing = new HashMap<String, BitSet>();
+    for (Fingerprint print : prints) {
+      BitSet having = runsOf(List.of(print));
+      having.or(inDoubt.getOrDefault(print, having));
+      if (!having.isEmpty()) {
+        failing.computeIfAbsent(print.question(), _ -> new BitSet()).or(having);
+      }
+    }
+    var failed = new BitSet();
+    failing.values().forEach(failed::or);
+    var tried = new BitSet();
+    tried.set(0, runs);
+    failing.keySet().stream()
+        .filter(
+            question ->
+                failing.keySet().stream().noneMatch(other -> showsAllOf(other, question, failing)))
+        .forEach(question -> tried.and(decided.getOrDefault(question, tried)));
+    tried.or(failed);
+    return new Issue.Night(batch, failed.cardinality(), tried.cardinality());
   }
 
-  /** How many runs have any of these, in doubt or not. */
-  private int mostWith(List<Fingerprint> prints) {
-    BitSet union = runsOf(prints);
-    prints.stream().filter(inDoubt::containsKey).map(inDoubt::get).forEach(union::or);
-    return union.cardinality();
+  /** Whether more runs have decided it, and it fails wherever the other does. */
+  private boolean showsAllOf(String question, String other, Map<String, BitSet> failing) {
+    return timesDecided(question) > timesDecided(other)
+        && failing.get(other).stream().allMatch(failing.get(question)::get);
+  }
+
+  private int timesDecided(String question) {
+    return decided.containsKey(question) ? decided.get(question).cardinality() : runs;
   }
 
   public boolean hasOtherWordings() {

@@ -151,6 +151,23 @@ class IssueTrackerTest {
   }
 
   @Test
+  void norDoesAnotherQuestionOfItsThatMoreRunsWereAsked() {
+    runsANight = 20;
+    night(
+        new Failing("vote_once", "second vote", 0, 3, 1),
+        new Failing("two_leaders", "elected", 0, 1, 1));
+    nights
+        .getLast()
+        .noteDecided(
+            question -> {
+              var runs = new BitSet();
+              runs.set(0, "vote_once".equals(question) ? 3 : runsANight);
+              return runs;
+            });
+    assertThat(alarms(0, 4).getLast()).isEqualTo("back!");
+  }
+
+  @Test
   void theNightsOfAnEarlierFixDoNotMakeAnIssueRare() {
     for (int fixedFor : List.of(100, 2)) {
       alarms(30);

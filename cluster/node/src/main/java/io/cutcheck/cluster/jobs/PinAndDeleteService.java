@@ -140,17 +140,18 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
       if (!MarkTable.isTooLate(e) || catalog.marks().isOfEarlierEra(arrival)) {
         throw e;
       }
-      RunEntry run = catalog.runs().read(name);
       var release = CallIntent.releaseFromBatch(batch, name);
-      if (run.exists()
-          && run.record().batches().contains(batch)
-          && catalog
-              .marks()
-              .guarded(
-                  arrival, release, catalog.change(run).put(run.record().without(batch))::commit)) {
-        return Fate.LEFT;
+      for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
+        RunEntry run = catalog.runs().read(name);
+        if (!run.exists() || !run.record().batches().contains(batch)) {
+          return run.exists() ? Fate.LEFT : Fate.DELETED;
+        }
+        var change = catalog.change(run).put(run.record().without(batch));
+        if (catalog.marks().guarded(arrival, release, change::commit)) {
+          return Fate.LEFT;
+        }
       }
-      throw e;
+      throw Catalog.contended(name);
     }
   }
 

@@ -242,9 +242,27 @@ class WholeBatchDeletionTest {
     }
   }
 
+  @Test
+  void alsoIfItKeepsComingWhileItIsTakenOut() throws IOException {
+    String batch = "batch";
+    store("batch-0", batch);
+    var calls = new AtomicInteger();
+    Event laterCalls =
+        () -> {
+          if (calls.getAndIncrement() < 12) {
+            storeAgain("batch-0", "other");
+          }
+        };
+
+    delete(batch, 1, laterCalls);
+
+    assertThat(catalog.batches().read(batch)).isEmpty();
+    assertThat(catalog.batches().runs("other")).containsExactly("batch-0");
+  }
+
   private void storeAgain(String name, String batch) throws IOException {
     RunEntry run = catalog.runs().read(name);
-    var change = catalog.change(run).put(run.record().renewed(0, batch));
+    var change = catalog.change(run).put(run.record().renewed(run.version() + 1, batch));
     assertThat(catalog.marks().guarded(arrival(), CallIntent.upload(name, batch), change::commit))
         .isTrue();
   }
