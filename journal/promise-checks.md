@@ -203,6 +203,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [older-nodes-repeat-is-deleted-with-its-batch](bugs/older-nodes-repeat-is-deleted-with-its-batch.md) | P9, P57 |
 | [half-deleted-batch-of-an-upgrade-is-shown](bugs/half-deleted-batch-of-an-upgrade-is-shown.md) | P57 |
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
+| [rebuild-revives-what-version-one-deleted](bugs/rebuild-revives-what-version-one-deleted.md) | P53, P84, P85 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
 | [wrong-clock-reorders-nights](bugs/wrong-clock-reorders-nights.md) | P43 |

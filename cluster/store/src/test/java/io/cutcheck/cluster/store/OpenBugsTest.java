@@ -115,6 +115,25 @@ class OpenBugsTest {
   }
 
   @Test
+  void norDoesItBringThatRunBack() {
+    expectedToFail(
+        "rebuild-revives-what-version-one-deleted",
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          history.sleep(5);
+          while (!history.catalog().runs().delete(run.entry())) {
+            history.sleep(1);
+          }
+          var tombstone = new ZnodeOp(ZnodeOp.Type.DELETE, "/deleted/8b/run", null, -1);
+          assertThat(history.cluster().node("n0").tree().commit(List.of(tombstone))).isTrue();
+          history.sleep(5);
+          history.rebuild();
+          return !run.entry().exists();
+        });
+  }
+
+  @Test
   void nodesThatAreRenamedAsTheyAreUpgradedDoNotWaitForThemselves() {
     expectedToFail(
         "renamed-nodes-wait-for-themselves",
