@@ -268,6 +268,16 @@ That is stricter about forgetting, but **was weaker** about the number of pages.
 | a weeded page is not deleted | 19 to 22 | 600 | fails | fails |
 | a page is written at 10 keys | 55 to 59 | 75 to 87 | fails | passed, and fails with the addition |
 
+Somebody who wrote none of it has checked that addition, and one more change.
+
+| test | judgement |
+| --- | --- |
+| `theIndexKeepsEachRunOfManyAndForgetsTheRest`, as of `d7af5afe` | read, and run once. The addition only adds a condition, which can't fail by chance: no page is written with fewer keys. It is as strict as the old form about small pages, and stricter about forgetting. Only full pages that repeat live keys would pass now and have failed then |
+| `SessionEndTest.itEndsWhenAnOddTreeGivesWay` | as strict for the case of its name: it gains a wait, and keeps its assertions and limits. The case that it met by chance is [open, with a test of its own](bugs/replaced-tree-is-believed-for-a-moment.md#an-odd-leader-that-sends-its-tree). Both its cases passed, and so did four variants in which one server started late |
+
+By reading, the second can still fail by chance, though far more rarely. The servers are killed one after another, which took 0.15 to 0.5 s under load. A write in that time, such as a slow node's joining or the end of an abandoned session, leaves the first behind.
+If the second then also starts late, that is the open case. It was not seen.
+
 ## What the races still lack
 
 They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` and `audit large` have some of those, but keep their clients from a lost catalog. No run has had all 31 faults.

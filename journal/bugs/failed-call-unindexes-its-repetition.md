@@ -23,3 +23,7 @@ A failed call took out the keys that it had added, so that they don't pile up wh
 ## Cost
 
 A key stays if two calls for it both fail, until its page is weeded. No format changes.
+
+## Review
+
+The change was read, with its paging and weeding, and no gap was found. The first script kept the edit on a real node. Both cases of the test fail if a failed call takes out all its keys. No new case was run.

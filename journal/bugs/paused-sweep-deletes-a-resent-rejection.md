@@ -19,3 +19,10 @@ Each new rejection also changes the version of `/batches`, and the sweep deletes
 ## Cost
 
 One more write in a rejection's transaction. A rejection in any batch can put the expiry of old ones off to the next sweep.
+
+## Review
+
+Run with real nodes. **Nothing broke.** The first script kept the rejection in six attempts of six. So did four in which a node was paused in a `DELETE` of the batch, though each pause came only after the old rejections had gone.
+All 912 rejections, up to twelve at once at three nodes, got 422. Beside three new ones a second, 150 old ones took three sweeps to expire. The test fails without the condition.
+
+By reading, the note of a batch's expired runs is made without changing that version. To lose one, a node would have to be paused for longer than `--retention`. That was not run.

@@ -21,3 +21,7 @@ Until then the list of versions gets 503, and so does an exact name that the cat
 ## Cost
 
 An exact name and a list of versions take one more read of the catalog. During a survey a mistyped version gets 503, not 404.
+
+## Review
+
+The change was read, and no gap was found. The first script saw only 503 and the whole list, on a real node. The test fails if an exact name does not wait. No new case was run.
