@@ -26,4 +26,4 @@ Such a batch can't be deleted until the rebuild. A loss that [no node which is u
 
 ## Review
 
-A tester who had not written it reran the first case, which passes. In 200 random histories with one restore, on one real node and on three, the runs ended as acknowledged, and no deletion was refused after the rebuild. A case written for it still showed the false pass, and was reported: the run had left the batch by an earlier deletion, and the restore lost its return.
+A tester who had not written it reran the first case, which passes. In 200 random histories with one restore, on one real node and on three, the runs ended as acknowledged, and no deletion was refused after the rebuild. A case written for it still showed the false pass, and is [fixed too](rebuild-revives-a-batch-that-was-deleted-twice.md): the run had left the batch by an earlier deletion, and the restore lost its return.

@@ -25,4 +25,4 @@ One more read of the catalog for a repeated upload with tags. If the loss is not
 
 ## Review
 
-A tester who had not written it reran the first case, which passes, and ran 200 random histories with two restores on real nodes (120 on a disk, 80 with a bucket). Two on the disk lost a tag, and so did a case written for it: if the older copy lacks the run, and it is uploaded anew between the restores, the earlier value wins. That was reported. Wrong clocks were not tried.
+A tester who had not written it reran the first case, which passes, and ran 200 random histories with two restores on real nodes (120 on a disk, 80 with a bucket). Two on the disk lost a tag, and so did a case written for it: if the older copy lacks the run, and it is uploaded anew between the restores, the earlier value wins. That is [fixed too](second-restore-loses-a-reuploaded-runs-tag.md). Wrong clocks were not tried.

@@ -100,18 +100,25 @@ record LostCall(String name, Note deletion, RunRecord record, SavedCheck check) 
 
   /**
    * Whether its record has a lost upload to that batch, of a run which the batch's deletion would
-   * leave in another. Nothing would show that the deletion came later.
+   * leave in another, or would not see since it had left. Nothing would show that the deletion came
+   * later.
    */
   boolean wouldRejoin(String batch, Catalog catalog) throws Unavailable {
     return record.batches().contains(batch)
-        && record.joining(batch) instanceof Long joining
         && catalog.runs().read(name).record() instanceof RunRecord known
         && known.identities().contains(record.nonce())
+        && (known.batches().contains(batch)
+            ? repeatsSharedJoining(batch, known)
+            : merged(known).batches().contains(batch))
+        && !catalog.tombstones().contains(name, record);
+  }
+
+  private boolean repeatsSharedJoining(String batch, RunRecord known) {
+    return record.joining(batch) instanceof Long joining
         && !joining.equals(known.joining(batch))
         && !known.identities().contains(joining)
-        && known.batches().contains(batch)
-        && Stream.concat(known.batches().stream(), record.batches().stream()).distinct().count() > 1
-        && !catalog.tombstones().contains(name, record);
+        && Stream.concat(known.batches().stream(), record.batches().stream()).distinct().count()
+            > 1;
   }
 
   /** Whether it only hides a batch from the start of a rebuild until its end. */

@@ -418,14 +418,19 @@ public final class MissingRuns {
 
   /**
    * Fails if it has lost one with other logs than those of this hash, or one whose cancellation a
-   * rebuild would give to the new run's check.
+   * rebuild would give to the new run's check. Returns the nonces of the lost runs with these logs,
+   * for {@link RunRecord#following}.
    */
-  public void requireNoOtherLogs(String run, String logs) throws Unavailable {
+  public List<Long> requireNoOtherLogs(String run, String logs) throws Unavailable {
+    var lost = new ArrayList<Long>();
     for (Entry entry : complete().entriesOf(run)) {
       if (!entry.logs().equals(logs) || entry.cancelled() != null) {
         require(run, entry, _ -> false);
+      } else if (!entry.givenUp()) {
+        lost.add(entry.nonce());
       }
     }
+    return lost;
   }
 
   /** Fails if the name stands for a lost run, and not for this entry, which need not exist. */

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -160,7 +161,28 @@ record RecordMerger(RunRecord known, RunRecord saved) {
   /** Either of two histories of the catalog may be the later one. */
   private boolean isTagSetLater(String key) {
     return isSetLater(Acknowledgements::tags, key)
-        || isOrdered() && isLaterByTime(saved.acks().tags().get(key), known.acks().tags().get(key));
+        || isOrdered() && isLaterByTime(saved.acks().tags().get(key), known.acks().tags().get(key))
+        || isTagOfSuccessor(key);
+  }
+
+  /**
+   * Whether the copy was uploaded anew while the record was lost, and so has the later value,
+   * unless the record's was set after it came back.
+   */
+  private boolean isTagOfSuccessor(String key) {
+    if (known.acks() == null
+        || !saved.follows(known)
+        || !(saved.acks().tags().get(key) instanceof Long theirs)
+        || known.identities().contains(theirs)) {
+      return false;
+    }
+    Long ours = known.acks().tags().get(key);
+    if (ours == null) {
+      return known.origin() == known.nonce();
+    }
+    return saved.identities().contains(ours)
+        || known.acks().times().get(ours) instanceof Long time
+            && time < Instant.parse(saved.uploaded()).plusSeconds(1).toEpochMilli();
   }
 
   /** Those that both have joined, and that only the earlier of the two is in, or has left. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -218,6 +219,29 @@ public record RunRecord(
     var times = new TreeMap<>(acks.times());
     times.put(identity(), times.values().stream().map(time -> time + 1).reduce(millis, Math::max));
     return record.with(new Acknowledgements(acks.origin(), acks.tokens(), tagged, joined, times));
+  }
+
+  /** A first upload, with tokens which show that it came after the lost runs of those nonces. */
+  public RunRecord following(List<Long> lost) {
+    if (lost.isEmpty()) {
+      return this;
+    }
+    List<Long> tokens = lost.stream().map(this::tokenAfter).toList();
+    var tagged = new TreeMap<String, Long>();
+    annotations.tags().keySet().forEach(key -> tagged.put(key, tokens.getFirst()));
+    return with(new Acknowledgements(origin(), tokens, tagged, null, null));
+  }
+
+  /** Whether it was first uploaded while the other was known to be lost. */
+  boolean follows(RunRecord other) {
+    return acks != null
+        && LongStream.of(other.nonce, ~other.nonce)
+            .map(this::tokenAfter)
+            .anyMatch(acks.tokens()::contains);
+  }
+
+  private long tokenAfter(long lost) {
+    return SharedRecords.idOf("after " + lost, Long.toString(nonce));
   }
 
   /** What stands for the last call that has acknowledged the run. */

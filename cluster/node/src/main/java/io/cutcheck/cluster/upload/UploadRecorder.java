@@ -79,14 +79,14 @@ public record UploadRecorder(
             ? Optional.of(run)
             : Optional.empty();
       }
-      catalog.missing().requireNoOtherLogs(upload.run(), tar.blob().hash());
+      List<Long> lost = catalog.missing().requireNoOtherLogs(upload.run(), tar.blob().hash());
       List<String> replicas =
           store.storeTrace(upload.run(), tar, Optional.ofNullable(upload.hasBytes()));
       CrashPoint.UPLOAD_REPLICATED.reach();
       if (upload.found() != null) {
         upload.found().requireNoDeletionSince(catalog, upload.run());
       }
-      RunRecord record = recordOf(upload, tar, replicas, trace).with(tags);
+      RunRecord record = recordOf(upload, tar, replicas, trace).with(tags).following(lost);
       RunTransaction change = catalog.change(run).put(record);
       var claim = new JobClaim(peers.self().id(), JobOrigin.UPLOAD, 0, null);
       if (upload.check().orElse(null) instanceof CheckId check) {

@@ -251,6 +251,93 @@ class CallsBeforeRebuildTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aDeletionWaitsForALostReturnToItsBatch(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          run.uploadAgainTo("other");
+          run.leave("other");
+          history.sleep(5);
+          long before = history.backUp();
+          run.uploadAgainTo("other");
+          history.sleep(5);
+          history.restore(before);
+          history.stores().awaitReady();
+
+          assertThat(catchThrowable(() -> history.catalog().missing().requireDeletable("other")))
+              .hasMessageContaining("cluster rebuild");
+          history.rebuild();
+          run.assertAsAcknowledged();
+          history.catalog().missing().requireDeletable("other");
+          run.leave("other");
+          history.catalog().deleteBatch("other");
+          history.rebuild();
+          run.assertAsAcknowledged();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theLastTagHoldsIfTheRunWasUploadedAnewBetweenTwoRestores(Medium medium) {
+    // A bit for each repeated upload: before the first restore, after it, and after the second.
+    for (int bits = 0; bits < 8; bits++) {
+      int repeats = bits;
+      play(
+          medium,
+          history -> {
+            var run = new RunClient(history.cluster(), history.stores(), "run");
+            long newer = uploadBeforeAndAfterARestore(history, run, Duration.ZERO, repeats);
+            history.restore(newer);
+            history.sleep(10);
+            if ((repeats & 4) != 0) {
+              run.tag(Map.of("t", "5"));
+            }
+            history.rebuild();
+
+            run.assertAsAcknowledged();
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andAfterOneRestoreWhateverTheClockOfTheLostUploadSaid(Medium medium) {
+    play(
+        medium,
+        history -> {
+          var run = new RunClient(history.cluster(), history.stores(), "run");
+          uploadBeforeAndAfterARestore(history, run, Duration.ofDays(365), 0);
+          history.rebuild();
+
+          run.assertAsAcknowledged();
+        });
+  }
+
+  /** Returns a backup that has only the earlier run. */
+  private static long uploadBeforeAndAfterARestore(
+      Histories history, RunClient run, Duration ahead, int repeats) throws Exception {
+    history.upload("earlier");
+    history.sleep(5);
+    long older = history.backUp();
+    run.uploadAnew(Map.of("t", "1"), ahead);
+    if ((repeats & 1) != 0) {
+      run.tag(Map.of("t", "2"));
+    }
+    history.sleep(5);
+    long newer = history.backUp();
+    history.restore(older);
+    history.sleep(10);
+    run.uploadAnew((repeats & 2) == 0 ? Map.of("t", "3") : Map.of(), Duration.ZERO);
+    if ((repeats & 2) != 0) {
+      run.tag(Map.of("t", "4"));
+    }
+    history.sleep(5);
+    return newer;
+  }
+
   private static void start(Histories history, List<String> nodes) throws Exception {
     for (String node : nodes) {
       history.stores().start(node);

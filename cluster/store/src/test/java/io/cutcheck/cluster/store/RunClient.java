@@ -114,6 +114,13 @@ final class RunClient {
     tagged.putAll(tags);
   }
 
+  /** The same logs with tags, as a first upload, to a catalog that lacks the run. */
+  void uploadAnew(Map<String, String> tags, Duration clockAhead) throws InterruptedException {
+    logs = logs == null ? anyLogs() : logs;
+    persist(uploadOf(logs, batch, tags, cluster.clock().now().plus(clockAhead).toString()));
+    tagged.putAll(tags);
+  }
+
   /** What the deletion of one of its batches does to it. */
   void leave(String other) throws InterruptedException {
     if (otherBatches.remove(other)) {
@@ -184,6 +191,10 @@ final class RunClient {
   }
 
   private Operation uploadOf(byte[] tar, String joined, Map<String, String> tags) {
+    return uploadOf(tar, joined, tags, "");
+  }
+
+  private Operation uploadOf(byte[] tar, String joined, Map<String, String> tags, String uploaded) {
     long nonce = cluster.random().nextLong();
     return (node, store) -> {
       Catalog catalog = node.catalog();
@@ -199,6 +210,10 @@ final class RunClient {
               .put(confirmed.uploadedAgain(catalog.clock().now(), millis, joined, tags))
               .commit();
         }
+        List<Long> lost =
+            uploaded.isEmpty()
+                ? List.of()
+                : catalog.missing().requireNoOtherLogs(name, file.blob().hash());
         var record =
             new RunRecord(
                 file.blob(),
@@ -208,12 +223,12 @@ final class RunClient {
                 1,
                 1,
                 true,
-                "",
+                uploaded,
                 catalog.clock().now(),
                 nonce);
         return catalog
             .change(run)
-            .put(record)
+            .put(record.with(record.annotations().withTags(tags)).following(lost))
             .add(
                 check,
                 CheckRecord.pending(null, new JobClaim(node.id(), JobOrigin.UPLOAD, 0, null)))
