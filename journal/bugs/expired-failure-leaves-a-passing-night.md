@@ -32,3 +32,15 @@ A backup alone does not bring the entry back, since it would bring back a batch 
 One more read of the catalog for each upload to a batch, and a few for each expiry. At most 32 KB for a batch; beyond that all its digests are in doubt.
 An expired failure gives 3 even if its issue was known or muted. A batch that is filled for ever can give 3 once: from its first expiry until its next upload.
 Nodes of 1.0 and 2.0 would show the entry as a rejection, but nothing expires while one is a member.
+
+## Review
+
+Read, and run on real nodes by somebody who did not write it. The first case no longer shows the bug, and six earlier cases with a short retention pass. Its tests were not run without the fix.
+On disks and with a bucket, runs still expire, a clean night still passes, a batch goes with its last run, and the doubt outlasts a rebuild once it has been copied. Three nodes were upgraded from 2.0 and from 2728ba34 while runs expired.
+
+These were found, and are not mended:
+
+- The entry is copied only once a minute. If the catalog is lost before that, the night passes after the rebuild (three runs of three).
+- The digest says "upload them again", but one upload of the passing run alone gives 0. That batch then notes no later failure either.
+- Runs do expire while a 2.0 node is a member: it lets them expire itself, and notes nothing. A node of 2728ba34 passes the night, and counts the entry as a rejection in its list of batches.
+- **Probably new with this fix:** if the catalog is lost just after a batch has gone, a rebuild can bring the batch back empty, and a new night of its name takes its old place. That depends on timing: it was seen twice in nine runs, and in none of five of 2728ba34.

@@ -41,3 +41,7 @@ The tests pass, and were not run without the fix. No existing test was made weak
 A clean night so became the oldest, and the next night's returned issue passed the gate. 2728ba34 fails that gate, as it should.
 
 That review is of the first part. The list in the manifests came after it, and mends that case wherever there is a list.
+
+The second part was read, and run on one real node, by somebody else who did not write it. The first review's case now fails the gate, as it should.
+Eight nights that share a run, two begun by a fast clock and one by a slow one, kept their order through three rebuilds and a deletion, on disks and with a bucket. Nothing was found. A wrong clock was not tried with mixed versions.
+`andStaySoThroughARebuildAndAnother` is as strict as the test that it replaces: it has the same nights and asks for the same order, by an assertion, and after two rebuilds. It and the two beside it fail if a rebuild does not restore the lists.
