@@ -25,3 +25,7 @@ With the fix, it and the test that showed the bug, which is unchanged, pass on t
 ## Cost
 
 No request, and no change of format. A coordinator of an earlier version still has the race.
+
+## Review
+
+Only read. The session is taken before the catalog is found level, and compared after each note was looked up, so a restore at any point between stops the sweep. Nothing was found, and no existing test was changed.

@@ -1,6 +1,6 @@
 # healthy-rebuild-revives-a-deleted-binding
 
-Status: fixed. WRONG: a false pass.
+Status: two races are fixed, and [a third](#review) is open. WRONG: a false pass.
 
 ## How it showed
 
@@ -23,3 +23,11 @@ A rebuild makes each binding on the condition that no deletion has named it and 
 ## Cost
 
 Two more reads for each binding that a rebuild makes. No change of format. A node of an earlier version still has both races.
+
+## Review
+
+Read, and run on three real nodes. The bug is much rarer, but **still shows**. Twice the first case gave the old version to 1 of 30 batches that were deleted during rebuilds, where it had been 13, and to none of 18 that were deleted before one.
+A larger case had 1 of 90, and none without rebuilds. That batch had got the deleted one's start too.
+
+By reading, there is a third race. A rebuild meets the note of a deletion that is under way, and leaves out its ids, but still removes the batch if its runs have gone (`NoteArchive.restore`).
+The deletion then finds no batch, and names neither its start nor its bindings (`BatchTable.delete`). So a stale copy brings both back. The fix did not cause that, and should stay.

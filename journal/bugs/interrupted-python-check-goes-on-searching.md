@@ -19,3 +19,7 @@ The program's own process is killed too.
 ## Cost
 
 None.
+
+## Review
+
+Read, and run with the real program: the first case, exceptions at six times from 2 ms to 2 s, and a `KeyboardInterrupt`. No process was left.

@@ -26,3 +26,7 @@ The tester's case passes with real nodes of 2.0: the rejection is back, and the 
 
 A node that compares its notes also reads the receipts of the deleted batches that had rejections during an upgrade. No format changes.
 By reading, if an older node with a shorter `--retention` has forgotten a receipt, a rejection that it has deleted or expired can come back. That can only keep a batch from passing.
+
+## Review
+
+Read, and the first case was run once more beside real nodes of 2.0. The rejection was back without a rebuild, and the gate exited with 2. No other case was run, and nothing was found.

@@ -37,3 +37,10 @@ The first case was run again on real nodes with disks, beside 2.0 and beside 1.0
 A night that is sent again through an older node while it is being deleted does not pass until it is deleted and sent once more.
 Beside an older node, each deletion of a batch adds 100 ms to the cluster's clock and puts off its next tick, so retention can be late during an upgrade, or early if there are over ten such deletions a second.
 A decision has one more field, which earlier versions ignore, and a deletion makes three more reads.
+
+## Review
+
+Read, and run on real nodes beside 2.0. The first case now keeps its run. So does one in which the deleting node is killed just after the repeat, and started again: the batch has the run and `unfinished-deletion`.
+
+One more form is open, and showed in two of two tries. After the older node's repeat, and before the deletion reaches that run, an upgraded node stores it for another batch. The record then has tokens again, so the deletion takes it out of the first batch, and is answered 200.
+Its logs stay, but that night has no rejection, and passed with one good run. Without the second upload it failed, as it should. Neither 1.0 nor a bucket was tried.

@@ -19,3 +19,8 @@ It is of those that have failed, or have decided all. A question is left out if 
 ## Cost
 
 None.
+
+## Review
+
+Read, and run on a real node. The first case now fails the gate, also if two of the three runs have failed the other question, or an unrelated run has. Issues that are really rare stay quiet.
+If all three have failed the other question too, the rate is 3 of 20, and the gate exits with 0. That is the rule above: the question that all were asked shows the issue wherever the first does.

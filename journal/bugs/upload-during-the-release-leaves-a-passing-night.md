@@ -19,3 +19,8 @@ It is read and tried again. If that keeps failing, the deletion stays unfinished
 ## Cost
 
 None.
+
+## Review
+
+Read, and the first case was run again on three real nodes of a busy machine. All 40 raced deletions left nothing of their batch. Each attempt is guarded anew, so a later pin or upload into the batch still keeps the run.
+The release has [a gap beside an older node](older-nodes-repeat-is-deleted-with-its-batch.md#review), which this change did not cause.
