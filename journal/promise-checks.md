@@ -121,6 +121,40 @@ Four fixes came later: three of how issues count failures in doubt, and one of h
 
 Healthy rebuilds took 139 to 262 s at that load. No long audit on disks, and none with expiry, was run after `429873c2`.
 
+Runs 67 to 75 are of `2728ba34`, by somebody who wrote none of the product, on 5 cores that two or three clusters shared. `ledger` is the racing load of runs 49 and later, here also with random runs and queries, and nights.
+
+| | command | load | calls | result |
+| --- | --- | --- | --- | --- |
+| 67 | `check --seed 45001` | 3, 118 | 16,683 | none broken |
+| 68 | `ledger --seed 45002 --old 1.0 --pace 1.5 upgrade kill upgrade pause upgrade kill_leader upgrade upgrade idle power` | 26, 171 | 5,874 | **broken** once, by a node that still ran 1.0: [a run was called unchecked](bugs/summary-calls-a-deleted-run-unchecked.md) |
+| 69 | `ledger --seed 45003 --pace 1.5 kill full drain flipped no_reports links all_full lost` | 157, 132 | 7,044 | none broken |
+| 70 | `ledger --seed 45004 --old 1.0 --retention 40 --pace 1.3 upgrade upgrade pause upgrade upgrade upgrade idle clock kill_leader` | 128, 114 | 5,717 | as run 68 |
+| 71 | `ledger --seed 45005 --bucket --pace 2 b_flaky rival kill_leader taken restored` | 108, 92 | 5,867 | none broken |
+| 72 | `run --seed 45006 --pace 2.5 --faults 3 --kinds overload damaged_uploads broken_links` | 88, 60 | 14,832 | **broken** in time: 33 jobs missed the 180 s. Those that were traced were long searches, and one ended after 18 minutes. It was not repeated on idle cores |
+| 73 | `alone --seed 45007`, with 1.0 and 2.0 | 89, 114 | 19 trials | none broken |
+| 74 | `ledger --seed 45008 --pace 3 replace crash restored five two_down fsync_fails pause` | 106, 134 | 5,654 | **broken** in time, and stopped: [a node was not ready](bugs/starting-node-waits-for-slow-exports.md) |
+| 75 | `ledger --seed 45009 --old 1.0 --pace 2 upgrade upgrade upgrade upgrade upgrade restored` | 149, 89 | 7,086 | **broken**: [runs that 1.0 had deleted came back](bugs/rebuild-revives-what-version-one-deleted.md) |
+
+Runs 76 to 79 are `run --seed N --deck all --recovery --nodes 9 --keepers 5 --zones 3 --expiry --faults 24 --pace 1.5`, started by one of the authors, on 6 cores that were shared, at a load of 100 to 170.
+Each broke the limit on [a node's start](bugs/starting-node-waits-for-slow-exports.md), and so ended before its recovery deck. Runs 78 and 79 each came after a change for that.
+
+| | seed | commit | result |
+| --- | --- | --- | --- |
+| 76 | 5101 | `2728ba34` | 6,863 calls and 8 faults; 38 checks kept |
+| 77 | 5102 | `897775ca` | 32 checks kept. Two long searches also missed their time, and ended later |
+| 78 | 5102 | before `7b30f793` | stopped, with no last reading |
+| 79 | 5102 | `7b30f793` | it passed the fault at which the last two had failed, and failed at the next |
+
+Runs 80 to 82 are the saved check at `3bb925fd`, by somebody who wrote none of the product, at a load of 80 to 200. By mistake, nodes that were restarted late ran `8c7acb04`.
+
+| | command | calls, faults | result |
+| --- | --- | --- | --- |
+| 80 | `check --seed 46001` | 14,389, 16 | **broken**, P54: [refused-upload-keeps-a-run-of-a-deleted-batch](bugs/refused-upload-keeps-a-run-of-a-deleted-batch.md), since fixed |
+| 81 | `check --seed 46002` | 16,081, 16 | **broken**, P49, P56, P57 and P61: the same, in the two findings of three that were read |
+| 82 | `check --seed 46003` | 8,545, 9 | **no pass**: that mistake made a launcher build for 100 s, and its node missed P80's limit |
+
+An earlier `run --seed 4101`, at `884f7ef0` on 7 cores, had kept all its 37 checks.
+
 ## What they found
 
 - **Run 1, P84.** Five names were deleted while their uploads waited on a stalled disk, and came back after the catalog was lost:
@@ -204,6 +238,11 @@ The README's known issues break promises in ways that these runs did not try. By
 | [half-deleted-batch-of-an-upgrade-is-shown](bugs/half-deleted-batch-of-an-upgrade-is-shown.md) | P57 |
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [rebuild-revives-what-version-one-deleted](bugs/rebuild-revives-what-version-one-deleted.md) | P53, P84, P85 |
+| [overtaken-deletion-leaves-a-passing-night](bugs/overtaken-deletion-leaves-a-passing-night.md) | P57, P61 |
+| [expired-failures-doubt-is-lost](bugs/expired-failures-doubt-is-lost.md) | P43 |
+| [expired-batch-comes-back-empty](bugs/expired-batch-comes-back-empty.md) | P43, P58 |
+| [raised-copies-let-a-rebuild-miss-a-node](bugs/raised-copies-let-a-rebuild-miss-a-node.md) | P8, P52, P61 |
+| [starting-node-waits-for-slow-exports](bugs/starting-node-waits-for-slow-exports.md) | P80, in time |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
 | [wrong-clock-reorders-nights](bugs/wrong-clock-reorders-nights.md) | P43 |

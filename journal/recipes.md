@@ -40,3 +40,9 @@ Seed 7102 was stopped for time in its tenth kind, on an overloaded machine, so i
 - Seed 3 also reported a deleted run as back. The audit's operator had deleted a name that a client then uploaded to, so it no longer deletes here.
   That excuses nothing: it still looks at every run whose deletion was acknowledged, and the checker is as it was. Only deletions that got no answer are not repeated.
 - A first trial of `lost_thread` (seed 7101) asked for an upload within the 0.8 s in which the node exited, before its client had begun. The node now stays down for a session's time.
+
+## Once more, by hand
+
+At `2728ba34`, somebody who wrote none of the product carried out the recipes on 3 to 7 real nodes with disks, under 2 to 12 clients with a model each, in about 45,000 calls. Each brought all nodes back, as it is written.
+Around the rebuilds they found five bugs, which are fixed: [an upload across a restore](bugs/upload-acknowledged-across-a-restore-is-lost.md), [a deleted binding](bugs/healthy-rebuild-revives-a-deleted-binding.md), [late nodes' rejections](bugs/late-node-without-runs-deletes-its-rejections.md), [drained nodes' copies](bugs/drained-nodes-take-the-only-copies-of-an-edit.md) and [a brief 404](bugs/run-is-404-as-a-rebuild-returns-it.md).
+The exit with 4, `--force` for two lost machines, an odd tree and a bucket were left out.

@@ -1,6 +1,6 @@
 # healthy-rebuild-revives-a-deleted-binding
 
-Status: two races are fixed, and [a third](#review) is open. WRONG: a false pass.
+Status: fixed, and so is [a third race](rebuild-removes-a-batch-before-its-deletion-names-it.md) that the review found. WRONG: a false pass.
 
 ## How it showed
 

@@ -44,3 +44,5 @@ Read, and run on real nodes beside 2.0. The first case now keeps its run. So doe
 
 One more form is open, and showed in two of two tries. After the older node's repeat, and before the deletion reaches that run, an upgraded node stores it for another batch. The record then has tokens again, so the deletion takes it out of the first batch, and is answered 200.
 Its logs stay, but that night has no rejection, and passed with one good run. Without the second upload it failed, as it should. Neither 1.0 nor a bucket was tried.
+
+The review's case, in which an upgraded node then stores the run for another batch, is open too, and nothing was built for it. `WholeBatchDeletionTest.orIfThisVersionHasThenStoredTheRunElsewhere` is expected to fail.

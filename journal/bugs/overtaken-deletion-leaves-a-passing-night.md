@@ -1,5 +1,7 @@
 # An upload to another batch left a deleted night with its one passing run
 
+Status: open for a run that no other batch has. WRONG: what is left of the batch can pass, until the deletion is repeated.
+
 ## How it showed
 
 A tester of the core found it, on real nodes. While a failed night was being deleted, its fixed-seed run was uploaded to the next. The deletion got 503, the night kept only that run, and its gate exited with 0.
@@ -10,7 +12,10 @@ The deletion yielded to any later upload of a run, though to take it out of this
 
 ## Fix
 
-Such a run stays, and leaves the batch, unless something has been uploaded into this batch meanwhile, or the catalog was restored (`PinAndDeleteService.removeOrRelease`). Then the batch is one that a client has begun again, as before.
+A run that another batch has stays there, and leaves this one, unless something has been uploaded into this batch meanwhile, or the catalog was restored (`PinAndDeleteService.removeOrRelease`). Then the batch is one that a client has begun again, as before.
+
+The fix first did so for a run without another batch too. That [broke promises](refused-upload-keeps-a-run-of-a-deleted-batch.md), and was taken out. Such a run stays in the batch, and the deletion gets 503.
+`whatIsLeftOfABatchDoesNotPassIfARunHasComeAgainWithoutOne` is expected to fail.
 
 ## Test
 
@@ -18,7 +23,7 @@ Such a run stays, and leaves the batch, unless something has been uploaded into 
 
 ## Cost
 
-A run that came again without a batch is counted under `in_other_batches`.
+None.
 
 ## Review
 

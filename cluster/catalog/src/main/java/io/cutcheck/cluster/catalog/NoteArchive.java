@@ -231,7 +231,8 @@ public final class NoteArchive {
     catalog.batches().beforeClearing(batch, ids);
     catalog.tombstones().clearOf(batch, ids);
     catalog.batches().removeRejections(batch, new HashSet<>(ids));
-    if (catalog.batches().removeIfEmpty(batch)) {
+    // A deletion that is under way must find the batch, to name its start and its bindings.
+    if (catalog.batchDeletions().read(batch).isEmpty() && catalog.batches().removeIfEmpty(batch)) {
       // As a client's deletion, so that an upload which has read a binding yields to it.
       catalog
           .marks()

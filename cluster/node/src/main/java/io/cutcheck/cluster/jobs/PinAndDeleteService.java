@@ -129,7 +129,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     return Fate.DELETED;
   }
 
-  /** A run that has come again for another batch, or for none, stays, but not in this one. */
+  /** A run that another batch has leaves this one, unless a later call may have meant this one. */
   private Fate removeOrRelease(
       String name, String batch, CallArrival arrival, Predicate<RunRecord> isRenewed)
       throws IOException {
@@ -145,6 +145,9 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
         RunEntry run = catalog.runs().read(name);
         if (!run.exists() || !run.record().batches().contains(batch)) {
           return run.exists() ? Fate.LEFT : Fate.DELETED;
+        }
+        if (run.record().batches().size() == 1) {
+          throw e; // The later call may have been refused, or have pinned it.
         }
         var change = catalog.change(run).put(run.record().without(batch));
         if (catalog.marks().guarded(arrival, release, change::commit)) {

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.cluster.LoneStore;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
@@ -106,6 +107,31 @@ class ExpiredFailuresTest {
     catalog.archive().restore(copy);
 
     assertThat(doubtful("s")).isOne();
+  }
+
+  /** Expected to fail, and then counts as skipped. */
+  @Test
+  void alsoAnUploadOfARunThatPasses() throws Exception {
+    expire("outage", "hh");
+    catalog.batches().expired().noteUpload("night", "lasting");
+
+    assumeTrue(doubtful("s") == 1, "an open bug: journal/bugs/expired-failures-doubt-is-lost.md");
+  }
+
+  /** Expected to fail too: the catalog's word that the batch has gone is lost with it. */
+  @Test
+  void aBatchThatHasGoneIsNotBroughtBackByAStaleCopy(@TempDir Path other) throws Exception {
+    expire("outage", "hh");
+    SharedRecords stale = catalog.archive().sharedRecords();
+    catalog.runs().expire(catalog.runs().read("lasting"));
+    catalog.batches().expire("night", 1);
+    node.close();
+    node = LoneStore.start(Files.createDirectory(other.resolve("anew")));
+    node.catalog().archive().restore(stale);
+
+    assumeTrue(
+        node.catalog().batches().names().isEmpty(),
+        "an open bug: journal/bugs/expired-batch-comes-back-empty.md");
   }
 
   /** Without the runs that were not asked the suite. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -130,6 +132,43 @@ class OpenBugsTest {
           history.sleep(5);
           history.rebuild();
           return !run.entry().exists();
+        });
+  }
+
+  /** It plays the question that a rebuild asks. A roster does not say how many copies runs had. */
+  @Test
+  void aRebuildWaitsForAMachineWhoseRunsWereStoredWithOneCopy() {
+    Roster two =
+        new Roster(true, new TreeMap<>(), null).enrolling("a", "", "1").enrolling("b", "", "2");
+
+    assumeTrue(
+        two.mayHaveOnlyCopies(List.of("b"), 3),
+        "an open bug: journal/bugs/raised-copies-let-a-rebuild-miss-a-node.md");
+  }
+
+  /** To this node, peers that are out of reach are like those whose exports take too long. */
+  @Test
+  void aStartingNodeDoesNotWaitForEachSlowPeerInTurn() {
+    expectedToFail(
+        "starting-node-waits-for-slow-exports",
+        Medium.DISKS,
+        history -> {
+          history.upload("run");
+          for (int i = 3; i < 9; i++) {
+            history.stores().start("n" + i);
+          }
+          history.stores().awaitReady();
+          for (int i = 1; i < 9; i++) {
+            history.cluster().network().cut("n0", "n" + i);
+          }
+          SimulatedNode node = history.cluster().node("n0");
+          long began = history.cluster().clock().nanoTime();
+          node.call(
+              () -> {
+                history.stores().of(node).catchUp();
+                return null;
+              });
+          return !history.cluster().clock().hasElapsed(Duration.ofSeconds(20), began);
         });
   }
 
