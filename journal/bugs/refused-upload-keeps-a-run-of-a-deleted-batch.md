@@ -18,4 +18,4 @@ That part of the fix is undone. Only a run that another batch has is taken out, 
 
 ## Cost
 
-A part of the older bug is open again.
+A part of the older bug is open again. So the tester's script, which does not repeat the deletion after its 503, still exits with 1.
