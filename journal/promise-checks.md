@@ -143,7 +143,7 @@ Each broke the limit on [a node's start](bugs/starting-node-waits-for-slow-expor
 | 76 | 5101 | `2728ba34` | 6,863 calls and 8 faults; 38 checks kept |
 | 77 | 5102 | `897775ca` | 32 checks kept. Two long searches also missed their time, and ended later |
 | 78 | 5102 | before `7b30f793` | stopped, with no last reading |
-| 79 | 5102 | `7b30f793` | it passed the fault at which the last two had failed, and failed at the next |
+| 79 | 5102 | `7b30f793` | it passed the fault at which the last two had failed, and failed at the next. Its last reading found every run, and 34 jobs unfinished. It was stopped then |
 
 Runs 80 to 82 are the saved check at `3bb925fd`, by somebody who wrote none of the product, at a load of 80 to 200. By mistake, nodes that were restarted late ran `8c7acb04`.
 
@@ -152,6 +152,11 @@ Runs 80 to 82 are the saved check at `3bb925fd`, by somebody who wrote none of t
 | 80 | `check --seed 46001` | 14,389, 16 | **broken**, P54: [refused-upload-keeps-a-run-of-a-deleted-batch](bugs/refused-upload-keeps-a-run-of-a-deleted-batch.md), since fixed |
 | 81 | `check --seed 46002` | 16,081, 16 | **broken**, P49, P56, P57 and P61: the same, in the two findings of three that were read |
 | 82 | `check --seed 46003` | 8,545, 9 | **no pass**: that mistake made a launcher build for 100 s, and its node missed P80's limit |
+
+Runs 83 to 85 are the saved check at `03a1b12d`, by somebody who wrote none of the product, at a load of 50 to 230, on seeds 46001, 46002 and 47001. Each had 16 faults and over 14,000 calls, and **none broke a promise**. Only tests and documents have changed since.
+
+Run 86 is `run --seed 5103 --ceph --recovery --faults 10 --pace 2` at `c3eae1ec`, on 5 shared cores at a load of 70 to 180, with 77,811 calls. It kept 36 checks, among them those of runs, jobs and verdicts.
+**Two were broken**, since [a rebuild outlasted its 600 s](bugs/rebuild-from-a-slow-bucket-is-late.md), and the nodes were not ready in time.
 
 An earlier `run --seed 4101`, at `884f7ef0` on 7 cores, had kept all its 37 checks.
 
@@ -243,6 +248,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [expired-batch-comes-back-empty](bugs/expired-batch-comes-back-empty.md) | P43, P58 |
 | [raised-copies-let-a-rebuild-miss-a-node](bugs/raised-copies-let-a-rebuild-miss-a-node.md) | P8, P52, P61 |
 | [starting-node-waits-for-slow-exports](bugs/starting-node-waits-for-slow-exports.md) | P80, in time |
+| [second-restore-loses-a-reuploaded-runs-tag](bugs/second-restore-loses-a-reuploaded-runs-tag.md) | P56, P84 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
 | [wrong-clock-reorders-nights](bugs/wrong-clock-reorders-nights.md) | P43 |

@@ -28,3 +28,6 @@ None.
 ## Review
 
 A tester who had not written it reran the first case, which passes, and raced uploads against deletions on three real nodes. No uploaded run was lost, nor by a restore or a loss of the catalog afterwards. But about one such deletion in ten still kept a few runs in the old batch, by reading because the release is tried only once. That was reported.
+
+A last tester found, on a real node, that an unpin during the deletion keeps a run in the batch too, also a shared one. Nothing was built for that. `norIfASharedRunWasUnpinned` is expected to fail.
+The same tester noticed that the test of a run without a batch no longer demanded that it survives. It does again.

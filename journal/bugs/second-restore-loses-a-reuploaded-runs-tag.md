@@ -1,6 +1,6 @@
 # second-restore-loses-a-reuploaded-runs-tag
 
-Status: fixed
+Status: fixed for two first uploads, and open for three. LOST DATA: a tag's last value, after several restores with no rebuild between.
 
 ## How it showed
 
@@ -27,3 +27,8 @@ Comparing the two runs' times of upload was not built: after a single restore, a
 No further request. The token is in fields that the record had already.
 
 By reading, the earlier value can still win after two restores: if the [loss was not known](loss-is-unknown-until-a-disk-shows-it.md) at the new upload, or if [an older version](older-versions-changes-stay-unordered.md) wrote either record.
+
+## Review
+
+On one real node, by a tester who did not write it. The pattern of the fix lost no tag in 150 histories. But upload with t=1, restore, upload with t=2, restore the same copy, upload without the tag, and rebuild: 8 of 12 runs had t=1.
+Nothing was built for that, for lack of time. `CallsBeforeRebuildTest.alsoAmongThreeFirstUploads` is expected to fail.

@@ -15,6 +15,7 @@ By reading and by those times. A starting node has two nodes export the shared r
 Sixteen are read at once (`CatalogArchive.sharedRecords`). The audit with seed 5102, which had broken the same limit, then still showed 22 s for this step, so the bindings' batches are now read in bulk too. A node logs the time.
 After both changes that seed passed the fault at which it had failed, and broke the limit at a later one: with 4,000 runs, and ten nodes on six busy cores, a node was ready after 134 s, of which this step took 40.
 `OpenBugsTest.aStartingNodeDoesNotWaitForEachSlowPeerInTurn` is expected to fail.
+In three such audits long searches also missed their 180 s. Why was not established, and no test shows that.
  A far larger or slower catalog can still cost that wait, of up to 72 s and the node's own export.
 
 ## Test

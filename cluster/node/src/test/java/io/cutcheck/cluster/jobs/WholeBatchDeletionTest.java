@@ -310,6 +310,28 @@ class WholeBatchDeletionTest {
 
     catchThrowable(() -> delete(batch, 1, upload));
 
+    assertThat(catalog.runs().names()).contains("batch-0");
+    assumeTrue(
+        catalog.batches().runs(batch).isEmpty() || catalog.batches().hasRejections(batch),
+        "an open bug: journal/bugs/overtaken-deletion-leaves-a-passing-night.md");
+  }
+
+  /** Expected to fail too. */
+  @Test
+  void norIfASharedRunWasUnpinned() throws IOException {
+    String batch = fill("batch");
+    storeAgain("batch-0", "other");
+    var once = new AtomicInteger();
+    Event unpin =
+        () -> {
+          if (once.getAndIncrement() == 0) {
+            catalog.marks().announce(arrival(), CallIntent.pin("batch-0", false));
+          }
+        };
+
+    catchThrowable(() -> delete(batch, 1, unpin));
+
+    assertThat(catalog.runs().names()).contains("batch-0");
     assumeTrue(
         catalog.batches().runs(batch).isEmpty() || catalog.batches().hasRejections(batch),
         "an open bug: journal/bugs/overtaken-deletion-leaves-a-passing-night.md");

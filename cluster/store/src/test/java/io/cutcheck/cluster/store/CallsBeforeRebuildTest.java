@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
@@ -17,6 +18,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -300,6 +302,32 @@ class CallsBeforeRebuildTest {
             run.assertAsAcknowledged();
           });
     }
+  }
+
+  /** Expected to fail, and then counts as skipped. */
+  @Test
+  void alsoAmongThreeFirstUploads() {
+    var values = new HashSet<String>();
+    play(
+        Medium.DISKS,
+        history -> {
+          history.upload("other");
+          long older = history.backUp();
+          var run = new RunClient(history.cluster(), history.stores(), "run");
+          for (String value : List.of("1", "2")) {
+            run.uploadAnew(Map.of("t", value), Duration.ZERO);
+            history.sleep(5);
+            history.restore(older);
+            history.sleep(10);
+          }
+          run.uploadAnew(Map.of(), Duration.ZERO);
+          history.rebuild();
+          values.add(run.entry().record().annotations().tags().get("t"));
+        });
+
+    assumeTrue(
+        values.stream().allMatch("2"::equals),
+        "an open bug: journal/bugs/second-restore-loses-a-reuploaded-runs-tag.md");
   }
 
   @ParameterizedTest
