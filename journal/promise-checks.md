@@ -322,6 +322,7 @@ Somebody who wrote none of it has checked that addition, and one more change.
 
 By reading, the second can still fail by chance, though far more rarely. The servers are killed one after another, which took 0.15 to 0.5 s under load. A write in that time, such as a slow node's joining or the end of an abandoned session, leaves the first behind.
 If the second then also starts late, that is the open case. It was not seen.
+The set-up now reads the three disks after the kill, and starts the servers and kills them again until all end at one write. With a write forced between the first round's kills, both cases passed.
 
 ## What the races still lack
 

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import io.cutcheck.testkit.Eventually;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -226,15 +227,7 @@ class SessionEndTest {
       servers.start(0, 1, 2);
       try (Client client = Client.of(servers, 0, 1, 2)) {
         // If the first follower lagged, an odd leader would send its tree, and none would give way.
-        Eventually.holds(
-            "the servers to be at one position",
-            () ->
-                Stream.of(0, 1, 2)
-                        .map(k -> servers.status(k).orElseThrow().position())
-                        .distinct()
-                        .count()
-                    == 1);
-        servers.killProcesses(0, 1, 2);
+        killAtOnePosition(servers);
         makeOdd(servers, odd);
         servers.start(0, 1, 2);
 
@@ -271,6 +264,37 @@ class SessionEndTest {
         assumeFalse(client.read().contains("odd"), "an open bug: the session has another tree");
       }
     }
+  }
+
+  /** They die one after another, so a write may come between. Only the disks can tell. */
+  private static void killAtOnePosition(TestEnsemble servers) throws Exception {
+    Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
+    for (int round = 0; round < 10; round++) {
+      Eventually.holds(
+          "the servers to be at one position",
+          () ->
+              Stream.of(0, 1, 2)
+                      .map(k -> servers.status(k).orElseThrow().position())
+                      .distinct()
+                      .count()
+                  == 1);
+      servers.killProcesses(0, 1, 2);
+      var ends = new HashSet<Long>();
+      for (int k = 0; k < 3; k++) {
+        Path keeper = servers.get(k).data().resolve("keeper");
+        try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
+          ends.add(disk.database().getDataTreeLastProcessedZxid());
+        }
+      }
+      if (ends.size() == 1) {
+        return;
+      }
+      servers.start(0, 1, 2);
+      for (int k = 0; k < 3; k++) {
+        assertThat(servers.namesAt(k)).contains("client");
+      }
+    }
+    throw new AssertionError("the servers never died at one position");
   }
 
   private static void makeOdd(TestEnsemble servers, int index) throws Exception {
