@@ -1,6 +1,6 @@
 # Lastingly wrong listings can hide what the index lacks
 
-Status: open for what older versions have stored, and for two late requests. Fixed for late puts of heads, and for suites. WRONG: a false pass, only after the catalog is lost or restored, and on a store that breaks what [promises.md](../../docs/promises.md#on-an-object-store) asks of it.
+Status: open for what older versions have stored, and for nodes that enrol at one moment. Fixed for late puts of heads and of the list of nodes, for late deletions, and for suites. WRONG: a false pass, only after the catalog is lost or restored, and on a store that breaks what [promises.md](../../docs/promises.md#on-an-object-store) asks of it.
 
 ## How it showed
 
@@ -27,29 +27,46 @@ Until the survey ends, a suite's bare name, the list of suites and all changes t
 
 A loss of the last moments needed nothing. A call of this version is in the catalog before it waits for the count, so its loss starts a survey (`LastMomentsTest`). One of an older version is the first case below.
 
+## Two more late requests
+
+Both were found while that fix was built, and in both the node must be killed within the minute in which it would mend the index.
+
+- All nodes write the one object that names them, and a late put of it took off a node that had joined since. Now a node is also in a register (`NodeRegister`) before it acknowledges anything, and readers take both.
+  Its entries are numbered, name all members, and are never changed. Lamport's splitter, which needs only puts and gets, lets at most one attempt put each.
+- The sweep deleted all versions of the head of a node that had been gone for an hour, and a late deletion could hit that node after its return. Now it adopts the keys as before, notes that under `index/adopted/`, and leaves the versions that the search comes by.
+  A node that returns goes on from those, so no number is used twice.
+
 ## What is open
 
 **What an older version has stored can't be found.** It gives a manifest a key with 64 random bits, and puts that key nowhere. Take a bucket whose listings have always left that run out, and a catalog that has lost it.
 Each request that does not guess the key gets the answer of a sound bucket without the run. So a node that refused here would have to refuse every rebuild after an upgrade.
 That holds until an upgraded node has met the run. By reading, the gap lasts until the first sweep with right listings, which is longer if the catalog still has the run. Nothing was built for that.
 
-Two more ways were found while the fix was built, and nothing was built for them. Both are older than the fix, and in both the node must be killed within the minute in which it would mend the index.
+By reading, the late put of the list can still do its harm if the register fails too. Neither way has a test.
 
-- All nodes write the one object that names them, so it can't have numbered versions in this way. A late put of it takes off a node that has joined since.
-- By reading: the sweep deletes the head of a node that has been gone for an hour. A late deletion can hit that node after its return.
+- Nodes that enrol at one moment can spoil each other's attempts. After four a node goes on with the list alone, and tries again each minute, since to refuse would stop a sound cluster.
+- If the store applies one put of a claim twice, two such nodes can both get an entry's number. That matters only if one of them does not yet know of the other.
+
+Nodes of earlier versions enrol in no register, and their sweeps still delete whole heads.
 
 ## Test
 
 In `HiddenRunsTest`, `norDoAnyNumberOfThem`, whose first case was expected to fail before, and `norDoThoseOfEarlierProcessesOrThoseThatWereConfirmed`. `SuiteVersionTableTest.aBareNameHasNoMeaningUntilARestoredCatalogIsSurveyed`. All failed without the fix.
 `oldVersionsOfAHeadGoAndTheLatestIsStillFound` and `theHeadsOfAnEarlierVersionAreRead` guard the new format. Two older tests there now look for heads under the new prefix.
 
-`OpenBugsTest.theIndexOutlastsALatePutOfItsListOfNodes` in `cluster/store` is expected to fail. The other open ways have no test.
+`norDoThoseOfTheListOfNodes`, which was expected to fail in `OpenBugsTest` before, and `aLateDeletionDoesNotHitANodeThatHasReturned` failed without their fixes. `aSlowNodeTakesNoOtherOffTheRegister` guards the register.
+`theIndexKeepsEachRunOfManyAndForgetsTheRest` asked that no version of an adopted head be left, which was the cause. It now asks that only those of the search be left, and removes these itself before it asks the rest as before.
+
+`OpenBugsTest.aRunOfAnOlderVersionIsFoundThoughListingsHaveAlwaysLeftItOut` in `cluster/store` is expected to fail.
 
 ## Cost
 
 `index/versions/` in the bucket, with an hour's versions of each head. An acknowledgement waits for one put as before, and a node's first in a session for two. Each put is followed by a deletion, and each node that has written lists its versions once a minute.
 Finding a head takes up to four more gets for each doubling of its number: about 60 after a million puts. A node does that before its first write in a session and once in each minute in which it writes, and a survey or a rebuild for each node.
 The version with four heads does not read the new ones, so during an upgrade from it its nodes' surveys and rebuilds rely more on listings.
+
+The register has three small objects for each time that a node wrote which no recent entry named. A process's first write takes some ten more requests, and a survey or a rebuild one get for each entry.
+A node that has gone for good leaves up to two objects for each doubling of its head's number, for ever. Each sweep takes a listing and a get for it, and each survey or rebuild reads its head and asks for its deleted pages. That grows with the names that a cluster has retired.
 
 A suite's bare name takes one more read of the catalog, and has no answer while a restored catalog is surveyed. Nothing is measured.
 

@@ -132,11 +132,7 @@ class HiddenRunsTest {
           history.cluster().node("n1").leave();
           history.cluster().node("n2").leave();
           history.sleep(4500);
-          assertThat(
-                  bucket(history).list("index/versions/").stream()
-                      .map(it -> it.key().split("-")[0])
-                      .distinct())
-              .hasSize(1);
+          assertOnlyTheSearchsVersionsAreLeftOfAllButOneHead(history);
 
           hideRuns(history);
           history.loseCatalog();
@@ -242,6 +238,110 @@ class HiddenRunsTest {
           history.upload("run");
           restart(history, () -> late.reversed().forEach(Runnable::run));
           assertThat(hiddenManifests(history)).contains("runs/first/manifest", "runs/run/manifest");
+        });
+  }
+
+  /** Every put that names or claims for nodes lands once more, the earliest last. */
+  @Test
+  void norDoThoseOfTheListOfNodes() {
+    play(
+        history -> {
+          var late = new ArrayList<Runnable>();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, effect) -> {
+                    if ("PUT".equals(verb) && key.matches("index/(nodes|register/.*)")) {
+                      late.add(effect);
+                    }
+                  });
+          history.upload("first");
+          stopAll(history);
+          history.stores().start("new");
+          history.sleep(30);
+          history.upload("run");
+          stopAll(history);
+          late.reversed().forEach(Runnable::run);
+          history.stores().start("n0");
+          history.sleep(30);
+          assertThat(hiddenManifests(history)).contains("runs/first/manifest", "runs/run/manifest");
+        });
+  }
+
+  /** A node is held up before that put, while one that it has not heard of enrols and writes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"claim", "closed", "nodes"})
+  void aSlowNodeTakesNoOtherOffTheRegister(String part) {
+    play(
+        history -> {
+          stopAll(history);
+          history.bucket().lose("index/");
+          var isHeld = new AtomicBoolean();
+          var isPassed = new AtomicBoolean();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if ("PUT".equals(verb)
+                        && key.equals("index/register/1-" + part)
+                        && !isHeld.getAndSet(true)) {
+                      while (!isPassed.get()) {
+                        history.sleep(1);
+                      }
+                    }
+                  });
+          history.stores().start("n0");
+          history.sleep(30);
+          Future<?> slow =
+              history
+                  .cluster()
+                  .node("n0")
+                  .tasks()
+                  .submit(() -> history.catalog().suites().put("other", "text"));
+          history.sleep(3);
+          assertThat(isHeld).isTrue();
+          history.stores().start("new");
+          history.sleep(10);
+          new RunClient(history.cluster(), history.stores(), "run")
+              .tryUploadOn(history.cluster().node("new"));
+          history.cluster().node("new").leave();
+          isPassed.set(true);
+          slow.get();
+          restart(history, () -> history.bucket().lose("index/nodes"));
+          assertThat(hiddenManifests(history)).contains("runs/run/manifest");
+        });
+  }
+
+  /** The sweep's deletions land once more, after the node has returned and written. */
+  @Test
+  void aLateDeletionDoesNotHitANodeThatHasReturned() {
+    play(
+        history -> {
+          history.cluster().node("n1").leave();
+          history.cluster().node("n2").leave();
+          for (int i = 0; i < 10; i++) {
+            history.upload("early" + i);
+          }
+          stopAll(history);
+          var late = new ArrayList<Runnable>();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, effect) -> {
+                    if ("DELETE".equals(verb) && key.startsWith("index/")) {
+                      late.add(effect);
+                    }
+                  });
+          history.stores().start("n1");
+          history.sleep(4500);
+          assertThat(late).isNotEmpty();
+          stopAll(history);
+          history.stores().start("n0");
+          history.sleep(30);
+          history.upload("run");
+          restart(history, () -> late.forEach(Runnable::run));
+          assertThat(hiddenManifests(history))
+              .contains("runs/early0/manifest", "runs/early9/manifest", "runs/run/manifest");
         });
   }
 
@@ -439,6 +539,31 @@ class HiddenRunsTest {
     meanwhile.run();
     history.stores().start("n0");
     history.sleep(30);
+  }
+
+  private static void stopAll(Histories history) throws InterruptedException {
+    for (SimulatedNode node : history.cluster().nodes()) {
+      node.leave();
+    }
+  }
+
+  /** The others were adopted. They lose the rest too, to show that nothing rests on them. */
+  private static void assertOnlyTheSearchsVersionsAreLeftOfAllButOneHead(Histories history)
+      throws Exception {
+    Bucket bucket = bucket(history);
+    for (Bucket.ObjectInfo adopted : bucket.list("index/adopted/")) {
+      String prefix = adopted.key().replace("adopted", "versions") + "-";
+      List<Long> left =
+          bucket.list(prefix).stream()
+              .map(it -> Long.valueOf(it.key().substring(prefix.length())))
+              .sorted()
+              .toList();
+      assertThat(left)
+          .allMatch(n -> Long.bitCount(n) == 1 || n == (left.getLast() & -Long.lowestOneBit(n)));
+      history.bucket().lose(prefix);
+    }
+    assertThat(bucket.list("index/versions/").stream().map(it -> it.key().split("-")[0]).distinct())
+        .hasSize(1);
   }
 
   private static void replaceNodes(Histories history) throws Exception {

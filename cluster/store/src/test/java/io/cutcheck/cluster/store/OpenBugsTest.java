@@ -15,7 +15,6 @@ import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -207,33 +206,21 @@ class OpenBugsTest {
         });
   }
 
+  /** An older version leaves no index, and no upgraded node has met the run. */
   @Test
-  void theIndexOutlastsALatePutOfItsListOfNodes() {
+  void aRunOfAnOlderVersionIsFoundThoughListingsHaveAlwaysLeftItOut() {
     expectedToFail(
         "wrong-listings-outwit-the-index",
         Medium.BUCKET,
         history -> {
-          var earlier = new ArrayList<Runnable>();
-          history
-              .bucket()
-              .setGateway(
-                  (verb, key, effect) -> {
-                    if ("PUT".equals(verb) && "index/nodes".equals(key)) {
-                      earlier.add(effect);
-                    }
-                  });
-          history.upload("first");
-          stopAll(history);
-          history.stores().start("new");
-          history.sleep(30);
           history.upload("run");
           stopAll(history);
-          earlier.getFirst().run();
+          history.bucket().lose("index/");
+          history.bucket().mixUpListings(prefix -> prefix.replace("runs/", "nothing/"));
+          history.loseCatalog();
           history.stores().start("n0");
           history.sleep(30);
-          String hidden = HiddenRunsTest.hiddenManifests(history);
-          assertThat(hidden).contains("runs/first/manifest");
-          return hidden.contains("runs/run/manifest");
+          return HiddenRunsTest.hiddenManifests(history).contains("runs/run/manifest");
         });
   }
 

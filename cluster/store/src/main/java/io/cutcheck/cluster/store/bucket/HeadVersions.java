@@ -13,18 +13,27 @@ import java.util.TreeMap;
 record HeadVersions(BucketLayout layout) {
   static final String FOLDER = "index/versions/";
 
+  /** Numbers from 1 on, without a gap. */
+  interface Row {
+    boolean has(long number) throws IOException;
+  }
+
   static String keyOf(String node, long number) {
     return FOLDER + node + "-" + number;
   }
 
   /** Zero if there is none. */
   long latest(String node) throws IOException {
+    return lastOf(number -> exists(layout, keyOf(node, number)));
+  }
+
+  static long lastOf(Row row) throws IOException {
     long found = 0;
-    for (long power = 1; power > 0 && exists(node, power); power *= 2) {
+    for (long power = 1; power > 0 && row.has(power); power *= 2) {
       found = power;
     }
     for (long step = found / 2; step > 0; step /= 2) {
-      found += exists(node, found + step) ? step : 0;
+      found += row.has(found + step) ? step : 0;
     }
     return found;
   }
@@ -57,9 +66,9 @@ record HeadVersions(BucketLayout layout) {
   }
 
   /** One wrong answer must not pass for its absence. */
-  private boolean exists(String node, long number) throws IOException {
+  static boolean exists(BucketLayout layout, String key) throws IOException {
     for (int attempt = 0; attempt < ManifestIndex.READS; attempt++) {
-      if (layout.bucket().get(keyOf(node, number), _ -> true).isPresent()) {
+      if (layout.bucket().get(key, _ -> true).isPresent()) {
         return true;
       }
     }

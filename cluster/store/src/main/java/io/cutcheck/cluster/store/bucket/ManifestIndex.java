@@ -37,13 +37,15 @@ import java.util.stream.Gatherers;
  * <p>Each node has a <em>head</em> that only it writes, so no conditional put is needed. That has
  * its latest keys, and names <em>pages</em> with the earlier ones, which never change. Each of the
  * {@link HeadVersions} has a key of its own, so a late put sets nothing back. One more object names
- * the nodes. A key that is too many only costs a get.
+ * the nodes, and since a late put can set that back, so does the {@link NodeRegister}. A key that
+ * is too many only costs a get.
  */
 final class ManifestIndex {
   static final int KEYS_A_PAGE = 100;
   static final int READS = 3;
   private static final String NODES = "index/nodes";
   private static final String PAGES = "index/pages/";
+  private static final String ADOPTED = "index/adopted/";
   private static final String SINCE = "index/since";
   private static final Object SHARED = new Object();
 
@@ -78,6 +80,7 @@ final class ManifestIndex {
   private final Peers peers;
   private final BucketLayout layout;
   private final HeadVersions versions;
+  private final NodeRegister register;
   private final String self;
 
   /** Each with the one call that has asked for it, or else {@link #SHARED}. */
@@ -107,6 +110,7 @@ final class ManifestIndex {
     this.peers = peers;
     this.layout = layout;
     versions = new HeadVersions(layout);
+    register = new NodeRegister(layout);
     self = headOf(peers.self().id());
   }
 
@@ -136,7 +140,9 @@ final class ManifestIndex {
 
   /** Some keys may come twice, and many are of objects that have gone. */
   void forEach(KeyVisitor visitor) throws IOException {
-    for (String node : nodes()) {
+    Set<String> all = nodes();
+    all.addAll(register.all());
+    for (String node : all) {
       visit(union(partsOf(node)), visitor);
     }
   }
@@ -162,8 +168,8 @@ final class ManifestIndex {
     gone.removeAll(members);
     for (Bucket.ObjectInfo object : layout.checkedList(HEADS)) {
       String node = object.key().substring(HEADS.length()).split("-", 2)[0];
-      if (!members.contains(node) && object.modified().isBefore(longAgo)) {
-        adopt(object.key());
+      if (!members.contains(node) && object.modified().isBefore(longAgo) && adopt(object.key())) {
+        layout.bucket().delete(object.key());
       }
     }
     var versioned = new TreeSet<String>();
@@ -174,6 +180,7 @@ final class ManifestIndex {
     for (String node : versioned) {
       adoptVersions(node, longAgo);
     }
+    gone.removeAll(versioned);
     for (String node : List.copyOf(gone)) {
       if (!partsOf(node).stream().allMatch(Part.EMPTY::equals)) {
         gone.remove(node);
@@ -208,21 +215,24 @@ final class ManifestIndex {
       for (String page : head.pages()) {
         layout.bucket().delete(PAGES + page);
       }
-      layout.bucket().delete(key);
       return true;
     }
     return false;
   }
 
+  /**
+   * The versions that the search comes by stay. The node may return at any time, and goes on from
+   * them, so that no late deletion can hit a number that it needs.
+   */
   private void adoptVersions(String node, Instant longAgo) throws IOException {
     NavigableMap<Long, Instant> listed = versions.listed(node);
     if (!listed.isEmpty()
         && listed.lastEntry().getValue().isBefore(longAgo)
+        && !read(ADOPTED + node, Long.class).equals(Optional.of(listed.lastKey()))
         && versions.latest(node) <= listed.lastKey()
         && adopt(HeadVersions.keyOf(node, listed.lastKey()))) {
-      for (long number : listed.descendingKeySet()) {
-        layout.bucket().delete(HeadVersions.keyOf(node, number));
-      }
+      versions.prune(node, listed.lastKey(), longAgo);
+      layout.bucket().put(ADOPTED + node, RecordCodec.encode(listed.lastKey()));
     }
   }
 
@@ -371,6 +381,7 @@ final class ManifestIndex {
     if (!nodes().contains(self)) {
       enrol(Set.of());
     }
+    register.enrol(self, members());
   }
 
   private List<Part> partsOf(String node) throws IOException {
@@ -451,8 +462,12 @@ final class ManifestIndex {
     return read(key, Part.class).orElse(Part.EMPTY);
   }
 
-  /** One wrong answer must not pass for its absence, and a damaged one must stop nothing. */
   private <T> Optional<T> read(String key, Class<T> type) throws IOException {
+    return read(layout, key, type);
+  }
+
+  /** One wrong answer must not pass for its absence, and a damaged one must stop nothing. */
+  static <T> Optional<T> read(BucketLayout layout, String key, Class<T> type) throws IOException {
     Optional<T> found = Optional.empty();
     for (int attempt = 0; attempt < READS && found.isEmpty(); attempt++) {
       found =
