@@ -1,6 +1,6 @@
 # A node that keeps its session believes a replaced catalog until it has compared its disk
 
-Status: open for a bucket whose catalog an earlier version had split. Fixed otherwise. WRONG for a second, and for as long as the node takes to read its manifests. Nothing is lost.
+Status: open for a catalog that an earlier version had split, if its odd tree is sent to the others, or its server fails as it gives way. Fixed otherwise. WRONG for a second, and for as long as the node takes to read its manifests. Nothing is lost.
 
 ## How it showed
 
@@ -27,16 +27,23 @@ An external ensemble (`--zookeeper`) says nothing of its disks. If it loses comm
 - It never connects a session twice (`PersistentSession`). Each new connection is a new session, in which it compares before it answers.
 - Before it tells another node that it has compared, it writes to the catalog. The old session's node is still listed, and may not have noticed that its server has gone.
 
+With a bucket, a new session notices a loss by the bucket's count. The halves of a split catalog have the same count, so there only the sweep found the other half's runs.
+Now a server that gives way first creates the znode `/cutcheck/gave-way`. A node that finds it as it begins a session starts a survey of the bucket, and deletes it. No batch is shown until that survey ends.
+
 ## What is open
 
-By reading: with a bucket, a new session notices a loss by the bucket's count. The halves of a catalog that an earlier version had split have the same count, so there only the sweep finds the other half's runs. The half that stays had given the same answers all along.
-Nothing was built for that. A leader of an older version ends no session, and nor does an older node with an external ensemble.
+- [An odd leader may send its tree](#an-odd-leader-that-sends-its-tree) to all others.
+- A server that can't end the sessions in 5 s starts again. In a trial, its disk then counted as damaged, for the digests in its log, and was replaced. So it was not found out again, and the sessions went on. Nothing was built for that, and it has no test.
+- Until the odd server is found out, which takes a few seconds, each half answers as it did before the upgrade.
+
+A leader of an older version ends no session, and nor does an older node with an external ensemble. An older node starts no survey for that znode.
 
 ## Test
 
 `SessionEndTest`, with real servers. Its five cases in which the session must end failed without the fix; in the sixth it outlasts elections. `SessionEnderTest`, and `ReadinessTest.aReadThatWaitsItsWayIntoAnotherSessionIsRefused`, which failed too.
 For an external ensemble, `SessionEndTest.aNodeGivesItUpWhenAnExternalEnsembleIsRestored` and `ReplacedTreeTest.aNodeThatHasNotNoticedThatItsExternalServerHasGoneVouchesForNothing`. Each failed without its part of the fix.
-`ReplacedTreeTest.notEvenInTheFirstMoment` is still expected to fail. It had disks, and stood for an external ensemble. It now has a bucket, and stands for the halves, though their equal counts are not simulated.
+For equal counts, `ReplacedTreeTest.norWhenBothHalvesHaveTheBucketsCount`, which failed without the nodes' part, and `SessionEndTest.itEndsWhenAnOddTreeGivesWay`, which now also looks for the znode. The two parts were not run together.
+`ReplacedTreeTest.notEvenInTheFirstMoment` is still expected to fail. It keeps a session across a replaced tree, as an odd leader's snapshot does.
 
 By hand, once each: of four real nodes with sessions of 60 s, two servers were emptied beside one that lagged, while four clients read the batch from the fourth node.
 Without the leader's part of the fix, eight answers showed it without its late run. With it all were 503, until the rebuild gave the run back.
@@ -51,6 +58,8 @@ All nodes join again after most servers have rebooted, or don't answer that call
 
 With `--zookeeper`, a node joins again whenever its connection breaks, and so all do after each election. It answers 503 until it has read its manifests, and its jobs are taken for those of a node that has restarted.
 In the run above all were ready 1 to 5 s after a server was killed, and without the fix within 1.3 s. That grows with the number of runs on a disk.
+
+With a bucket, batches get 503 after a tree has given way, until a coordinator has begun its survey, in up to 15 s, and has read all manifests. Each new session takes one more read. On disks the znode stays, and means nothing.
 
 ## Review
 
@@ -71,10 +80,14 @@ Of the part for an external ensemble, by someone who did not write it. **Nothing
 - The server's folder was restored four times, once with a node paused and once with connections being reset. All 3,874 reads of the batch were 503, and each rebuild gave the run back.
 - A long search went on through twelve resets of all connections, and was not set aside.
 
-Both new tests failed with the fix taken out. `notEvenInTheFirstMoment` keeps a session across a replaced tree, so it shows the old cause and not the open case of equal counts.
+Both new tests failed with the fix taken out.
 
 ## An odd leader that sends its tree
 
 `SessionEndTest.itEndsWhenAnOddTreeGivesWay` once failed in a full run under load. One server had lagged at the kill and the other came late, so the odd leader sent both a snapshot. No tree was left to give way, and the session went on in the odd one.
-That is one more open case, for a catalog that an earlier version had split, on disks too. No server can tell it from an ordinary catch-up, and to end all sessions at each snapshot was not built.
-`alsoWhenAnOddLeaderSendsItsTreeToAllOthers` plays it on purpose, and is expected to fail. The first test now waits until the servers are at one position, so that it always plays the case of its name. Its assertions are unchanged.
+That is one more open case, for a catalog that an earlier version had split, on disks too.
+`alsoWhenAnOddLeaderSendsItsTreeToAllOthers` plays it on purpose, and is expected to fail. The first test now makes sure that the servers have died at one position, so that it always plays the case of its name.
+
+**An attempt failed.** A follower compared each snapshot with the tree that it replaced, and ended all sessions if the snapshot had a znode from before the old tree's last write which that tree lacked. The open test then passed, once.
+But it also ended all sessions of a sound ensemble of three real servers. The leader had logged a deletion that was never committed, and came back after 600 writes. Its tree lacked that znode, and nothing in a snapshot says where an epoch's committed writes ended.
+A leader that is cut off under load is in that state, so all nodes would join again after an ordinary fault. To end the sessions at each snapshot would do so more often. By reading, the attempt also came too late, since the others serve before that follower can act. It was not kept.

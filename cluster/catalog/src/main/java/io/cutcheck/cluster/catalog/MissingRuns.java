@@ -301,6 +301,14 @@ public final class MissingRuns {
     update(known -> known.withSurvey(-Math.max(1, Math.abs(known.surveyed()))));
   }
 
+  /** The same, if a ZooKeeper server has left word that it has given up another tree. */
+  public void surveyIfATreeGaveWay() throws Unavailable {
+    if (znodes.read(CatalogPaths.GAVE_WAY).isPresent()) {
+      repeatSurvey();
+      znodes.commit(znodes.delete(CatalogPaths.GAVE_WAY, -1));
+    }
+  }
+
   public boolean awaitsSurvey() throws Unavailable {
     return read().surveyed() < 0;
   }

@@ -226,6 +226,7 @@ class SessionEndTest {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
       servers.start(0, 1, 2);
       try (Client client = Client.of(servers, 0, 1, 2)) {
+        Eventually.holds("a catalog", () -> servers.hasAt(0, "/cutcheck"));
         // If the first follower lagged, an odd leader would send its tree, and none would give way.
         killAtOnePosition(servers);
         makeOdd(servers, odd);
@@ -242,6 +243,7 @@ class SessionEndTest {
                   == 1;
             });
         assertThat(client.read()).isEmpty();
+        assertThat(servers.hasAt(1, "/cutcheck/gave-way")).as("its word to the nodes").isTrue();
       }
     }
   }

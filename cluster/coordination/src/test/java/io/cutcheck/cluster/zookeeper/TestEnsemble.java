@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -220,6 +221,19 @@ final class TestEnsemble implements AutoCloseable {
             inSession(new int[] {index}, session -> names.addAll(session.getChildren("/", false)))
                 .isPresent());
     return names;
+  }
+
+  /** Whether the server has that znode, once it has caught up. */
+  boolean hasAt(int index, String path) {
+    var found = new AtomicBoolean();
+    Work<Boolean> look =
+        session -> {
+          session.sync("/");
+          found.set(session.exists(path, false) != null);
+          return true;
+        };
+    Eventually.holds(index + " to serve", () -> inSession(new int[] {index}, look).isPresent());
+    return found.get();
   }
 
   void awaitInLog(int index, String regex) {

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.MissingRuns;
+import io.cutcheck.cluster.catalog.Znode;
+import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.catalog.ZnodeTree;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -15,6 +17,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -46,6 +49,51 @@ class ReplacedTreeTest {
 
           history.rebuild();
           assertThat(history.catalog().runs().read("late").exists()).isTrue();
+        });
+  }
+
+  /** The server leaves its word, and ends the sessions. The bucket's runs are slow to list. */
+  @Test
+  void norWhenBothHalvesHaveTheBucketsCount() {
+    Histories.play(
+        Medium.BUCKET,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("early");
+          long without = history.backUp();
+          history.upload("late");
+          history.sleep(5);
+          var isSlow = new AtomicBoolean(true);
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    while ("LIST".equals(verb) && key.startsWith("runs/") && isSlow.get()) {
+                      history.sleep(1);
+                    }
+                  });
+          ZnodeTree tree = history.cluster().node("n0").tree();
+          Znode count = tree.read(List.of("/bucket-count")).getFirst().orElseThrow();
+          history.cluster().zooKeeper().replaceTree(without);
+          tree.commit(
+              List.of(
+                  new ZnodeOp(ZnodeOp.Type.SET, "/bucket-count", count.data(), -1),
+                  new ZnodeOp(ZnodeOp.Type.CREATE, "/gave-way", new byte[0], -1)));
+          history.restore(history.backUp());
+          history.sleep(20);
+          history.stores().awaitReady();
+          assertThatThrownBy(() -> history.catalog().missing().requireWholeBatch("night"))
+              .hasMessageContaining("cluster rebuild");
+
+          isSlow.set(false);
+          history.sleep(60);
+          assertThat(history.catalog().missing().awaitsSurvey()).isFalse();
+          history.catalog().missing().requireWholeBatch("other");
+          assertThatThrownBy(() -> history.catalog().missing().requireWholeBatch("night"))
+              .hasMessageContaining("cluster rebuild");
+          history.rebuild();
+          assertThat(history.catalog().runs().read("late").exists()).isTrue();
+          history.catalog().missing().requireWholeBatch("night");
         });
   }
 
@@ -85,8 +133,8 @@ class ReplacedTreeTest {
   }
 
   /**
-   * As when a catalog that an earlier version had split heals: only the sweep finds the loss.
-   * Expected to fail: journal/bugs/replaced-tree-is-believed-for-a-moment.md.
+   * As when an odd leader sends its tree to all others, and so no session ends. Expected to fail:
+   * journal/bugs/replaced-tree-is-believed-for-a-moment.md.
    */
   @Test
   void notEvenInTheFirstMoment() {

@@ -3,13 +3,23 @@ package io.cutcheck.cluster.zookeeper;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.apache.jute.Record;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.proto.CreateRequest;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.RequestRecord;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.txn.CreateSessionTxn;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * against the catalog before it answers in a new session, and not after each election.
  */
 final class SessionEnder {
+  /** In the catalog, which calls for a survey of the bucket when it finds this. */
+  static final String GAVE_WAY = "/cutcheck/gave-way";
+
   private static final Logger LOG = LoggerFactory.getLogger(SessionEnder.class);
   private static final Duration POLL = Duration.ofMillis(10);
   private static final int POLLS = 500;
@@ -109,15 +122,41 @@ final class SessionEnder {
       return false;
     }
     peer.setZooKeeperServer(null);
+    leaveWord(server);
     boolean ended = new SessionEnder(server).endAndWait();
     peer.closeAllConnections();
     return ended && new SessionEnder(server).endAndWait();
   }
 
+  /**
+   * Both trees have the same count of the bucket, so that can't show the loss. The leader takes
+   * this server's requests in order, so the znode comes before the sessions' ends.
+   */
+  private static void leaveWord(ZooKeeperServer server) throws InterruptedException {
+    int timeout = server.getMaxSessionTimeout();
+    long session = server.getSessionTracker().createSession(timeout); // It is left to expire.
+    int flags = CreateMode.PERSISTENT.toFlag();
+    var word = new CreateRequest(GAVE_WAY, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, flags);
+    server.submitRequest(request(session, 0, OpCode.createSession, new CreateSessionTxn(timeout)));
+    server.submitRequest(request(session, 1, OpCode.create, word));
+    // Or with no session to end, the server would stop before it has sent them.
+    await(server, () -> server.getZKDatabase().getSessionWithTimeOuts().containsKey(session));
+  }
+
+  private static Request request(long session, int number, int type, Record body) {
+    return new Request(null, session, number, type, RequestRecord.fromRecord(body), List.of());
+  }
+
   private boolean endAndWait() throws InterruptedException {
     end();
+    return await(
+        server, () -> Collections.disjoint(sessions, server.getZKDatabase().getSessions()));
+  }
+
+  private static boolean await(ZooKeeperServer server, BooleanSupplier condition)
+      throws InterruptedException {
     for (int polls = 0; polls < POLLS && server.isRunning(); polls++) {
-      if (Collections.disjoint(sessions, server.getZKDatabase().getSessions())) {
+      if (condition.getAsBoolean()) {
         return true;
       }
       Thread.sleep(POLL);

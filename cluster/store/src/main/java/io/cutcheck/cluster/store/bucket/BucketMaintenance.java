@@ -189,6 +189,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
 
   /** In a new session the catalog may have lost something, if only its last moments. */
   void findLosses() throws IOException {
+    catalog.missing().surveyIfATreeGaveWay();
     if (ownership.isBehind()) {
       recallSuites(); // Or a bare name would mean the text before a lost edit.
     }
