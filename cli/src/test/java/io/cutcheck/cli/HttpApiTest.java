@@ -116,6 +116,17 @@ class HttpApiTest {
   }
 
   @Test
+  void theAcknowledgementOfPlainLogsNamesTheRunAsItsReportsDo() throws Exception {
+    Sample run = Sample.of(folder, "plain-named", Recipe.of(3, 8, 100_000).compressed(false));
+    run.putSuite(a);
+    String named = a.put(run.uploadPath(), run.bytes()).is(201).header("Cutcheck-Run-Sha256");
+
+    assertThat(b.get(run.reportPath()).is(200).header("Cutcheck-Run-Sha256"))
+        .isNotNull()
+        .isEqualTo(named);
+  }
+
+  @Test
   void ofConflictingUploadsAtOnceExactlyOneWins() throws Exception {
     var samples = new ArrayList<Sample>();
     var puts = new ArrayList<Callable<Answer>>();

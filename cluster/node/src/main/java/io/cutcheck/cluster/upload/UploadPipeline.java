@@ -31,9 +31,10 @@ public record UploadPipeline(
    * Returns once the run is durable. The caller may delete the tar then.
    *
    * @param queued is called once the scheduler's backlog counts this upload
-   * @return false if another upload has taken the name meanwhile
+   * @return empty if another upload has taken the name meanwhile
    */
-  boolean create(UploadRequest upload, HashedFile tar, long estimate, Runnable queued)
+  Optional<UploadReceipt> create(
+      UploadRequest upload, HashedFile tar, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
     try (ValidatedRun valid =
             validator.validate(TraceLoader.logs(upload.run(), tar.file()), estimate, queued);
@@ -42,7 +43,7 @@ public record UploadPipeline(
       long validatedAt = stages.now();
       RunEntry run = record(upload, tar, valid).orElse(null);
       if (run == null) {
-        return false;
+        return Optional.empty();
       }
       CrashPoint.UPLOAD_RECORDED.reach();
       ProtocolLog.acknowledged(run.name(), run.record().trace());
@@ -50,7 +51,8 @@ public record UploadPipeline(
       if (job != null) {
         job.recorded(run.record(), valid.trace());
       }
-      return true;
+      String stored = run.record().trace().hash();
+      return Optional.of(new UploadReceipt(UploadReceipt.Kind.CREATED, null, null, stored));
     } catch (RejectedRun rejected) {
       tar.requireSound();
       throw rejected;

@@ -305,10 +305,11 @@ public final class UploadRouter {
     forwardingLoad.recordOwnUpload();
     Runnable release = admission.releaser(estimate);
     try (HashedFile file = tar.get()) {
-      return !catalog.runs().read(upload.run()).exists()
-              && pipeline.create(upload, file, estimate, release)
-          ? new UploadReceipt(UploadReceipt.Kind.CREATED, null, null, file.blob().hash())
-          : pipeline.repeat(upload, file);
+      Optional<UploadReceipt> created =
+          catalog.runs().read(upload.run()).exists()
+              ? Optional.empty()
+              : pipeline.create(upload, file, estimate, release);
+      return created.isPresent() ? created.get() : pipeline.repeat(upload, file);
     } finally {
       release.run();
     }
