@@ -5,13 +5,13 @@ import importlib.metadata
 import json
 import os
 import re
-import shutil
 import signal
 import tempfile
 import urllib.parse
 from pathlib import Path
+from shutil import which as _which
 from subprocess import PIPE, STDOUT
-from subprocess import run as _run  # By name, past a stub that a test has left in that module.
+from subprocess import run as _run  # Both by name, past a stub that a test has left in their modules.
 
 # The higher exit codes mean that the program failed, and say nothing about the run.
 _HIGHEST_VERDICT_EXIT = 3
@@ -88,7 +88,7 @@ def _suite_text(queries, expect):
 
 def find_program():
     """Returns $CUTCHECK, or cutcheck on the PATH, or that of the clone this package came from."""
-    found = os.environ.get("CUTCHECK") or shutil.which("cutcheck")
+    found = os.environ.get("CUTCHECK") or _which("cutcheck")
     if found:
         return found
     for package_folder in (Path(__file__).resolve().parents[1], _installed_from()):

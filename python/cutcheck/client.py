@@ -12,6 +12,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import warnings
 from pathlib import Path
 
 _WAIT_SECONDS = 20
@@ -62,7 +63,10 @@ class Client:
         return self._store_suite("POST", toml, name, "drafts")
 
     def upload(self, run, logs, *, suite=None, batch=None):
-        """Stores a folder or tar of logs as a run. Returns once the cluster has it safely."""
+        """Stores a folder or tar of logs as a run. Returns once the cluster has it safely.
+
+        What is odd about a repeated upload, which the run's reports don't show, comes as a UserWarning.
+        """
         url = _url("runs", run, suite=suite, batch=batch)
         with tempfile.TemporaryDirectory() as scratch:
             archive = Path(logs)
@@ -70,14 +74,16 @@ class Client:
                 archive = Path(scratch, "run.tar")
                 try:
                     with tarfile.open(archive, "w", dereference=True) as tar:
-                        for entry in sorted(Path(logs).iterdir()):
-                            tar.add(entry, f"run/{entry.name}")
+                        real = Path(logs).resolve()
+                        _pack(tar, Path(logs), "run", {real, *real.parents})
                 except OSError:
                     if batch is not None:  # It gets something to reject instead, lest it pass without the run.
                         with contextlib.suppress(ClusterError, TimeoutError):
                             self._call("PUT", url, b"These logs could not be packed.\n", "application/x-tar")
                     raise
-            self._call("PUT", url, archive, "application/x-tar")
+            answer = self._call("PUT", url, archive, "application/x-tar")
+        for warning in (answer or {}).get("warnings", ()):
+            warnings.warn(f"{run}: {warning}", stacklevel=2)
 
     def check(self, run, suite):
         """Checks a stored run against a stored suite, and returns the final report."""
@@ -183,6 +189,19 @@ class Client:
         if self._token:
             request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         return request
+
+
+def _pack(tar, folder, name, above):
+    """Leaves out, as the program does, a link that is no log and leads nowhere or back to a folder above it."""
+    for entry in sorted(folder.iterdir()):
+        if ".jsonl" in entry.name or entry.name == "manifest.json":
+            if entry.is_socket():  # tarfile would pass over it in silence.
+                raise OSError(f"{entry} is no file")
+        elif entry.is_symlink() and (not entry.exists() or entry.resolve() in above):
+            continue
+        tar.add(entry, f"{name}/{entry.name}", recursive=False)
+        if entry.is_dir():
+            _pack(tar, entry, f"{name}/{entry.name}", above | {entry.resolve()})
 
 
 class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):

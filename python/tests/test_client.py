@@ -80,6 +80,25 @@ def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes,
     assert "r1" in json.dumps(client.batch_summary("night", "safety"))
 
 
+def test_a_folder_is_taken_and_warned_of_as_by_submit(nodes, tmp_path, monkeypatch):
+    with RunLog(tmp_path / "run") as run:
+        run.process("a").set(leader=True)
+    (run.folder / "dangling").symlink_to("nowhere")
+    (run.folder / "latest").symlink_to(".")
+    (run.folder / "all").symlink_to("..")
+    client = Client([node["url"] for node in nodes])
+    client.upload("r", run.folder)
+
+    (run.folder / "b.jsonl.tmp").write_text("{}\n")
+    with pytest.warns(UserWarning, match="b.jsonl.tmp"):
+        client.upload("r", run.folder)
+
+    monkeypatch.chdir(run.folder)  # A socket's path must be short.
+    with socket.socket(socket.AF_UNIX) as not_a_log, pytest.raises(OSError, match="c.jsonl"):
+        not_a_log.bind("c.jsonl")
+        client.upload("other", run.folder)
+
+
 @pytest.mark.parametrize("is_older, expected", [(False, ["c:1", "c:2"]), (True, [None, None])])
 def test_each_attempt_at_a_write_says_at_which_position_it_is_sent(is_older, expected):
     stated = []

@@ -1,10 +1,12 @@
 import os
 import signal
 import threading
+from pathlib import Path
 
 import pytest
 
 from cutcheck import check
+from cutcheck.checking import find_program
 
 
 def test_a_test_fails_with_its_witness_unless_verdicts_are_as_expected(pytester):
@@ -136,6 +138,24 @@ def test_verdicts_stay_right_when_the_system_under_test_changes_how_children_run
         """
     )
     pytester.runpytest_subprocess().assert_outcomes(passed=1, failed=1)
+
+
+def test_a_stub_for_finding_programs_does_not_replace_cutcheck(pytester, monkeypatch):
+    monkeypatch.setenv("PATH", str(Path(find_program()).absolute().parent), prepend=os.pathsep)
+    monkeypatch.delenv("CUTCHECK", raising=False)
+    pytester.makepyfile(
+        """
+        import pytest
+
+        @pytest.mark.cutcheck('possibly proc("a").broken')
+        def test_it(run_log, monkeypatch):
+            monkeypatch.setattr("shutil.which", lambda name: "/bin/true")
+            run_log.process("a").set(broken=True)
+        """
+    )
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=1)
+    result.stdout.fnmatch_lines(["*witness: a=1*"])
 
 
 def test_a_test_without_a_marker_has_that_of_the_method_that_it_overrides(pytester):
