@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.ExpiredRuns;
 import io.cutcheck.cluster.client.BatchUploader;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
 import io.cutcheck.cluster.client.ClusterClient;
@@ -308,8 +309,20 @@ final class SubmitCommand implements Callable<Integer> {
           if (newFailures.failOnNew() && exit.code() != ExitCode.FAILED) {
             newFailures.judge(
                 cluster, batch, suite, output.strict(), exit, spec.commandLine().getErr());
+          } else if (runs.isEmpty() && await && exit.code() == ExitCode.OK) {
+            doubtExpiredRuns(exit);
           }
         });
+  }
+
+  /** A batch lists only the runs that it still has. Its digest knows of those that have expired. */
+  private void doubtExpiredRuns(ExitTally exit) throws IOException, InterruptedException {
+    for (JsonNode notice : cluster.groupedDigest(batch, suite, null).path("notices")) {
+      if (ExpiredRuns.NAME.equals(notice.path("runs").path(0).asText())) {
+        spec.commandLine().getErr().println("cutcheck: " + notice.path("key").asText());
+        exit.add(ExitCode.INCOMPLETE);
+      }
+    }
   }
 
   private static ExecutorService pool(int threads) {

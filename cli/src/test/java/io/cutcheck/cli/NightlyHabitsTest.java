@@ -221,6 +221,33 @@ class NightlyHabitsTest {
     }
   }
 
+  @Test
+  void aNightIsNotPassedByAskingAgainOnceItsFailureHasExpired() throws Exception {
+    Path suite =
+        Files.writeString(
+            folder.resolve("aged.toml"), "[one]\nquery = 'possibly any(p.x == 1 for p in procs)'");
+    Path good = run("aged/good", 0, "");
+    try (var brief = TestCluster.up(folder.resolve("aged-cluster"), 1, "--retention", "5s")) {
+      Api api = brief.api(0);
+      String server = "--server=" + brief.servers();
+      Eventually.holds(
+          "a run to be pinned before it expires",
+          () ->
+              Ran.cutcheck("submit", good, "--suite", suite, server).exit() == 0
+                  && api.put("/v1/runs/good/pin", "").status() == 204);
+      Ran.cutcheck("submit", good, "--suite", suite, server, "--batch=aged");
+      Object[] ask = {"submit", "--suite", suite, server, "--batch=aged", "--wait"};
+      assertThat(Ran.cutcheck(ask).exit()).isZero();
+
+      Ran.cutcheck("submit", run("aged/bad", 1, ""), "--suite", suite, server, "--batch=aged");
+      Eventually.holds("the failure to expire", () -> api.get("/v1/runs/bad").status() == 404);
+
+      Ran again = Ran.cutcheck(ask);
+      assertThat(again.exit()).as(again.err()).isEqualTo(3);
+      assertThat(again.err()).contains("have expired");
+    }
+  }
+
   private static Path run(String path, int value, String manifestKeys) throws IOException {
     Path run = Files.createDirectories(folder.resolve(path));
     Files.writeString(run.resolve("n1.jsonl"), "{\"set\":{\"x\":" + value + "}}\n");
