@@ -243,7 +243,6 @@ The README's known issues break promises in ways that these runs did not try. By
 | [half-deleted-batch-of-an-upgrade-is-shown](bugs/half-deleted-batch-of-an-upgrade-is-shown.md) | P57 |
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [rebuild-revives-what-version-one-deleted](bugs/rebuild-revives-what-version-one-deleted.md) | P53, P84, P85 |
-| [overtaken-deletion-leaves-a-passing-night](bugs/overtaken-deletion-leaves-a-passing-night.md) | P57, P61 |
 | [expired-failures-doubt-is-lost](bugs/expired-failures-doubt-is-lost.md) | P43 |
 | [expired-batch-comes-back-empty](bugs/expired-batch-comes-back-empty.md) | P43, P58 |
 | [raised-copies-let-a-rebuild-miss-a-node](bugs/raised-copies-let-a-rebuild-miss-a-node.md) | P8, P52, P61 |

@@ -1,6 +1,6 @@
 # An upload to another batch left a deleted night with its one passing run
 
-Status: open for a run that no other batch has. WRONG: what is left of the batch can pass, until the deletion is repeated.
+Status: fixed, [in two steps](#the-second-fix). WRONG: what was left of the batch could pass, until the deletion was repeated.
 
 ## How it showed
 
@@ -15,7 +15,6 @@ The deletion yielded to any later upload of a run, though to take it out of this
 A run that another batch has stays there, and leaves this one, unless something has been uploaded into this batch meanwhile, or the catalog was restored (`PinAndDeleteService.removeOrRelease`). Then the batch is one that a client has begun again, as before.
 
 The fix first did so for a run without another batch too. That [broke promises](refused-upload-keeps-a-run-of-a-deleted-batch.md), and was taken out. Such a run stays in the batch, and the deletion gets 503.
-`whatIsLeftOfABatchDoesNotPassIfARunHasComeAgainWithoutOne` is expected to fail.
 
 ## Test
 
@@ -29,5 +28,25 @@ None.
 
 A tester who had not written it reran the first case, which passes, and raced uploads against deletions on three real nodes. No uploaded run was lost, nor by a restore or a loss of the catalog afterwards. But about one such deletion in ten still kept a few runs in the old batch, by reading because the release is tried only once. That was reported.
 
-A last tester found, on a real node, that an unpin during the deletion keeps a run in the batch too, also a shared one. Nothing was built for that. `norIfASharedRunWasUnpinned` is expected to fail.
+A last tester found, on a real node, that an unpin during the deletion keeps a run in the batch too, also a shared one.
 The same tester noticed that the test of a run without a batch no longer demanded that it survives. It does again.
+
+## The second fix
+
+A run that a later call keeps still stays in the batch, and the deletion still gets 503. But the batch now gets the rejection `unfinished-deletion`, and keeps those that it had (`PinAndDeleteService.removeRest`).
+That yields to an upload into the batch, by which a client has begun it again. It also yields to another deletion that has got through, which leaves the new mark `cleared`, or a paused node would bring a deleted batch back.
+
+Two relatives were found by reading, and shown by tests:
+
+- The catalog is lost before such a deletion ends. The rebuild finished it, spared the run, and let the batch pass. Now it lists the rejection if the note names an earlier state of a run that has not joined the batch since, or an older version's writes hide that.
+  The note also names the runs that later calls had kept already, as doubtful.
+- A deletion can't go on for six hours or more, so that its marks are forgotten. Every further step was refused, and it ended with half a batch. Now that gets the rejection.
+
+Tests: in `WholeBatchDeletionTest`, `whatIsLeftOfABatchDoesNotPassIfARunHasComeAgainWithoutOne`, `norIfASharedRunWasUnpinned` and `norIfItsDeletionHasStoodStillUntilTheMarksWereForgotten`,
+and `HalfDeletedBatchTest.whatStaysThoughNobodyHasMeantItForTheBatchDoesNotPass`. All failed without it. Three more show where there must be no rejection.
+On a real node, an upload without a batch, a refused one and an unpin each left a batch of one run and no rejection before. Now it has the rejection, and a second deletion removes it.
+
+Cost: such a batch does not pass until it is deleted again, even if the night is sent anew. So it can be for a night that was sent anew before a catalog from the middle of its deletion was restored, or before a rebuild finished that.
+A second deletion that overlaps the first one's end may get 503. Each deleted batch has one more mark, for some hours.
+
+An upload into the batch counts as beginning it again once it has left its mark, even if it then fails. A deletion that a node of an earlier version finishes leaves no rejection.

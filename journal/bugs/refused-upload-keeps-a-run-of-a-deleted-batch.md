@@ -18,4 +18,4 @@ That part of the fix is undone. Only a run that another batch has is taken out, 
 
 ## Cost
 
-A part of the older bug is open again. So the tester's script, which does not repeat the deletion after its 503, still exits with 1.
+A part of the older bug was open again, until [its second fix](overtaken-deletion-leaves-a-passing-night.md#the-second-fix). The run still stays until the deletion is repeated, so the tester's script, which does not do that after its 503, still exited with 1.

@@ -23,6 +23,7 @@ import java.util.stream.Gatherers;
 public final class BatchDeletionNotes {
   public static final long BEGUN = SharedRecords.idOf("deletion begun", "");
   private static final String CUT_OFF = "unfinished-deletion";
+  private static final int MOST_PIN_CHANGES = 16;
 
   private final Catalog catalog;
 
@@ -31,7 +32,7 @@ public final class BatchDeletionNotes {
   }
 
   /**
-   * Returns once the decision would survive the catalog. It leaves out what later calls keep.
+   * Returns once the decision would survive the catalog. What later calls keep is not to go.
    *
    * @param isMixed whether an older version may be about, whose uploads leave no token
    */
@@ -41,6 +42,7 @@ public final class BatchDeletionNotes {
       return;
     }
     var ids = new ArrayList<>(List.of(BEGUN, endOf(call)));
+    var kept = new ArrayList<Long>();
     // The marks are read last, since a call leaves them together with its change.
     for (var names :
         members.stream().gather(Gatherers.windowFixed(RunTable.READS_AT_ONCE)).toList()) {
@@ -49,9 +51,11 @@ public final class BatchDeletionNotes {
           names.stream().map(name -> CallIntent.removeFromBatch(batch, name, true)).toList();
       Set<String> later = catalog.marks().leftSince(call, steps);
       for (int i = 0; i < runs.size(); i++) {
-        if (runs.get(i).exists() && steps.get(i).yieldsTo().stream().noneMatch(later::contains)) {
-          RunEntry run = runs.get(i);
-          ids.add(isMixed && run.record().acks() == null ? doubtfulIdOf(run) : idOf(run));
+        RunEntry run = runs.get(i);
+        if (run.exists() && steps.get(i).yieldsTo().stream().noneMatch(later::contains)) {
+          ids.add(isMixed && run.record().acks() == null ? doubtful(idOf(run)) : idOf(run));
+        } else if (run.exists()) {
+          kept.add(doubtful(idOf(run)));
         }
       }
     }
@@ -61,6 +65,7 @@ public final class BatchDeletionNotes {
     catalog.batches().starts(List.of(batch)).forEach(add);
     catalog.bindings().of(batch).forEach(add);
     if (catalog.marks().leftSince(call, List.of(CallIntent.deleteBatch(batch))).isEmpty()) {
+      ids.addAll(kept); // No client has begun the batch again, so it must not pass by these.
       rejections.forEach(rejection -> ids.add(idOf(rejection)));
       own.forEach(id -> ids.add(~id));
     }
@@ -87,6 +92,13 @@ public final class BatchDeletionNotes {
       }
     }
     return doubts;
+  }
+
+  /** Whether the note begins a deletion that this very catalog has decided, and not yet ended. */
+  public boolean isUnderWay(Note note) throws Unavailable {
+    return note.beginsDeletion()
+        && catalog.batchDeletions().read(note.name()).orElse(null) instanceof CallArrival call
+        && note.ids().get(1) == endOf(call);
   }
 
   /** A restored catalog must not go on with one that has ended, and hit what has come since. */
@@ -159,7 +171,7 @@ public final class BatchDeletionNotes {
       boolean isInDoubt =
           isNamed
               ? isDoubted || new OlderVersions(catalog.znodes()).mayFollow(begun)
-              : going.contains(doubtfulIdOf(run));
+              : going.contains(doubtful(idOf(run))) || wasToGo(run, begun.name(), going);
       boolean isShared = record.batches().size() > 1;
       if (isInDoubt && (isShared || !record.annotations().pinned())) {
         listAsCutOff(begun.name());
@@ -188,7 +200,28 @@ public final class BatchDeletionNotes {
     throw Catalog.contended(name);
   }
 
-  /** An older version may have uploaded runs again, so they stay. Half a batch must not pass. */
+  /** Whether it may only have been kept by a call that was not an upload into this batch. */
+  private static boolean wasToGo(RunEntry run, String batch, Set<Long> going) {
+    RunRecord record = run.record();
+    Long joining = record.joining(batch);
+    if (joining == null && record.acks() != null && record.origin() != record.nonce()) {
+      return true; // Nothing tells the state in which an older version had left it.
+    }
+    long changes = record.annotations().pinChanges();
+    List<Long> calls = record.identities();
+    // The latest come first. What it was before it last joined the batch does not count.
+    for (long call : joining == null ? calls : calls.subList(0, calls.indexOf(joining) + 1)) {
+      for (long pins = changes; pins >= Math.max(0, changes - MOST_PIN_CHANGES); pins--) {
+        long id = idOf(run.name(), call, pins);
+        if (going.contains(id) || going.contains(doubtful(id))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Runs may have been uploaded again, so they stay. Half a batch must not pass. */
   private void listAsCutOff(String batch) throws Unavailable {
     if (catalog.batches().entries(batch).stream().noneMatch(one -> CUT_OFF.equals(one.run()))) {
       catalog.batches().reject(batch, cutOff()); // No note: each rebuild finds the same.
@@ -196,13 +229,25 @@ public final class BatchDeletionNotes {
   }
 
   /**
-   * For a deletion that has spared runs, under its guard. Nothing shows whether an older version
-   * has acknowledged them for this batch, so it must not pass.
+   * For a deletion that has spared runs, under its guard. Nothing shows that a client has meant
+   * them for this batch, so it must not pass.
    */
   public void leaveUnfinished(String batch, CallArrival call) throws Unavailable {
     if (!catalog.batches().runs(batch).isEmpty()) {
       catalog.batches().rejectAndCopy(batch, cutOff());
       catalog.marks().noteUploadAfter(call, batch);
+    }
+  }
+
+  /**
+   * The same for one that has stood still until its marks were forgotten. Its guard refuses all,
+   * and nothing shows whether a client has begun the batch again.
+   */
+  public void leaveIfOutdated(String batch, CallArrival call) throws Unavailable {
+    if (catalog.marks().mayHaveForgotten(call)
+        && catalog.batchDeletions().read(batch).filter(call::equals).isPresent()
+        && !catalog.batches().runs(batch, call).isEmpty()) {
+      catalog.batches().rejectAndCopy(batch, cutOff());
     }
   }
 
@@ -228,16 +273,18 @@ public final class BatchDeletionNotes {
     return SharedRecords.idOf("deletion doubted", Long.toString(begun.ids().get(1)));
   }
 
-  private static long doubtfulIdOf(RunEntry run) {
-    return SharedRecords.idOf("perhaps going", Long.toString(idOf(run)));
+  private static long doubtful(long idOfRun) {
+    return SharedRecords.idOf("perhaps going", Long.toString(idOfRun));
   }
 
   /** Without the clock, which a rebuild sets anew. */
   private static long idOf(RunEntry run) {
     RunRecord record = run.record().withClock(0);
-    return SharedRecords.idOf(
-        "going run",
-        run.name() + " " + record.lastCall() + " " + record.annotations().pinChanges());
+    return idOf(run.name(), record.lastCall(), record.annotations().pinChanges());
+  }
+
+  private static long idOf(String run, long lastCall, long pinChanges) {
+    return SharedRecords.idOf("going run", run + " " + lastCall + " " + pinChanges);
   }
 
   private static long idOf(long rejection) {

@@ -6,7 +6,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 
 /**
  * The deletions of batches that are decided and not yet done. A batch has too many runs for one
@@ -17,10 +17,23 @@ public final class BatchDeletionTable {
   /** In a decision, the least {@link RunRecord#clock} that shows a later upload. */
   private static final String LATER_FROM = "laterFrom";
 
+  /** Whether an older version may have been about then. */
+  private static final String MIXED = "mixed";
+
+  /** The mark of the {@link OlderVersions} then. */
+  private static final String OLDER_VERSIONS = "olderVersions";
+
+  /** Tells the runs that an older version, which leaves no mark, may have acknowledged again. */
+  public interface Renewals {
+    boolean mayInclude(RunRecord run) throws Unavailable;
+  }
+
+  private final Catalog catalog;
   private final Znodes znodes;
 
-  BatchDeletionTable(Znodes znodes) {
-    this.znodes = znodes;
+  BatchDeletionTable(Catalog catalog) {
+    this.catalog = catalog;
+    this.znodes = catalog.znodes();
   }
 
   /** The same where all nodes are of this version. */
@@ -31,24 +44,27 @@ public final class BatchDeletionTable {
   /**
    * Under the call's guard. It replaces an unfinished one, all of whose runs it is meant for.
    *
-   * @param isMixed whether an older version may be about. Such a node writes nothing for a repeated
-   *     upload unless the clock has moved, so the decision moves it
+   * <p>An older version may join at any time, and writes nothing for a repeated upload unless the
+   * clock is past the run's. So the decision moves it there.
+   *
+   * @param isMixed whether such a version may be about already
    */
   public void decide(String batch, CallArrival call, boolean isMixed) throws Unavailable {
+    long next = readingPast(batch);
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
-      Znode clock = ClusterClock.read(znodes);
-      long next = clock.as(Long.class) + ClusterClock.STEP;
       Znode old = znodes.read(path(batch)).orElse(null);
-      // A call that was sent before that decision is not meant for what has come since either.
-      boolean isAsOld = old != null && old.changed() > call.earliest();
       ObjectNode record = CatalogJson.MAPPER.valueToTree(call);
-      record.put(LATER_FROM, isAsOld ? Math.min(next, laterFrom(old)) : next);
+      record.put(LATER_FROM, next).put(MIXED, isMixed);
+      record.put(OLDER_VERSIONS, catalog.olderVersions().mark());
+      // A call that was sent before that decision is not meant for what has come since either.
+      if (old != null && old.changed() > call.earliest()) {
+        record.put(LATER_FROM, Math.min(next, laterFrom(old)));
+        record.put(MIXED, isMixed || hasMetOlderVersion(old));
+      }
       var change = new ArrayList<ZnodeOp>();
       change.add(
           old == null ? znodes.create(path(batch), record) : znodes.set(path(batch), record, -1));
-      if (isMixed) {
-        change.add(znodes.set(CatalogPaths.CLOCK, next, clock.version()));
-      }
+      change.addAll(catalog.clock().reaching(next));
       if (znodes.commit(change)) {
         return;
       }
@@ -56,13 +72,43 @@ public final class BatchDeletionTable {
     throw Catalog.contended(batch);
   }
 
+  /** The clock's present reading, unless one of the batch's runs has that already. */
+  private long readingPast(String batch) throws Unavailable {
+    long now = catalog.clock().now();
+    long past = now;
+    RunTable.Scan runs = catalog.runs().scan(catalog.batches().runs(batch));
+    for (RunEntry run = runs.next(); run != null; run = runs.next()) {
+      if (run.exists()) {
+        past = Math.max(past, Math.min(run.record().clock(), now + ClusterClock.STEP - 1) + 1);
+      }
+    }
+    return past;
+  }
+
   /**
-   * Tells the records that an older version, which leaves no mark, may have acknowledged again
-   * since the decision. Once that has ended, any of such a version's may be among them.
+   * Those since the decision. Once that has ended, any record of such a version may be among them.
+   *
+   * <p>A call through this version can hide one. If it comes second, the record's tokens have
+   * another origin. If it comes first, the older node has nothing to write, and only its presence
+   * shows.
    */
-  public Predicate<RunRecord> renewedByOlderVersion(String batch) throws Unavailable {
-    long from = znodes.read(path(batch)).map(BatchDeletionTable::laterFrom).orElse(Long.MIN_VALUE);
-    return run -> run.acks() == null && run.clock() >= from;
+  public Renewals renewals(String batch, BooleanSupplier mayHaveOlderNodes) throws Unavailable {
+    Znode decision = znodes.read(path(batch)).orElse(null);
+    long from = decision == null ? Long.MIN_VALUE : laterFrom(decision);
+    return run ->
+        run.clock() >= from
+            && (run.acks() == null
+                || decision != null
+                    && (run.origin() != run.nonce()
+                        || mayHaveOlderNodes.getAsBoolean()
+                        || hasMetOlderVersion(decision)));
+  }
+
+  private boolean hasMetOlderVersion(Znode decision) throws Unavailable {
+    JsonNode then = decision.as(JsonNode.class);
+    return then.path(MIXED).asBoolean()
+        || catalog.olderVersions().mark() instanceof Long mark
+            && mark != then.path(OLDER_VERSIONS).asLong();
   }
 
   private static long laterFrom(Znode decision) {
@@ -94,13 +140,17 @@ public final class BatchDeletionTable {
   }
 
   public Optional<CallArrival> read(String batch) throws Unavailable {
+    return read(znodes, batch);
+  }
+
+  static Optional<CallArrival> read(Znodes znodes, String batch) throws Unavailable {
     return znodes.read(path(batch)).map(record -> record.as(CallArrival.class));
   }
 
   /** The condition that this call's deletion is still on the list, if it is now. */
-  Optional<ZnodeOp> stillHas(CallArrival call) throws Unavailable {
-    for (String batch : batches()) {
-      if (read(batch).filter(call::equals).isPresent()) {
+  static Optional<ZnodeOp> stillHas(Znodes znodes, CallArrival call) throws Unavailable {
+    for (String batch : znodes.children(CatalogPaths.BATCH_DELETIONS)) {
+      if (read(znodes, batch).filter(call::equals).isPresent()) {
         return Optional.of(znodes.expect(path(batch), -1));
       }
     }

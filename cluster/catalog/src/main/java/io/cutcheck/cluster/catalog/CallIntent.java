@@ -31,6 +31,7 @@ public record CallIntent(
   private static final String SUITE = "suite";
   private static final String STORED = "stored";
   private static final String DELETED = "deleted";
+  private static final String CLEARED = "cleared";
   private static final String ASKED = "asked";
   private static final String CANCELLED = "cancelled";
 
@@ -111,6 +112,16 @@ public record CallIntent(
   /** The deletion of all that a batch has besides its runs. */
   public static CallIntent deleteBatch(String batch) {
     return new CallIntent(List.of(deletionOfBatch(batch)), List.of(mark(STORED, BATCH, batch)));
+  }
+
+  /** The same, once no run is left that was to go. */
+  public static CallIntent clearBatch(String batch) {
+    return deleteBatch(batch).leaving(List.of(mark(CLEARED, BATCH, batch)));
+  }
+
+  /** Rejecting what is left of a batch, unless another deletion has got through since. */
+  public static CallIntent leaveUnfinished(String batch) {
+    return deleteBatch(batch).yielding(mark(CLEARED, BATCH, batch));
   }
 
   /** What the deletion of a batch does to one of its runs. */

@@ -102,7 +102,7 @@ public final class Catalog {
   }
 
   public BatchDeletionTable batchDeletions() {
-    return new BatchDeletionTable(znodes);
+    return new BatchDeletionTable(this);
   }
 
   public String id() throws Unavailable {

@@ -123,7 +123,7 @@ public final class MarkTable {
    */
   public void recallUpload(RunEntry run) throws Unavailable {
     for (String batch : run.record().batches()) {
-      if (new BatchDeletionTable(znodes).read(batch).orElse(null) instanceof CallArrival call
+      if (BatchDeletionTable.read(znodes, batch).orElse(null) instanceof CallArrival call
           && isOfEarlierEra(call)) {
         leave(CallIntent.uploadOf(run.name()), ~call.nonce());
       }
@@ -196,6 +196,11 @@ public final class MarkTable {
         .collect(Collectors.toSet());
   }
 
+  /** Whether marks that were left since that arrival may have expired. */
+  boolean mayHaveForgotten(CallArrival arrival) throws Unavailable {
+    return horizon(existing(CatalogPaths.MARKS)).transaction() > arrival.earliest();
+  }
+
   /** The condition that every mark which was left since that arrival is still here. */
   List<ZnodeOp> stillKnows(CallArrival arrival) throws Unavailable {
     Znode table = existing(CatalogPaths.MARKS);
@@ -219,7 +224,7 @@ public final class MarkTable {
       return List.of(unexpired, eras.stillIs(arrival.era()));
     }
     // A catalog that has the decision has all that came before, and half a batch must not stay.
-    Optional<ZnodeOp> decided = new BatchDeletionTable(znodes).stillHas(arrival);
+    Optional<ZnodeOp> decided = BatchDeletionTable.stillHas(znodes, arrival);
     if (decided.isEmpty()) {
       throw CallGuard.overtaken("the catalog was restored, or has elected a leader");
     }

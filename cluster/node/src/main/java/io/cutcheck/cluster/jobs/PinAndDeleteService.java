@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
+import io.cutcheck.cluster.catalog.BatchDeletionTable.Renewals;
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -14,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -63,7 +63,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
 
   /** Does what is left of a deletion that is decided. Several nodes may, at the same time. */
   BatchDeletion finishDeletion(String batch, CallArrival arrival) throws IOException {
-    Predicate<RunRecord> isRenewed = catalog.batchDeletions().renewedByOlderVersion(batch);
+    Renewals renewals = catalog.batchDeletions().renewals(batch, store::mayHaveOlderNodes);
     List<String> runs = catalog.batches().runs(batch, arrival);
     catalog.notes().ofBatchDeletions().begin(batch, runs, arrival, store.mayHaveOlderNodes());
     var overtaken = new AtomicReference<IOException>();
@@ -76,13 +76,14 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
                       RUNS_AT_ONCE,
                       run ->
                           unlessLate(
-                              () -> removeOrRelease(run, batch, arrival, isRenewed), overtaken)))
+                              () -> removeOrRelease(run, batch, arrival, renewals), overtaken)))
               .toList();
-      MarkTable.Work<Fate, IOException> rest = () -> removeRest(batch, arrival, fates);
-      unlessLate(
-          () -> catalog.marks().guarded(arrival, CallIntent.deleteBatch(batch), rest), overtaken);
+      unlessLate(() -> removeRest(batch, arrival, fates), overtaken);
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    }
+    if (overtaken.get() != null) {
+      catalog.notes().ofBatchDeletions().leaveIfOutdated(batch, arrival);
     }
     catalog.notes().ofBatchDeletions().end(batch, arrival);
     catalog.batchDeletions().end(batch, arrival);
@@ -117,24 +118,37 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     }
   }
 
-  /** All that the batch has besides its runs. */
+  /**
+   * All that the batch has besides its runs. If it has had to keep some, it must not pass by them.
+   * Nothing is done to one that a client has begun again.
+   */
   private Fate removeRest(String batch, CallArrival arrival, List<Fate> fates) throws IOException {
     // An earlier attempt may have deleted runs, and failed before their notes were stored.
     catalog.notes().awaitDeletions();
-    if (fates.contains(Fate.KEPT_BY_AN_OLDER_NODE)) {
-      catalog.notes().ofBatchDeletions().leaveUnfinished(batch, arrival);
-      return Fate.KEPT_BY_AN_OLDER_NODE;
-    }
-    catalog.deleteBatch(batch);
-    return Fate.DELETED;
+    boolean isUnfinished =
+        fates.contains(Fate.KEPT_BY_AN_OLDER_NODE)
+            || fates.contains(Fate.KEPT_BY_A_LATER_CALL)
+                && !catalog.batches().runs(batch).isEmpty();
+    return catalog
+        .marks()
+        .guarded(
+            arrival,
+            isUnfinished ? CallIntent.leaveUnfinished(batch) : CallIntent.clearBatch(batch),
+            () -> {
+              if (isUnfinished) {
+                catalog.notes().ofBatchDeletions().leaveUnfinished(batch, arrival);
+                return Fate.KEPT_BY_A_LATER_CALL;
+              }
+              catalog.deleteBatch(batch);
+              return Fate.DELETED;
+            });
   }
 
   /** A run that another batch has leaves this one, unless a later call may have meant this one. */
-  private Fate removeOrRelease(
-      String name, String batch, CallArrival arrival, Predicate<RunRecord> isRenewed)
+  private Fate removeOrRelease(String name, String batch, CallArrival arrival, Renewals renewals)
       throws IOException {
     try {
-      return remove(name, batch, arrival, isRenewed);
+      return remove(name, batch, arrival, renewals);
     } catch (IOException e) {
       // A restore may have lost the mark of an upload into this batch.
       if (!MarkTable.isTooLate(e) || catalog.marks().isOfEarlierEra(arrival)) {
@@ -149,6 +163,9 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
         if (run.record().batches().size() == 1) {
           throw e; // The later call may have been refused, or have pinned it.
         }
+        if (renewals.mayInclude(run.record())) {
+          return Fate.KEPT_BY_AN_OLDER_NODE;
+        }
         var change = catalog.change(run).put(run.record().without(batch));
         if (catalog.marks().guarded(arrival, release, change::commit)) {
           return Fate.LEFT;
@@ -161,8 +178,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
   /**
    * Each change is conditional on the record, so a run that is pinned or shared meanwhile stays.
    */
-  private Fate remove(
-      String name, String batch, CallArrival arrival, Predicate<RunRecord> isRenewed)
+  private Fate remove(String name, String batch, CallArrival arrival, Renewals renewals)
       throws IOException {
     for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
       RunEntry run = catalog.runs().read(name);
@@ -177,7 +193,7 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
       if (!isShared && record.annotations().pinned()) {
         return Fate.PINNED;
       }
-      if (isRenewed.test(record)) {
+      if (renewals.mayInclude(record)) {
         return Fate.KEPT_BY_AN_OLDER_NODE;
       }
       // A restored catalog may have lost the pin or the batch that keeps the run.

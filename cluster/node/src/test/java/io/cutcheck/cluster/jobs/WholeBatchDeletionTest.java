@@ -39,6 +39,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch goes whole or stays whole, wherever the node that deletes it is stopped. */
 class WholeBatchDeletionTest {
@@ -176,7 +178,6 @@ class WholeBatchDeletionTest {
     assertThat(catalog.batchDeletions().batches()).isEmpty();
   }
 
-  /** Expected to fail, and then counts as skipped. */
   @Test
   void alsoIfThatNodeHasJoinedOnlyAfterTheDecision() throws IOException {
     String batch = fill("batch");
@@ -189,12 +190,10 @@ class WholeBatchDeletionTest {
     coordinator.look();
 
     assertThat(catalog.batchDeletions().batches()).isEmpty();
-    assumeTrue(
-        catalog.runs().read("batch-0").exists(),
-        "an open bug: journal/bugs/older-nodes-repeat-is-deleted-with-its-batch.md");
+    assertThat(catalog.runs().names()).containsExactly("batch-0");
+    assertThat(catalog.batches().hasRejections(batch)).isTrue();
   }
 
-  /** Expected to fail, and then counts as skipped. */
   @Test
   void orIfThisVersionHasThenStoredTheRunElsewhere() throws IOException {
     String batch = fill("batch");
@@ -210,9 +209,76 @@ class WholeBatchDeletionTest {
     coordinator.look();
     coordinator.look();
 
+    assertThat(catalog.batches().runs(batch)).containsExactly("batch-0");
+    assertThat(catalog.batches().hasRejections(batch)).isTrue();
+  }
+
+  /** If that call comes first, the older node has nothing to write. */
+  @ParameterizedTest
+  @ValueSource(strings = {"second", "first, decided beside it", "first, still here", "first, seen"})
+  void whicheverOfTheTwoComesFirst(String upload) throws IOException {
+    String batch = fill("batch");
+    catalog.batchDeletions().decide(batch, arrival(), upload.endsWith("beside it"));
+    if ("second".equals(upload)) {
+      repeatAsOlderNode("batch-0", batch);
+    }
+    uploadAgain("batch-0", "other");
+    repeatAsOlderNode("batch-0", batch);
+    if (upload.endsWith("seen")) {
+      catalog.olderVersions().see(1);
+    }
+
+    finishAbandoned(upload.endsWith("still here") ? besideAnOlderNode() : node.store());
+
+    assertThat(catalog.batches().runs(batch)).containsExactly("batch-0");
+    assertThat(catalog.batches().hasRejections(batch)).isTrue();
+  }
+
+  @Test
+  void butAnOlderNodeThatHadLeftBeforeHasNoSay() throws IOException {
+    String batch = fill("batch");
+    catalog.olderVersions().see(1);
+    writeAsOlderNode("batch-1", record -> record.withReplicas(List.of("another")));
+    catalog.batchDeletions().decide(batch, arrival());
+    uploadAgain("batch-0", "other");
+
+    finishAbandoned(node.store());
+
+    assertThat(catalog.batches().names()).containsExactly("other");
+    assertThat(catalog.runs().names()).containsExactly("batch-0");
+  }
+
+  /** Expected to fail, and then counts as skipped. Version 1.0 writes nothing for that repeat. */
+  @Test
+  void aPinnedAndSharedRunThatVersionOneHasAcknowledgedSinceStaysInTheBatch() throws Exception {
+    String batch = fill("batch");
+    uploadAgain("batch-0", "other");
+    RunEntry run = catalog.runs().read("batch-0");
+    catalog.change(run).put(run.record().with(RunAnnotations.NONE.withPinned(true))).commit();
+    decideBesideAnOlderNode(batch, arrival());
+
+    finishAbandoned(besideAnOlderNode());
+
+    assertThat(catalog.batches().runs("other")).containsExactly("batch-0");
     assumeTrue(
         catalog.batches().has(batch, "batch-0"),
         "an open bug: journal/bugs/older-nodes-repeat-is-deleted-with-its-batch.md");
+  }
+
+  private void uploadAgain(String name, String batch) throws IOException {
+    RunEntry run = catalog.runs().read(name);
+    RunRecord again =
+        run.record().acknowledged(7).uploadedAgain(catalog.clock().now(), 1, batch, Map.of());
+    var change = catalog.change(run).put(again);
+    assertThat(catalog.marks().guarded(arrival(), CallIntent.upload(name, batch), change::commit))
+        .isTrue();
+  }
+
+  private void finishAbandoned(RunStore store) throws IOException {
+    var coordinator = new AbandonedDeletions(new PinAndDeleteService(catalog, store));
+    coordinator.look();
+    coordinator.look();
+    assertThat(catalog.batchDeletions().batches()).isEmpty();
   }
 
   @Test
@@ -293,10 +359,10 @@ class WholeBatchDeletionTest {
     assertThatThrownBy(() -> delete(batch, 1, refusal)).hasMessageContaining("could undo");
 
     assertThat(catalog.batches().runs(batch)).containsExactly("batch-0");
+    assertThat(catalog.batches().hasRejections(batch)).isTrue();
     assertThat(delete(batch, arrival(), node.store()).deleted()).isOne();
   }
 
-  /** Expected to fail, and then counts as skipped. */
   @Test
   void whatIsLeftOfABatchDoesNotPassIfARunHasComeAgainWithoutOne() throws IOException {
     String batch = fill("batch");
@@ -311,12 +377,11 @@ class WholeBatchDeletionTest {
     catchThrowable(() -> delete(batch, 1, upload));
 
     assertThat(catalog.runs().names()).contains("batch-0");
-    assumeTrue(
-        catalog.batches().runs(batch).isEmpty() || catalog.batches().hasRejections(batch),
-        "an open bug: journal/bugs/overtaken-deletion-leaves-a-passing-night.md");
+    assertThat(catalog.batches().hasRejections(batch)).isTrue();
+    assertThat(delete(batch, arrival(), node.store()).pinned()).isEmpty();
+    assertThat(catalog.batches().read(batch)).isEmpty();
   }
 
-  /** Expected to fail too. */
   @Test
   void norIfASharedRunWasUnpinned() throws IOException {
     String batch = fill("batch");
@@ -332,9 +397,55 @@ class WholeBatchDeletionTest {
     catchThrowable(() -> delete(batch, 1, unpin));
 
     assertThat(catalog.runs().names()).contains("batch-0");
-    assumeTrue(
-        catalog.batches().runs(batch).isEmpty() || catalog.batches().hasRejections(batch),
-        "an open bug: journal/bugs/overtaken-deletion-leaves-a-passing-night.md");
+    assertThat(catalog.batches().hasRejections(batch)).isTrue();
+    assertThat(delete(batch, arrival(), node.store()).pinned()).isEmpty();
+    assertThat(catalog.batches().read(batch)).isEmpty();
+  }
+
+  @Test
+  void norIfItsDeletionHasStoodStillUntilTheMarksWereForgotten() throws IOException {
+    String batch = fill("batch");
+    catalog.batchDeletions().decide(batch, arrival());
+    catalog.runs().delete(catalog.runs().read("batch-0"));
+    catalog.marks().expireSome(Duration.ofHours(6).toMillis(), 0);
+    catalog.marks().expireSome(Duration.ofHours(12).toMillis(), 0);
+
+    finishAbandoned(node.store());
+
+    assertThat(catalog.batches().runs(batch)).hasSize(RUNS - 1);
+    assertThat(catalog.batches().hasRejections(batch)).isTrue();
+  }
+
+  @Test
+  void butANightThatAClientHasBegunAgainGetsNoRejection() throws IOException {
+    String batch = fill("batch");
+    catalog.batchDeletions().decide(batch, arrival());
+    uploadAgain("batch-0", batch);
+
+    finishAbandoned(node.store());
+
+    assertThat(catalog.batches().runs(batch)).containsExactly("batch-0");
+    assertThat(catalog.batches().hasRejections(batch)).isFalse();
+  }
+
+  @Test
+  void norDoesOneThatALaterDeletionHasRemoved() throws IOException {
+    String batch = "batch";
+    store("batch-0", batch);
+    var commits = new AtomicInteger();
+    Event laterCalls =
+        () -> {
+          int commit = commits.getAndIncrement();
+          if (commit == 0) {
+            storeAgain("batch-0", null); // Just before the run would go.
+          } else if (commit == 1) {
+            delete(batch, arrival(), node.store()); // Just before the rejection.
+          }
+        };
+
+    assertThatThrownBy(() -> delete(batch, 1, laterCalls)).hasMessageContaining("could undo");
+
+    assertThat(catalog.batches().read(batch)).isEmpty();
   }
 
   @Test

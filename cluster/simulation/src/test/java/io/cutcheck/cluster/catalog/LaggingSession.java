@@ -14,7 +14,7 @@ final class LaggingSession implements ZnodeTree {
   private final Runnable beforeCommit;
   private long seen;
 
-  private LaggingSession(VersionedTree tree, Runnable beforeCommit) {
+  LaggingSession(VersionedTree tree, Runnable beforeCommit) {
     this.beforeCommit = beforeCommit;
     this.tree = tree;
     seen = tree.latest();

@@ -19,9 +19,11 @@ import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -150,6 +152,106 @@ class HalfDeletedBatchTest {
             assertThat(history.catalog().batches().hasRejections("night")).isTrue();
           });
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DISKS,stored elsewhere",
+    "BUCKET,stored elsewhere",
+    "DISKS,stored elsewhere before the note",
+    "DISKS,unpinned",
+    "DISKS,without tokens and stored elsewhere"
+  })
+  void whatStaysThoughNobodyHasMeantItForTheBatchDoesNotPass(Medium medium, String how) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("going");
+          RunClient run =
+              how.startsWith("without")
+                  ? uploadWithoutTokens(history, "run")
+                  : history.upload("run");
+          CallArrival call = arrival(history);
+          if (how.endsWith("before the note")) {
+            history.catalog().marks().announce(arrival(history), CallIntent.upload("run", "other"));
+            run.uploadAgainTo("other");
+          }
+          begin(history, call);
+          if ("unpinned".equals(how)) {
+            run.pin(true);
+            run.pin(false);
+          } else if (how.endsWith("elsewhere")) {
+            run.uploadAgainTo("other");
+          }
+          history.loseCatalog();
+          history.rebuild();
+
+          run.assertAsAcknowledged();
+          assertThat(history.catalog().batches().runs("night")).containsExactly("run");
+          assertThat(history.catalog().batches().hasRejections("night")).isTrue();
+        });
+  }
+
+  @Test
+  void butANightThatWasSentAgainDoes() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient again = history.upload("again");
+          RunClient pinned = history.upload("pinned");
+          begin(history, arrival(history));
+          pinned.pin(true);
+          again.uploadAgain();
+          again.uploadAgainTo("other");
+          history.upload("new").uploadAgainTo("other");
+          history.loseCatalog();
+          history.rebuild();
+
+          assertThat(history.catalog().batches().runs("night")).hasSize(3);
+          assertThat(history.catalog().batches().hasRejections("night")).isFalse();
+        });
+  }
+
+  /** Just after a rebuild, a node still takes the catalog to be behind its bucket. */
+  @Test
+  void aSweepKeepsTheProvisionalNoteOfOneThatIsUnderWay() {
+    Histories.play(
+        Medium.BUCKET,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient first = history.upload("first");
+          history.upload("second");
+          long before = history.backUp();
+          history.sleep(10);
+          history.restore(before);
+          history.sleep(10);
+          // That moment is short, so the note is made before the rebuild, and arrives after it.
+          CallArrival call = arrival(history);
+          var puts = new ArrayList<Runnable>();
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, effect) -> {
+                    if ("PUT".equals(verb) && key.startsWith("provisional/")) {
+                      puts.add(effect);
+                      throw new Unavailable("held back");
+                    }
+                  });
+          assertThatThrownBy(() -> begin(history, call)).hasMessageContaining("held back");
+          history.bucket().setGateway((_, _, _) -> {});
+          history.rebuild();
+          history.catalog().batchDeletions().decide("night", call);
+          puts.forEach(Runnable::run);
+          assertThat(history.catalog().runs().deleteForClient(first.entry(), List.of())).isTrue();
+          history.catalog().notes().awaitDeletions();
+          history.sleep(600);
+          history.loseCatalog();
+          history.rebuild();
+
+          assertThat(history.catalog().batches().names()).isEmpty();
+        });
   }
 
   @ParameterizedTest

@@ -70,7 +70,8 @@ record BucketNotes(
       if (StoredNotes.isKey(key)
           && layout.read(PROVISIONAL + key, Note.class).orElse(null) instanceof Note note) {
         catalog.catchUp();
-        if (catalog.tombstones().knowsOf(note)) {
+        if (catalog.tombstones().knowsOf(note)
+            || catalog.notes().ofBatchDeletions().isUnderWay(note)) {
           index.put(NOTES + key, RecordCodec.encode(note));
         } else if (catalog.session() != session) {
           throw new Unavailable("this node has lost its ZooKeeper session");
