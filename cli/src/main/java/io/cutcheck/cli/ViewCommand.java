@@ -63,7 +63,7 @@ final class ViewCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Optional<String> suite = questions.toml();
-    Map<String, Path> named = named();
+    Map<String, Path> named = named(runs);
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "error");
     Path data = Files.createTempDirectory("cutcheck-view");
     try {
@@ -84,13 +84,17 @@ final class ViewCommand implements Callable<Integer> {
   }
 
   /** A folder may be called anything, and two may be called the same; a stored run may not. */
-  private Map<String, Path> named() {
+  static Map<String, Path> named(List<Path> runs) {
     Map<String, Path> named = new LinkedHashMap<>();
     for (Path run : runs) {
       String own = InputFiles.run(run).name();
       String stem = own.substring(0, Math.min(own.length(), LONGEST_NAME));
       stem = NameRule.isValid(stem) ? stem : "run-" + stem.replaceAll("[^A-Za-z0-9_.-]", "_");
-      named.put(named.containsKey(stem) ? stem + "@" + (named.size() + 1) : stem, run);
+      String name = stem;
+      for (int place = named.size() + 1; named.containsKey(name); place++) {
+        name = stem + "@" + place;
+      }
+      named.put(name, run);
     }
     return named;
   }

@@ -85,8 +85,10 @@ public final class SavedPage {
   /** Without its logs a run gets no diagrams. */
   public void add(RunResult result, Optional<RunSource> logs) {
     // Two folders may have one name, and a link must not lead to the other's report.
-    int uses = names.merge(result.run(), 1, Integer::sum);
-    String name = uses == 1 ? result.run() : result.run() + " (" + uses + ")";
+    String name = result.run();
+    while (names.putIfAbsent(name, 1) != null) {
+      name = result.run() + " (" + names.merge(result.run(), 1, Integer::sum) + ")";
+    }
     switch (result) {
       case Rejection rejection ->
           accumulator.addWithout(

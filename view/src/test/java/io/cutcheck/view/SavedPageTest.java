@@ -48,6 +48,18 @@ class SavedPageTest {
     }
   }
 
+  @Test
+  void aRunThatIsNamedLikeAnothersDoubleKeepsItsOwnReport() throws Exception {
+    Suite suite = Suite.parse("[q]\nquery = 'possibly any(p.x == 1 for p in procs)'\n");
+    SavedPage page = new SavedPage(suite, Limits.DEFAULT);
+    for (String name : new String[] {"run", "run (3)", "run", "run", "run (2)"}) {
+      RunSource run = RunSource.ofLogs(name, Map.of("a.jsonl", "{\"set\":{\"x\":1}}\n"));
+      page.add(report(run, suite), Optional.of(run));
+    }
+
+    assertThat(page.html()).contains("report/run (4)", "report/run (2) (2)");
+  }
+
   private static Report report(RunSource run, Suite suite) throws Exception {
     return new Checker(Traces.read(run)).report(run.name(), suite, CheckOptions.DEFAULT);
   }
