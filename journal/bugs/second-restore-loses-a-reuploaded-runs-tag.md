@@ -1,6 +1,6 @@
 # second-restore-loses-a-reuploaded-runs-tag
 
-Status: fixed for two first uploads, and open for three. LOST DATA: a tag's last value, after several restores with no rebuild between.
+Status: fixed, for two first uploads and [then for more](#three-and-more-first-uploads). LOST DATA: a tag's last value, after several restores with no rebuild between.
 
 ## How it showed
 
@@ -31,4 +31,17 @@ By reading, the earlier value can still win after two restores: if the [loss was
 ## Review
 
 On one real node, by a tester who did not write it. The pattern of the fix lost no tag in 150 histories. But upload with t=1, restore, upload with t=2, restore the same copy, upload without the tag, and rebuild: 8 of 12 runs had t=1.
-Nothing was built for that, for lack of time. `CallsBeforeRebuildTest.alsoAmongThreeFirstUploads` is expected to fail.
+
+## Three and more first uploads
+
+**Cause.** A rebuild merges the lost records one by one, in any order. A value that it took from one of them passed for the catalog's own, and so no later one could replace it. Nor could a successor replace a value of a run that was itself a successor.
+
+**Fix.** Such a value keeps the call that set it (`TagSource`). Of two calls, the one whose record has seen the other is the later, or else the one that knew the other's run to be lost.
+For that a repeated upload with tags gets such tokens too, and a lost run stands for the uploads from which it has tags as well. The clocks decide if each call knew of the other's run.
+They also do if neither did, but only for a value that a rebuild has taken from elsewhere, or a successor's, so not after a single restore.
+
+**Test.** `CallsBeforeRebuildTest.alsoAmongThreeFirstUploads` and `andAfterRandomUploadsAndRestores` fail on disks without the fix. The second plays seven uploads between random restores and rebuilds.
+Two earlier forms of the fix lost a tag in 2 of 150 and 3 of 400 such histories, each with a rebuild between two restores; this one in none of 400. On one real node, the tester's case gave all 12 runs t=2.
+
+**Cost.** No further request. About 100 bytes in a record for each tag that came from another first upload, and a token for each lost run in a repeated upload's. Older nodes ignore the new fields, and drop them when they write, which leaves the former order.
+By reading, the earlier value can still win after several restores, as above, if the loss was not known or an older version wrote a record, and where the clocks decide and are wrong by more than the time between the calls.

@@ -19,6 +19,7 @@ import java.util.TreeMap;
  * @param batches the same for each batch that one has joined
  * @param times for each token in those two, the time of day in milliseconds, but always later than
  *     all that its record had before. It has a say only where the tokens can't tell
+ * @param sources for each tag that a rebuild has taken from another first upload of these logs
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Acknowledgements(
@@ -26,7 +27,8 @@ public record Acknowledgements(
     List<Long> tokens,
     Map<String, Long> tags,
     Map<String, Long> batches,
-    Map<Long, Long> times) {
+    Map<Long, Long> times,
+    Map<String, TagSource> sources) {
   static final Acknowledgements FIRST = new Acknowledgements(null, null, null, null, null);
 
   /** A copy that is further behind counts as unknown, and is kept. */
@@ -41,10 +43,20 @@ public record Acknowledgements(
     setters.addAll(batches.values());
     used.keySet().retainAll(setters);
     times = Collections.unmodifiableMap(used);
+    sources = sources == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(sources));
+  }
+
+  Acknowledgements(
+      Long origin,
+      List<Long> tokens,
+      Map<String, Long> tags,
+      Map<String, Long> batches,
+      Map<Long, Long> times) {
+    this(origin, tokens, tags, batches, times, null);
   }
 
   Acknowledgements withOrigin(long other) {
-    return new Acknowledgements(other, tokens, tags, batches, times);
+    return new Acknowledgements(other, tokens, tags, batches, times, sources);
   }
 
   boolean recallsAll() {

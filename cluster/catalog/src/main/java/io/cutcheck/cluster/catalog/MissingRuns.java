@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class MissingRuns {
    * @param noted the {@link ClusterClock} then, or the run's own reading if that is later
    * @param cancelled true if a check of it was, and otherwise null
    * @param givenUp whether a rebuild has ended without it, and has said so
+   * @param merged the nonces of the other first uploads from which it has tags
    */
   record Entry(
       long nonce,
@@ -40,9 +42,18 @@ public final class MissingRuns {
       List<String> suites,
       Boolean cancelled,
       long noted,
-      boolean givenUp) {
+      boolean givenUp,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> merged) {
+    Entry {
+      merged = merged == null ? List.of() : List.copyOf(merged);
+    }
+
     Entry giveUp() {
-      return new Entry(nonce, logs, batches, suites, cancelled, noted, true);
+      return new Entry(nonce, logs, batches, suites, cancelled, noted, true, merged);
+    }
+
+    Stream<Long> uploads() {
+      return Stream.concat(Stream.of(nonce), merged.stream());
     }
   }
 
@@ -255,7 +266,8 @@ public final class MissingRuns {
             ? true
             : null,
         Math.max(now, record.clock()),
-        false);
+        false,
+        record.mergedUploads());
   }
 
   private void add(SortedMap<String, Entry> runs, List<LostCall> calls, long now)
@@ -351,14 +363,32 @@ public final class MissingRuns {
   }
 
   /**
-   * The time for tags that are set now: later than those of the run's lost calls, whatever the
-   * clocks say.
+   * {@link RunRecord#uploadedAgain}, with tags that are later than those of the run's lost calls
+   * and lost first uploads, whatever the clocks say.
    */
-  public long timeOfTags(String run, Map<String, String> tags, long millis) throws Unavailable {
+  public RunRecord uploadedAgain(
+      String run, RunRecord confirmed, long millis, String batch, Map<String, String> tags)
+      throws Unavailable {
     if (tags.isEmpty()) {
-      return millis;
+      return confirmed.uploadedAgain(catalog.clock().now(), millis, batch, tags);
     }
-    return read().calls().stream()
+    Known known = read();
+    List<Long> lost =
+        Stream.concat(
+                known.entriesOf(run).stream()
+                    .filter(entry -> !entry.givenUp())
+                    .flatMap(Entry::uploads),
+                known.openCalls(call -> call.concernsRun(run) && call.record() != null).stream()
+                    .flatMap(call -> call.record().mergedUploads().stream()))
+            .filter(nonce -> nonce != confirmed.nonce())
+            .toList();
+    return confirmed
+        .uploadedAgain(catalog.clock().now(), timeOfTags(known, run, millis), batch, tags)
+        .repeatedAfter(lost);
+  }
+
+  private static long timeOfTags(Known known, String run, long millis) {
+    return known.calls().stream()
         .map(NotedCall::call)
         .filter(call -> call.concernsRun(run) && call.record() != null)
         .flatMap(call -> Stream.ofNullable(call.record().acks()))
@@ -435,7 +465,7 @@ public final class MissingRuns {
       if (!entry.logs().equals(logs) || entry.cancelled() != null) {
         require(run, entry, _ -> false);
       } else if (!entry.givenUp()) {
-        lost.add(entry.nonce());
+        entry.uploads().forEach(lost::add);
       }
     }
     return lost;
@@ -695,7 +725,17 @@ public final class MissingRuns {
     if (old.batches().containsAll(next.batches())
         && old.suites().containsAll(next.suites())
         && (old.cancelled() != null || next.cancelled() == null)) {
-      return old;
+      return old.merged().containsAll(next.merged())
+          ? old
+          : new Entry(
+              old.nonce(),
+              old.logs(),
+              old.batches(),
+              old.suites(),
+              old.cancelled(),
+              old.noted(),
+              old.givenUp(),
+              union(old.merged(), next.merged()));
     }
     return new Entry(
         old.nonce(),
@@ -704,10 +744,11 @@ public final class MissingRuns {
         union(old.suites(), next.suites()),
         old.cancelled() == null ? next.cancelled() : old.cancelled(),
         next.noted(),
-        false);
+        false,
+        union(old.merged(), next.merged()));
   }
 
-  private static List<String> union(List<String> some, List<String> more) {
+  private static <T> List<T> union(List<T> some, List<T> more) {
     return Stream.concat(some.stream(), more.stream()).distinct().toList();
   }
 

@@ -137,7 +137,24 @@ record RecordMerger(RunRecord known, RunRecord saved) {
         tokens,
         latest(Acknowledgements::tags, this::isTagSetLater),
         joinings,
-        times);
+        times,
+        sources());
+  }
+
+  private Map<String, TagSource> sources() {
+    var all = new TreeMap<>(known.acks().sources());
+    for (String key : saved.annotations().tags().keySet()) {
+      if (!known.annotations().tags().containsKey(key) || isTagSetLater(key)) {
+        all.compute(key, (_, _) -> isOfOneUpload(saved, key) ? null : TagSource.of(saved, key));
+      }
+    }
+    return all;
+  }
+
+  /** Whether the two are of one first upload, and this one has not got the tag from another. */
+  private boolean isOfOneUpload(RunRecord one, String key) {
+    return (isOrdered() || known.nonce() == saved.nonce())
+        && (one.acks() == null || !one.acks().sources().containsKey(key));
   }
 
   private Map<String, Long> latest(
@@ -160,6 +177,31 @@ record RecordMerger(RunRecord known, RunRecord saved) {
 
   /** Either of two histories of the catalog may be the later one. */
   private boolean isTagSetLater(String key) {
+    if (!(isOfOneUpload(known, key) && isOfOneUpload(saved, key))
+        && TagSource.of(known, key) instanceof TagSource ours
+        && TagSource.of(saved, key) instanceof TagSource theirs) {
+      if (theirs.isKnownTo(known)) {
+        return false;
+      }
+      if (theirs.call() != null && ours.isKnownTo(saved)) {
+        return true;
+      }
+      var tokens = Stream.concat(known.identities().stream(), saved.identities().stream()).toList();
+      if (ours.isAfter(theirs, tokens)) {
+        return false;
+      }
+      boolean isTaken = known.acks().sources().containsKey(key);
+      if (theirs.isAfter(ours, tokens)) {
+        // A repeat of the record's own may have come later, on a node that knew of no loss.
+        if (isTaken || !ours.repeated()) {
+          return true;
+        }
+      } else if (theirs.call() != null
+          && (isTaken || saved.acks().sources().containsKey(key) || !theirs.repeated())) {
+        // An upload does not know of the runs that an earlier rebuild has merged into a lost one.
+        return theirs.time() > ours.time();
+      }
+    }
     return isSetLater(Acknowledgements::tags, key)
         || isOrdered() && isLaterByTime(saved.acks().tags().get(key), known.acks().tags().get(key))
         || isTagOfSuccessor(key);

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutcheck.cluster.common.Blob;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -182,7 +183,24 @@ public record RunRecord(
       return withOrigin().acknowledged(token);
     }
     var tokens = Stream.concat(Stream.of(token), acks.tokens().stream()).toList();
-    return with(new Acknowledgements(origin(), tokens, acks.tags(), acks.batches(), acks.times()));
+    return withTokens(tokens);
+  }
+
+  private RunRecord withTokens(List<Long> tokens) {
+    return with(
+        new Acknowledgements(
+            origin(), tokens, acks.tags(), acks.batches(), acks.times(), acks.sources()));
+  }
+
+  /** With tokens which show that its last call came after the lost runs of those nonces. */
+  RunRecord repeatedAfter(List<Long> lost) {
+    if (lost.isEmpty()) {
+      return this;
+    }
+    var tokens = new ArrayList<>(List.of(identity()));
+    lost.forEach(run -> tokens.add(TagSource.tokenAfter(run, identity())));
+    tokens.addAll(acks.tokens());
+    return withTokens(tokens);
   }
 
   /**
@@ -218,7 +236,10 @@ public record RunRecord(
     Stream.ofNullable(batch).forEach(name -> joined.put(name, identity()));
     var times = new TreeMap<>(acks.times());
     times.put(identity(), times.values().stream().map(time -> time + 1).reduce(millis, Math::max));
-    return record.with(new Acknowledgements(acks.origin(), acks.tokens(), tagged, joined, times));
+    var sources = new TreeMap<>(acks.sources());
+    sources.keySet().removeAll(tags.keySet());
+    return record.with(
+        new Acknowledgements(acks.origin(), acks.tokens(), tagged, joined, times, sources));
   }
 
   /** A first upload, with tokens which show that it came after the lost runs of those nonces. */
@@ -232,6 +253,13 @@ public record RunRecord(
     return with(new Acknowledgements(origin(), tokens, tagged, null, null));
   }
 
+  /** The nonces of the other first uploads from which it has tags. */
+  List<Long> mergedUploads() {
+    return acks == null
+        ? List.of()
+        : acks.sources().values().stream().map(TagSource::run).distinct().toList();
+  }
+
   /** Whether it was first uploaded while the other was known to be lost. */
   boolean follows(RunRecord other) {
     return acks != null
@@ -241,7 +269,7 @@ public record RunRecord(
   }
 
   private long tokenAfter(long lost) {
-    return SharedRecords.idOf("after " + lost, Long.toString(nonce));
+    return TagSource.tokenAfter(lost, nonce);
   }
 
   /** What stands for the last call that has acknowledged the run. */

@@ -161,8 +161,9 @@ public record UploadRecorder(
   private boolean renew(
       RunEntry run, RunRecord confirmed, UploadRequest upload, Map<String, String> tags)
       throws IOException {
-    long millis = catalog.missing().timeOfTags(run.name(), tags, clock.now().toEpochMilli());
-    RunRecord record = confirmed.uploadedAgain(catalog.clock().now(), millis, upload.batch(), tags);
+    long millis = clock.now().toEpochMilli();
+    RunRecord record =
+        catalog.missing().uploadedAgain(run.name(), confirmed, millis, upload.batch(), tags);
     if (limitPassed(run, record).orElse(null) instanceof String why) {
       tellBatch(upload, why);
       throw new Unavailable(why);

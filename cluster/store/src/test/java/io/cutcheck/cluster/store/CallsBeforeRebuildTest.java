@@ -2,7 +2,6 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
@@ -12,16 +11,18 @@ import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.catalog.SharedRecords;
 import io.cutcheck.cluster.catalog.ZnodeTree;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -304,12 +305,11 @@ class CallsBeforeRebuildTest {
     }
   }
 
-  /** Expected to fail, and then counts as skipped. */
-  @Test
-  void alsoAmongThreeFirstUploads() {
-    var values = new HashSet<String>();
+  @ParameterizedTest
+  @EnumSource
+  void alsoAmongThreeFirstUploads(Medium medium) {
     play(
-        Medium.DISKS,
+        medium,
         history -> {
           history.upload("other");
           long older = history.backUp();
@@ -322,12 +322,42 @@ class CallsBeforeRebuildTest {
           }
           run.uploadAnew(Map.of(), Duration.ZERO);
           history.rebuild();
-          values.add(run.entry().record().annotations().tags().get("t"));
-        });
 
-    assumeTrue(
-        values.stream().allMatch("2"::equals),
-        "an open bug: journal/bugs/second-restore-loses-a-reuploaded-runs-tag.md");
+          run.assertAsAcknowledged();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andAfterRandomUploadsAndRestores(Medium medium) {
+    SimulatedCluster.playMany(
+        20,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, medium, 3, Histories.FORTNIGHT)) {
+            var history = new Histories(cluster, stores);
+            history.upload("other");
+            var backups = new ArrayList<>(List.of(history.backUp()));
+            var run = new RunClient(cluster, stores, "run");
+            for (int step = 0; step < 7; step++) {
+              var tags = new TreeMap<>(Map.of("t", "v" + step, "u", "v" + step));
+              tags.keySet().removeIf(_ -> cluster.random().nextBoolean());
+              run.uploadAnew(tags, Duration.ZERO);
+              history.sleep(5);
+              if (cluster.random().nextInt(8) == 0) {
+                history.rebuild();
+              }
+              backups.add(history.backUp());
+              if (cluster.random().nextInt(3) > 0) {
+                int copy = cluster.random().nextInt(2 * backups.size()) - backups.size();
+                history.restore(backups.get(Math.max(0, copy)));
+                history.sleep(10);
+              }
+            }
+            history.rebuild();
+
+            run.assertAsAcknowledged();
+          }
+        });
   }
 
   @ParameterizedTest

@@ -203,11 +203,10 @@ final class RunClient {
       try (HashedFile file = store.scratch().spool(new ByteArrayInputStream(tar), tar.length)) {
         if (run.exists()) {
           RunRecord confirmed = store.confirmTrace(run, file);
-          long millis =
-              catalog.missing().timeOfTags(name, tags, cluster.clock().now().toEpochMilli());
+          long millis = cluster.clock().now().toEpochMilli();
           return catalog
               .change(run)
-              .put(confirmed.uploadedAgain(catalog.clock().now(), millis, joined, tags))
+              .put(catalog.missing().uploadedAgain(name, confirmed, millis, joined, tags))
               .commit();
         }
         List<Long> lost =
