@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Gatherers;
@@ -141,7 +142,7 @@ record NoteReplicator(Peers peers, StoredNotes own, BackgroundTasks tasks) {
     List<Member> unheard = peers.all().stream().filter(node -> !peers.isSelf(node.id())).toList();
     long progressAt = tasks.clock().nanoTime();
     while (!unheard.isEmpty() && !tasks.clock().hasElapsed(patience, progressAt)) {
-      long before = own.countUpTo(id, joined);
+      Set<String> before = own.keys();
       unheard =
           unheard.stream()
               .filter(peers.all()::contains)
@@ -149,7 +150,9 @@ record NoteReplicator(Peers peers, StoredNotes own, BackgroundTasks tasks) {
               .flatMap(Optional::stream)
               .toList();
       tasks.clock().sleep(unheard.isEmpty() ? Duration.ZERO : ASK_AGAIN);
-      progressAt = own.countUpTo(id, joined) > before ? tasks.clock().nanoTime() : progressAt;
+      if (!unheard.isEmpty() && own.hasGainedEarlier(before, catalog, id, joined)) {
+        progressAt = tasks.clock().nanoTime();
+      }
     }
   }
 

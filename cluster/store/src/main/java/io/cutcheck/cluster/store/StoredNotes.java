@@ -372,11 +372,26 @@ public record StoredNotes(Shelf shelf) {
     return Optional.empty();
   }
 
-  /** All but those that are dated after this reading of that catalog's clock. */
-  long countUpTo(String catalog, long clock) throws IOException {
-    return list("").stream()
-        .filter(entry -> entry.clock() <= clock || !entry.catalog().equals(catalog))
-        .count();
+  Set<String> keys() throws IOException {
+    return Set.copyOf(shelf.keys(""));
+  }
+
+  /**
+   * Whether one has come besides these that was not made since this reading of the catalog's clock.
+   * One that is ahead of that clock is from before a restore.
+   */
+  boolean hasGainedEarlier(Set<String> known, Catalog catalog, String id, long since)
+      throws IOException {
+    List<Listed> gained = list("").stream().filter(entry -> !known.contains(entry.key())).toList();
+    if (gained.stream().anyMatch(entry -> entry.clock() <= since || !entry.catalog().equals(id))) {
+      return true;
+    }
+    if (gained.isEmpty()) {
+      return false;
+    }
+    catalog.catchUp();
+    long now = catalog.clock().now();
+    return gained.stream().anyMatch(entry -> entry.clock() > now);
   }
 
   /** For each name that has notes, their keys. */

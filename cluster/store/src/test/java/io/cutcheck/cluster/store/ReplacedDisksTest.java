@@ -114,6 +114,41 @@ class ReplacedDisksTest {
   }
 
   @Test
+  void butItWaitsWhileNotesComeFromBeforeARestoreHasSetTheClockBack() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          long backup = history.backUp();
+          history.sleep(300);
+          long later = history.catalog().clock().now();
+          history.restore(backup);
+          history.stores().awaitReady();
+          String id = history.catalog().id();
+          SimulatedNode node = history.cluster().node("n0");
+          StoredNotes notes = history.stores().diskOf(node).notes();
+          history.cluster().network().cut("n0", "n1");
+          var left = new AtomicLong(120);
+          node.tasks()
+              .repeat(
+                  "a slow hand-over",
+                  Duration.ofMillis(500),
+                  () -> {
+                    if (left.decrementAndGet() > 0) {
+                      List<Long> ids = List.of(left.get());
+                      var note =
+                          new Note(Note.Kind.RUN_DELETED, "run", ids, null, null, null, null, null);
+                      notes.add(new StoredNotes.Dated(note, id, later));
+                    }
+                  });
+
+          catchUp(history, node);
+
+          assertThat(left.get()).isNotPositive();
+        });
+  }
+
+  @Test
   void allAreDrained() {
     Histories.play(
         Medium.DISKS,
