@@ -13,12 +13,21 @@ So did a batch with only rejections that 2.0 had deleted. The operator's guide s
 
 ## Fix
 
-None. Where nothing tells the two apart, a rebuild must keep the data. Where an upgraded node has [recorded that the catalog had the run](rebuild-advises-deleting-the-current-run.md), they can be told apart.
-To destroy files on that record was not tried: it would be a new way to lose a run, for the sake of a deletion that can be repeated.
+None; an attempt has failed. Where nothing tells the two apart, a rebuild must keep the data. That is so if only 1.0 nodes saw the run and its deletion, as in the test below.
+
+Where an upgraded node has [recorded that the catalog had the run](rebuild-advises-deleting-the-current-run.md), there seemed to be a way. It was built: `RunImporter` left a manifest out if the catalog has that record and lacks the run, and destroyed no files.
+In simulation that **lost an acknowledged run**. 1.0 deletes a run, the catalog is copied, 1.0 acknowledges the same logs again, and the copy is restored.
+1.0 writes no manifest, and the disks had the logs already. So the catalog and the disks are the same as if the second upload had never come, and no rule that reads them can leave the run out in one history and bring it back in the other.
+Its batch would be shown without it, and its files would go after `--retention`. The change was taken out: a deletion can be repeated.
+
+A tombstone, written by an upgraded node that sees the run go within one session, was considered and not built. By reading it has the same fault: a rebuild adopts no logs without a manifest under a name that has a tombstone, and such are all that 1.0's second upload leaves.
+
+Nothing was built for the batch of rejections that 2.0 has deleted. A rejection that comes back can only keep a batch from passing.
 
 ## Test
 
 `OpenBugsTest.norDoesItBringThatRunBack` in `cluster/store`, which is expected to fail.
+`MissingRunsTest.aRunComesBackThatVersionOneHasDeletedAndAcknowledgedAgain` passes, and failed with the attempt. It plays 1.0's writes to the catalog; no real 1.0 node was used.
 
 ## Cost
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogJson;
 import io.cutcheck.cluster.catalog.MissingRuns;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
@@ -163,6 +164,42 @@ class MissingRunsTest {
           run.assertReadable();
           assertThat(problems).allMatch(problem -> problem.contains("other logs"));
           assertThat(problems.isEmpty()).isEqualTo(!lost);
+        });
+  }
+
+  /** That the catalog has had a run, and has it no more, is no reason to leave it out. */
+  @Test
+  void aRunComesBackThatVersionOneHasDeletedAndAcknowledgedAgain() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.cluster().start("old", "");
+          history.sleep(70);
+          RunClient run = history.upload("run");
+          history.sleep(5);
+          RunRecord first = run.entry().record();
+          // Version 1.0 leaves no tombstone, and writes no manifest.
+          var manifest = history.catalog().archive().manifest("run").orElseThrow();
+          var tree = history.cluster().node("old").tree();
+          while (!history.catalog().runs().delete(run.entry())) {
+            history.sleep(1);
+          }
+          tree.commit(List.of(new ZnodeOp(ZnodeOp.Type.DELETE, "/deleted/8b/run", null, -1)));
+          long deleted = history.backUp();
+          byte[] again = CatalogJson.toBytes(first.withNonce(first.nonce() + 1));
+          assertThat(
+                  tree.commit(List.of(new ZnodeOp(ZnodeOp.Type.CREATE, "/runs/8b/run", again, -1))))
+              .isTrue();
+          assertThat(run.entry().exists()).isTrue();
+          history.cluster().node("old").leave();
+          restore(history, deleted);
+          assertThat(history.catalog().tombstones().hasHad(manifest)).isTrue();
+
+          history.stores().rebuild(history.cluster().node("n0"), Optional.empty(), false);
+
+          run.assertReadable();
+          assertThat(history.catalog().batches().runs("night")).contains("run");
         });
   }
 
