@@ -245,9 +245,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [rebuild-revives-what-version-one-deleted](bugs/rebuild-revives-what-version-one-deleted.md) | P53, P84, P85 |
 | [expired-failures-doubt-is-lost](bugs/expired-failures-doubt-is-lost.md) | P43 |
 | [expired-batch-comes-back-empty](bugs/expired-batch-comes-back-empty.md) | P43, P58 |
-| [raised-copies-let-a-rebuild-miss-a-node](bugs/raised-copies-let-a-rebuild-miss-a-node.md) | P8, P52, P61 |
 | [starting-node-waits-for-slow-exports](bugs/starting-node-waits-for-slow-exports.md) | P80, in time |
-| [second-restore-loses-a-reuploaded-runs-tag](bugs/second-restore-loses-a-reuploaded-runs-tag.md) | P56, P84 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
 | [wrong-clock-reorders-nights](bugs/wrong-clock-reorders-nights.md) | P43 |

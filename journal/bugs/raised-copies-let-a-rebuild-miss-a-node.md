@@ -1,6 +1,6 @@
-# A rebuild goes without the only copies if `--copies` was raised as the catalog was lost
+# A rebuild went without the only copies if `--copies` was raised as the catalog was lost
 
-Status: open. WRONG until the next rebuild. It loses nothing.
+Status: fixed. It was WRONG until the next rebuild, and lost nothing.
 
 ## How it showed
 
@@ -8,16 +8,23 @@ A tester of [an earlier fix](late-nodes-runs-are-not-missed-after-a-rebuild.md#r
 
 ## Cause
 
-The rebuild goes by the copies that are wanted now.
+The rebuild went by the copies that are wanted now.
 
 ## Fix
 
-None was tried. The roster would have to say with how few copies runs were stored.
+Each node says in the roster with how few copies its runs may be stored, and `Roster.mayHaveOnlyCopies` goes by the fewest of the absent nodes. So do a drain, and the wait for other disks after a restore.
+The number falls with the copies that are wanted. It rises once the catalog has every run on that disk with more replicas, and no acknowledged run is set aside there.
 
 ## Test
 
-`OpenBugsTest.aRebuildWaitsForAMachineWhoseRunsWereStoredWithOneCopy`, which is expected to fail. It shows the cause, and rebuilds nothing.
+`AbsentNodesTest.norIfTheCopiesAreRaisedAsTheCatalogIsLostOrRestored` fails without the fix, for a lost and for a restored catalog. `butItDoesOnceTheRunsHaveGotTheirCopies` shows that the wait ends.
+They replace a test in `OpenBugsTest` that only asked a roster, and rebuilt nothing.
+
+On two real nodes the first case now exits with 4 and names the node, whose run gets 503. With that node the rebuild brought back all eight runs, and a minute later both nodes had said that they have two copies.
 
 ## Cost
 
-None.
+About 35 bytes a node in the roster, which older nodes ignore. After `--copies` is raised, each node reads its runs' records once a minute, up to the first that lacks copies.
+A machine that is lost for good before it has said that its runs have theirs takes `cluster rebuild --force`, as with `--copies 1`.
+
+By reading, the old gap is left where no disk that is up has heard the number: if an earlier version stored the runs and the upgrade itself raises the copies, or for up to a minute after they were lowered.

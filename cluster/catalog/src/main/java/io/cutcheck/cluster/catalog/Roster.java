@@ -13,8 +13,10 @@ import java.util.function.Predicate;
  *
  * @param used whether the cluster has ever stored a run
  * @param loss the latest sign that this catalog has taken a lost one's place, or null
+ * @param copies of the nodes that have told it, which earlier versions don't
  */
-public record Roster(boolean used, SortedMap<String, Holder> nodes, Loss loss) {
+public record Roster(
+    boolean used, SortedMap<String, Holder> nodes, Loss loss, SortedMap<String, Copies> copies) {
   static final Roster NONE = new Roster(false, new TreeMap<>(), null);
   private static final int MOST_RELEASED = 1000;
 
@@ -40,6 +42,24 @@ public record Roster(boolean used, SortedMap<String, Holder> nodes, Loss loss) {
    */
   public record Loss(String catalog, String witness, Long session) {}
 
+  /**
+   * @param fewest with which a run on the node's disk may still be stored, whatever is wanted now
+   * @param turn of two entries of one node, that of the later counts
+   */
+  public record Copies(int fewest, long turn) {
+    private Copies or(Copies other) {
+      return turn > other.turn || turn == other.turn && fewest <= other.fewest ? this : other;
+    }
+  }
+
+  public Roster {
+    copies = copies == null ? new TreeMap<>() : copies;
+  }
+
+  public Roster(boolean used, SortedMap<String, Holder> nodes, Loss loss) {
+    this(used, nodes, loss, null);
+  }
+
   /** Those that have not been released. */
   public List<String> holders(Predicate<String> which) {
     return nodes.keySet().stream()
@@ -58,17 +78,33 @@ public record Roster(boolean used, SortedMap<String, Holder> nodes, Loss loss) {
   }
 
   /** Whether an acknowledged run may lie on these holders alone. */
-  public boolean mayHaveOnlyCopies(List<String> some, int copies) {
-    return some.size() > copies / 2
-        && (copies == 1 || machines(some) > 1 || machines(holders(_ -> true)) == 1);
+  public boolean mayHaveOnlyCopies(List<String> some, int wanted) {
+    int fewest = some.stream().mapToInt(node -> fewestCopies(node, wanted)).min().orElse(wanted);
+    return some.size() > fewest / 2
+        && (fewest == 1 || machines(some) > 1 || machines(holders(_ -> true)) == 1);
+  }
+
+  /** With how few the node's runs may be stored. It is never more than are wanted. */
+  public int fewestCopies(String node, int wanted) {
+    return copies.get(node) instanceof Copies told ? Math.min(told.fewest(), wanted) : wanted;
+  }
+
+  public Roster withFewestCopies(String node, int fewest) {
+    Copies told = copies.get(node);
+    if (told != null && told.fewest() == fewest) {
+      return this;
+    }
+    var all = new TreeMap<>(copies);
+    all.put(node, new Copies(fewest, told == null ? 0 : told.turn() + 1));
+    return new Roster(used, nodes, loss, all);
   }
 
   public Roster with(Loss sign) {
-    return new Roster(used, nodes, sign);
+    return new Roster(used, nodes, sign, copies);
   }
 
   public Roster usedIf(boolean storesRuns) {
-    return new Roster(used || storesRuns, nodes, loss);
+    return new Roster(used || storesRuns, nodes, loss, copies);
   }
 
   /** With a node that takes runs. */
@@ -102,7 +138,9 @@ public record Roster(boolean used, SortedMap<String, Holder> nodes, Loss loss) {
                 node, copy.is(node, Standing.VOUCHED) ? holder.in(Standing.HOLDS, 0) : holder);
           }
         });
-    return with(later).usedIf(copy.used);
+    var both = new TreeMap<>(copies);
+    copy.copies.forEach((node, told) -> both.merge(node, told, Copies::or));
+    return new Roster(used || copy.used, nodes, loss, both).with(later);
   }
 
   private Roster with(Map<String, Holder> changed) {
@@ -113,7 +151,9 @@ public record Roster(boolean used, SortedMap<String, Holder> nodes, Loss loss) {
         .skip(MOST_RELEASED)
         .toList()
         .forEach(all::remove);
-    return new Roster(used, all, loss);
+    var told = new TreeMap<>(copies);
+    told.keySet().retainAll(all.keySet());
+    return new Roster(used, all, loss, told);
   }
 
   private long machines(List<String> some) {

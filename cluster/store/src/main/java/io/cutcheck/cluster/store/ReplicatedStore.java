@@ -87,7 +87,7 @@ public final class ReplicatedStore implements RunStore {
     disk = folders.replicas();
     vacant = disk.runCount() == 0;
     startedEmpty = vacant && folders.notes().shelf().keys("").isEmpty();
-    roster = new RosterCopy(catalog, peers, folders, tasks);
+    roster = new RosterCopy(catalog, peers, folders, terms, tasks);
     collector = new GarbageCollector(catalog, folders, peers.self().id());
     retention = new RetentionPolicy(catalog, terms);
     manifests = new ManifestReplicator(catalog, peers, folders, collector, retention, terms, tasks);

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.catalog.Roster.Loss;
+import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
@@ -49,6 +50,8 @@ final class RosterCopy {
   private final Catalog catalog;
   private final Peers peers;
   private final LocalReplicas disk;
+  private final SetAsideFolder setAside;
+  private final ClusterTerms terms;
   private final Path file;
   private final BackgroundTasks tasks;
   private final Semaphore changes = new Semaphore(0);
@@ -56,10 +59,14 @@ final class RosterCopy {
   private final AtomicBoolean following = new AtomicBoolean();
   private final ReentrantLock lock = new ReentrantLock();
   private volatile boolean used;
+  private volatile int fewestCopies;
   private volatile Loss loss;
   private volatile Long toldInSession;
 
-  RosterCopy(Catalog catalog, Peers peers, NodeDisk disk, BackgroundTasks tasks) {
+  RosterCopy(
+      Catalog catalog, Peers peers, NodeDisk disk, ClusterTerms terms, BackgroundTasks tasks) {
+    this.setAside = disk.setAside();
+    this.terms = terms;
     this.catalog = catalog;
     this.peers = peers;
     this.disk = disk.replicas();
@@ -151,7 +158,7 @@ final class RosterCopy {
 
   /** A hint that the node has a run now. */
   void noteRun() {
-    if (!used) {
+    if (!used || terms.copies() < fewestCopies) {
       changes.release();
     }
   }
@@ -242,7 +249,9 @@ final class RosterCopy {
       if (copy.isPresent() && (own || stranger && rebuilding)) {
         catalog.roster().update(all -> all.merging(inherited(copy.get())));
       }
-      Roster roster = foreignRuns ? catalog.roster().read() : enrol();
+      Roster roster =
+          foreignRuns ? catalog.roster().read() : raiseCopies(enrol(own ? copy : Optional.empty()));
+      fewestCopies = roster.fewestCopies(peers.self().id(), terms.copies());
       used = roster.used();
       loss = isUnmended(roster.loss()) ? roster.loss() : null;
       toldInSession = session;
@@ -326,9 +335,12 @@ final class RosterCopy {
                 .isPresent());
   }
 
-  private Roster enrol() throws Unavailable {
+  private Roster enrol(Optional<Saved> copy) throws Unavailable {
     Member self = peers.self();
     boolean draining = catalog.draining().nodes().contains(self.id());
+    int wanted = terms.copies();
+    // The folder may have been another node's.
+    int most = copy.map(it -> it.roster().fewestCopies(it.node(), wanted)).orElse(wanted);
     return catalog
         .roster()
         .update(
@@ -336,7 +348,32 @@ final class RosterCopy {
                 (draining && all.nodes().containsKey(self.id())
                         ? all
                         : all.enrolling(self.id(), self.url().toString(), self.hostName()))
-                    .usedIf(disk.runCount() > 0));
+                    .usedIf(disk.runCount() > 0)
+                    .withFewestCopies(
+                        self.id(),
+                        all.fewestCopies(
+                            self.id(), all.copies().containsKey(self.id()) ? wanted : most)));
+  }
+
+  /** After more copies are wanted, says so once each run on this disk has a larger majority. */
+  private Roster raiseCopies(Roster roster) throws Unavailable {
+    String self = peers.self().id();
+    int reached = terms.copies();
+    int told = roster.fewestCopies(self, reached);
+    if (reached / 2 == told / 2 || isUnmended(roster.loss())) {
+      return roster;
+    }
+    for (var scan = catalog.runs().scan(disk.runs()); scan.next() instanceof RunEntry run; ) {
+      reached = Math.min(reached, run.exists() ? run.record().replicas().size() : 0);
+      if (reached / 2 <= told / 2) {
+        return roster;
+      }
+    }
+    int fewest = reached;
+    // Last, or a run that is being set aside could be missed.
+    return setAside.acknowledgedRuns() > 0
+        ? roster
+        : catalog.roster().update(all -> all.withFewestCopies(self, fewest));
   }
 
   private Optional<Saved> saved() throws IOException {

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -263,6 +264,66 @@ class AbsentNodesTest {
     assertThat(two.mayHaveOnlyCopies(List.of("b"), 1)).isTrue();
     assertThat(two.mayHaveOnlyCopies(List.of(), 1)).isFalse();
     assertThat(two.mayHaveOnlyCopies(List.of("b"), 3)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfTheCopiesAreRaisedAsTheCatalogIsLostOrRestored(boolean restored) {
+    play(
+        history -> {
+          long before = history.backUp();
+          RunClient run = storeWithOneCopyOnN2(history);
+          kill(history, FIRST);
+          history.restore(restored ? before : 0);
+          start(history, List.of("n0", "n1", "n3"));
+          history.sleep(130);
+          assertThat(rebuild(history, false).problems())
+              .anyMatch(it -> it.contains("of n2 failed"));
+
+          start(history, List.of("n2"));
+          assertThat(rebuild(history, false).problems()).isEmpty();
+          history.stores().awaitReady();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void butItDoesOnceTheRunsHaveGotTheirCopies() {
+    play(
+        history -> {
+          RunClient run = storeWithOneCopyOnN2(history);
+          kill(history, FIRST);
+          start(history, FIRST);
+          while (run.entry().record().replicas().size() < 3) {
+            history.sleep(10);
+          }
+          history.sleep(70);
+          kill(history, List.of("n2"));
+          history.loseCatalog();
+          start(history, List.of("n3"));
+
+          assertThat(rebuild(history, false).problems()).isEmpty();
+          history.stores().awaitReady();
+          run.assertReadable();
+        });
+  }
+
+  private static RunClient storeWithOneCopyOnN2(Histories history) throws Exception {
+    var one = new StoreSettings(1, Histories.FORTNIGHT, Duration.ofSeconds(10), 0);
+    kill(history, FIRST);
+    for (String node : FIRST) {
+      history.stores().start(node, "", node, one);
+    }
+    history.stores().awaitReady();
+    for (int i = 0; ; i++) {
+      RunClient run = history.upload("run" + i);
+      history.sleep(5);
+      if (run.entry().record().replicas().equals(List.of("n2"))
+          && history.stores().filesOnDisk(history.cluster().node("n0"), "run" + i).isEmpty()
+          && history.stores().filesOnDisk(history.cluster().node("n1"), "run" + i).isEmpty()) {
+        return run;
+      }
+    }
   }
 
   @Test

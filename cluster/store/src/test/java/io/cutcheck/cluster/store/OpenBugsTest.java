@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.catalog.ZnodeOp;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
@@ -16,7 +15,6 @@ import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -132,17 +130,6 @@ class OpenBugsTest {
           history.rebuild();
           return !run.entry().exists();
         });
-  }
-
-  /** It plays the question that a rebuild asks. A roster does not say how many copies runs had. */
-  @Test
-  void aRebuildWaitsForAMachineWhoseRunsWereStoredWithOneCopy() {
-    Roster two =
-        new Roster(true, new TreeMap<>(), null).enrolling("a", "", "1").enrolling("b", "", "2");
-
-    assumeTrue(
-        two.mayHaveOnlyCopies(List.of("b"), 3),
-        "an open bug: journal/bugs/raised-copies-let-a-rebuild-miss-a-node.md");
   }
 
   /** To this node, peers that are out of reach are like those whose exports take too long. */
