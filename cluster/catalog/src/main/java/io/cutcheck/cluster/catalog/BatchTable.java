@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -294,12 +295,18 @@ public final class BatchTable {
    */
   void restore(String batch, SharedRecords copy, Set<Long> cleared) throws Unavailable {
     long now = ClusterClock.read(znodes).as(Long.class);
-    List<Rejected> lacking = uncleared(batch, copy, cleared);
+    Map<Boolean, List<Rejected>> byKind =
+        uncleared(batch, copy, cleared).stream()
+            .collect(Collectors.partitioningBy(saved -> ExpiredRuns.NAME.equals(saved.run())));
+    List<Rejected> lacking = byKind.get(false);
     for (Rejected saved : lacking) {
       put(batch, new Rejected(saved.run(), saved.problem(), now, saved.ids()), false);
     }
     if (copy.started().containsKey(batch) && !lacking.isEmpty()) {
       restoreStart(batch, copy.started().get(batch));
+    }
+    for (Rejected saved : byKind.get(true)) {
+      expired().restore(batch, saved, copy.started().get(batch), tombstones.clearedOf(batch));
     }
   }
 
@@ -407,7 +414,7 @@ public final class BatchTable {
   }
 
   public ExpiredRuns expired() {
-    return new ExpiredRuns(znodes);
+    return new ExpiredRuns(znodes, listeners);
   }
 
   public boolean has(String batch, String run) throws Unavailable {
@@ -583,6 +590,10 @@ public final class BatchTable {
       tombstones.clearOf(batch, start);
       if (isTooYoungToExpire(going, clock)) {
         store(Note.of(Note.Kind.BATCH_CLEARED, batch, start)); // As its runs' deletions have.
+      } else {
+        // No deletion: a restored catalog that has the batch keeps it until its runs expire again.
+        List<Long> end = List.of(ExpiredRuns.idOfEnd(batch, going.created()));
+        store(Note.of(Note.Kind.BATCH_CLEARED, batch, end));
       }
     }
   }

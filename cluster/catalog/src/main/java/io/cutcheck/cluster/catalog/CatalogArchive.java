@@ -157,7 +157,10 @@ public final class CatalogArchive {
     }
     catalog.bindings().restore(shared);
     for (var batch : shared.started().entrySet()) {
-      catalog.batches().restoreStart(batch.getKey(), batch.getValue());
+      long end = ExpiredRuns.idOfEnd(batch.getKey(), batch.getValue());
+      if (!catalog.tombstones().clearedOf(batch.getKey()).contains(end)) {
+        catalog.batches().restoreStart(batch.getKey(), batch.getValue());
+      }
     }
   }
 

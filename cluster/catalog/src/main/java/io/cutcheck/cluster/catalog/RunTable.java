@@ -217,7 +217,7 @@ public final class RunTable {
   /** The same, because its time is up. */
   public boolean expire(RunEntry run) throws Unavailable {
     if (!run.record().batches().isEmpty()) {
-      new ExpiredRuns(znodes).note(run, checks.of(run.name()));
+      new ExpiredRuns(znodes, listeners).note(run, checks.of(run.name()));
     }
     return delete(run, List.of(tombstones.add(run, IndirectDeletion.of(run.record(), true))));
   }

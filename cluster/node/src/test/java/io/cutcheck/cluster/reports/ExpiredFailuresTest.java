@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExpiredFailuresTest {
   private static final String SUITE =
       "[a]\nquery = 'possibly false'\n[b]\nquery = 'possibly true'\nexpect = 'held'";
+  private static final String OPEN = "an open bug: journal/bugs/expired-failures-doubt-is-lost.md";
 
   private LoneStore node;
   private Catalog catalog;
@@ -88,12 +89,13 @@ class ExpiredFailuresTest {
   }
 
   @Test
-  void oneThatIsStillUploadedToIsJudgedByTheRunsThatItHas() throws Exception {
+  void oneThatStillGainsRunsIsJudgedByTheRunsThatItHas() throws Exception {
     catalog.batches().expired().noteUpload("night", "lasting");
     expire("outage", "hh");
     assertThat(doubtful("s")).isOne();
 
-    catalog.batches().expired().noteUpload("night", "lasting");
+    store("fresh", "nh");
+    catalog.batches().expired().noteUpload("night", "fresh");
     expire("later", "nn");
     assertThat(doubtful("s")).isZero();
   }
@@ -109,16 +111,60 @@ class ExpiredFailuresTest {
     assertThat(doubtful("s")).isOne();
   }
 
-  /** Expected to fail, and then counts as skipped. */
   @Test
   void alsoAnUploadOfARunThatPasses() throws Exception {
     expire("outage", "hh");
     catalog.batches().expired().noteUpload("night", "lasting");
 
-    assumeTrue(doubtful("s") == 1, "an open bug: journal/bugs/expired-failures-doubt-is-lost.md");
+    assertThat(doubtful("s")).isOne();
   }
 
-  /** Expected to fail too: the catalog's word that the batch has gone is lost with it. */
+  @Test
+  void suchAnUploadHidesNoLaterFailureEither() throws Exception {
+    expire("sound", "nh");
+    catalog.batches().expired().noteUpload("night", "lasting");
+    expire("outage", "hh");
+
+    assertThat(doubtful("s")).isOne();
+  }
+
+  /** Expected to fail, and then counts as skipped. */
+  @Test
+  void evenAnUploadOfAPassingRunThatHadExpired() throws Exception {
+    expire("sound", "nh");
+    expire("outage", "hh");
+    store("sound", "nh");
+    catalog.batches().expired().noteUpload("night", "sound");
+
+    assumeTrue(doubtful("s") == 1, OPEN);
+  }
+
+  /** Expected to fail too. Such a version removes the run as if it had been deleted. */
+  @Test
+  void evenIfAnOlderVersionHasLetTheRunExpire() throws Exception {
+    store("outage", "hh");
+    assertThat(catalog.runs().delete(catalog.runs().read("outage"))).isTrue();
+
+    assumeTrue(doubtful("s") == 1, OPEN);
+  }
+
+  @Test
+  void copiesAddUpInAnyOrder(@TempDir Path other) throws Exception {
+    expire("sound", "nh");
+    SharedRecords early = catalog.archive().sharedRecords();
+    node.close();
+    start(Files.createDirectory(other.resolve("second")));
+    expire("outage", "hh");
+    SharedRecords late = catalog.archive().sharedRecords();
+    node.close();
+    start(Files.createDirectory(other.resolve("third")));
+    for (SharedRecords copy : List.of(early, late, early)) {
+      catalog.archive().restore(copy);
+    }
+
+    assertThat(doubtful("s")).isOne();
+  }
+
   @Test
   void aBatchThatHasGoneIsNotBroughtBackByAStaleCopy(@TempDir Path other) throws Exception {
     expire("outage", "hh");
@@ -129,9 +175,7 @@ class ExpiredFailuresTest {
     node = LoneStore.start(Files.createDirectory(other.resolve("anew")));
     node.catalog().archive().restore(stale);
 
-    assumeTrue(
-        node.catalog().batches().names().isEmpty(),
-        "an open bug: journal/bugs/expired-batch-comes-back-empty.md");
+    assertThat(node.catalog().batches().names()).isEmpty();
   }
 
   /** Without the runs that were not asked the suite. */

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a batch hears of an upload that is accepted. */
 class BatchRefusalsTest {
   @Test
-  void evenARepeatedUploadShowsThatItsNameIsStillInUse(@TempDir Path folder) throws IOException {
+  void onlyAnUploadOfARunThatItHasGainedShowsThatItsNameIsStillInUse(@TempDir Path folder) throws IOException {
     try (LoneStore node = LoneStore.start(folder)) {
       Catalog catalog = node.catalog();
       var record =
@@ -35,7 +35,11 @@ class BatchRefusalsTest {
 
       UploadReceipt same = UploadReceipt.of(UploadReceipt.Kind.SAME);
       new BatchRefusals(catalog).accepted("lasting", "b", same, Map.of());
+      assertThat(expired.mayHaveFailed("b", "s", List.of("n"::equals))).isTrue();
 
+      // Also if the call that stored it was cut off, and is repeated.
+      assertThat(catalog.change(catalog.runs().read("fresh")).put(record).commit()).isTrue();
+      new BatchRefusals(catalog).accepted("fresh", "b", same, Map.of());
       assertThat(expired.mayHaveFailed("b", "s", List.of("n"::equals))).isFalse();
     }
   }
