@@ -3,21 +3,27 @@ package io.cutcheck.cluster.catalog;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * The order in which batches began, whatever the clock said. The catalog's transactions tell it,
  * but not of a batch that a rebuild has dated. So manifests name the starts that their batch
  * <i>follows</i> though its date does not say so. While clocks are right there are none. A rebuild
  * puts them into the znode of the batch's rejections.
+ *
+ * <p>A batch that a restore has lost came before all that begin once it has been <i>missed</i>.
+ * That is recorded only if its date lies in the future.
  */
 final class BatchOrder {
   private static final int MOST_FOLLOWED = 64;
@@ -31,6 +37,29 @@ final class BatchOrder {
     }
   }
 
+  /** For each such start, a transaction by which the batch had begun. */
+  record Missed(SortedMap<String, Long> starts) {
+    static Missed of(Optional<Znode> found) {
+      return found.map(znode -> znode.as(Missed.class)).orElse(new Missed(new TreeMap<>()));
+    }
+
+    /** The earliest give way. */
+    Missed with(List<String> more, long transaction) {
+      var all = new TreeMap<>(starts);
+      more.forEach(start -> all.putIfAbsent(start, transaction));
+      while (all.size() > MOST_FOLLOWED) {
+        all.pollFirstEntry();
+      }
+      return new Missed(all);
+    }
+
+    long transactionOf(Znode root) {
+      return isDated(root)
+          ? Math.min(root.created(), starts.getOrDefault(BatchTable.startOf(root), Long.MAX_VALUE))
+          : root.created();
+    }
+  }
+
   private final Znodes znodes;
 
   /** What an undated batch follows is settled when it begins. */
@@ -40,9 +69,28 @@ final class BatchOrder {
     this.znodes = znodes;
   }
 
+  /** For the starts in manifests whose runs the catalog lacks. The caller has caught up since. */
+  void noteMissed(Collection<String> starts) throws Unavailable {
+    if (!starts.isEmpty() && znodes.read(CatalogPaths.BARRIER).orElse(null) instanceof Znode now) {
+      List<String> future =
+          starts.stream()
+              .filter(start -> Instant.parse(start).toEpochMilli() > now.modifiedMillis())
+              .toList();
+      if (!future.isEmpty()) {
+        znodes.update(CatalogPaths.MISSED_STARTS, Missed::of, it -> it.with(future, now.changed()));
+      }
+    }
+  }
+
+  private Missed missed() throws Unavailable {
+    return Missed.of(znodes.read(CatalogPaths.MISSED_STARTS));
+  }
+
   /** Times by which these are in order. */
   Map<String, Instant> of(SortedMap<String, Znode> roots) throws Unavailable {
-    Map<String, Instant> times = byTransactions(roots);
+    boolean anyDated = roots.values().stream().anyMatch(BatchOrder::isDated);
+    Map<String, Instant> times =
+        byTransactions(roots, anyDated ? missed() : Missed.of(Optional.empty()));
     Map<String, List<String>> follows = restored(roots);
     if (follows.isEmpty()) {
       return times;
@@ -73,9 +121,10 @@ final class BatchOrder {
   }
 
   /** One began after all that the catalog had, unless a rebuild dates it. */
-  private static Map<String, Instant> byTransactions(SortedMap<String, Znode> roots) {
+  private static Map<String, Instant> byTransactions(
+      SortedMap<String, Znode> roots, Missed missed) {
     var names = new ArrayList<>(roots.keySet());
-    names.sort(Comparator.comparingLong(name -> roots.get(name).created()));
+    names.sort(Comparator.comparingLong(name -> missed.transactionOf(roots.get(name))));
     var order = new TreeMap<String, Instant>();
     Instant latest = Instant.MIN;
     for (String name : names) {
@@ -95,6 +144,7 @@ final class BatchOrder {
     SortedMap<String, List<String>> follows = restored(roots);
     SortedMap<String, Znode> all = null;
     Map<String, Instant> times = Map.of();
+    Missed missed = null;
     for (var batch : roots.entrySet()) {
       if (isDated(batch.getValue())) {
         continue;
@@ -105,9 +155,10 @@ final class BatchOrder {
         if (all == null) {
           boolean areFew = znodes.countChildren(CatalogPaths.BATCHES) <= MOST_BATCHES;
           all = table.roots(areFew ? table.names() : List.of());
-          times = byTransactions(all);
+          missed = missed();
+          times = byTransactions(all, missed);
         }
-        starts = followedBy(begun, all, times);
+        starts = followedBy(begun, all, times, missed);
         if (settled.size() >= MOST_BATCHES) {
           settled.clear();
         }
@@ -122,13 +173,19 @@ final class BatchOrder {
 
   /** All or none, since a part of them would be put before the others. */
   private static List<String> followedBy(
-      Begun begun, SortedMap<String, Znode> all, Map<String, Instant> times) {
-    List<String> starts =
+      Begun begun, SortedMap<String, Znode> all, Map<String, Instant> times, Missed missed) {
+    Stream<String> known =
         all.entrySet().stream()
             .filter(other -> other.getValue().created() < begun.transaction())
             .filter(other -> times.get(other.getKey()).toEpochMilli() > begun.millis())
-            .map(other -> BatchTable.startOf(other.getValue()))
-            .toList();
+            .map(other -> BatchTable.startOf(other.getValue()));
+    Stream<String> lost =
+        missed.starts().entrySet().stream()
+            .filter(other -> other.getValue() < begun.transaction())
+            .map(Map.Entry::getKey)
+            .filter(start -> Instant.parse(start).toEpochMilli() > begun.millis());
+    List<String> starts =
+        all.isEmpty() ? List.of() : Stream.concat(known, lost).distinct().toList();
     return starts.size() > MOST_FOLLOWED ? List.of() : starts;
   }
 

@@ -31,6 +31,7 @@ final class CatalogPaths {
   static final String ROSTER = "/roster";
   static final String MISSING = "/missing";
   static final String GAVE_WAY = "/gave-way";
+  static final String MISSED_STARTS = "/missed-starts";
   static final String OLDER_VERSIONS = "/older-versions";
   static final String OLDER_HOLDERS = "/older-holders";
   static final String ABSENCES = "/absences";

@@ -150,6 +150,7 @@ public final class MissingRuns {
     long knownSince = read().deletionsKnownSince();
     var found = new TreeMap<String, Entry>();
     var calls = new ArrayList<LostCall>();
+    var starts = new HashSet<String>();
     for (RunManifest manifest : stored) {
       if (!isOfThisCatalog(manifest)) {
         continue;
@@ -164,9 +165,11 @@ public final class MissingRuns {
         calls.addAll(lost);
         if (lacking && !mayHaveBeenDeleted(manifest, keptSince, knownSince)) {
           found.merge(manifest.run() + "," + entry.nonce(), entry, MissingRuns::joined);
+          starts.addAll(manifest.batchStarts().values());
         }
       }
     }
+    new BatchOrder(znodes).noteMissed(starts);
     add(found, calls, now);
   }
 

@@ -97,9 +97,9 @@ public final class SuiteTable {
     return znodes.read(path(name)).map(znode -> znode.as(String.class));
   }
 
-  /** The time of day at which it was stored, or zero if it was not. */
-  public long createdMillis(String name) throws Unavailable {
-    return znodes.read(path(name)).map(Znode::createdMillis).orElse(0L);
+  /** The transaction that stored it, or zero if none has. */
+  public long created(String name) throws Unavailable {
+    return znodes.read(path(name)).map(Znode::created).orElse(0L);
   }
 
   public int count() throws Unavailable {

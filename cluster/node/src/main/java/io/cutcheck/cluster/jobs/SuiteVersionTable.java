@@ -73,7 +73,7 @@ public final class SuiteVersionTable {
     SuiteVersion best = null;
     for (SuiteVersion version : candidates(name)) {
       if (storedNames.contains(version.storedName())
-          && (best == null || best.isDraft() && createdMillis(version) > createdMillis(best))) {
+          && (best == null || best.isDraft() && created(version) > created(best))) {
         best = version;
       }
     }
@@ -198,8 +198,8 @@ public final class SuiteVersionTable {
     return candidates(suite).stream().filter(version -> !version.isDraft()).toList();
   }
 
-  private long createdMillis(SuiteVersion version) throws Unavailable {
-    return catalog.suites().createdMillis(version.storedName());
+  private long created(SuiteVersion version) throws Unavailable {
+    return catalog.suites().created(version.storedName());
   }
 
   private Optional<Stored> store(SuiteVersion version, String text) throws Unavailable {

@@ -4,9 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Znode;
+import io.cutcheck.cluster.catalog.ZnodeOp;
+import io.cutcheck.cluster.catalog.ZnodeTree;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.VersionedTree;
+import java.io.Closeable;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -31,6 +39,51 @@ class SuiteVersionTableTest {
           assertThat(catalog.suites().names()).containsExactly("nightly");
           assertThat(versions.draft("nightly", "own").orElseThrow().version()).isEqualTo(draft);
         });
+  }
+
+  @Test
+  void theNewestDraftIsTheLastToBeStoredWhateverTheClockSaid() throws Unavailable {
+    var catalog = new Catalog(new ClockGoingBack(new VersionedTree()), Clock.SYSTEM);
+    catalog.open();
+    var versions = new SuiteVersionTable(catalog, Long.MAX_VALUE);
+    versions.put("nightly", "first");
+    SuiteVersion earlier = versions.draft("nightly", "earlier").orElseThrow().version();
+    SuiteVersion later = versions.draft("nightly", "later").orElseThrow().version();
+
+    assertThat(versions.preferred("nightly", List.of(earlier.storedName(), later.storedName())))
+        .contains(later);
+  }
+
+  private record ClockGoingBack(VersionedTree tree) implements ZnodeTree {
+    @Override
+    public long session() {
+      return 1;
+    }
+
+    @Override
+    public List<Optional<Znode>> read(List<String> paths) {
+      return paths.stream().map(path -> tree.read(path, tree.latest())).toList();
+    }
+
+    @Override
+    public List<String> children(String parent) {
+      return tree.children(parent, tree.latest());
+    }
+
+    @Override
+    public boolean commit(List<ZnodeOp> operations) {
+      return tree.commit(operations, Long.MAX_VALUE - tree.latest());
+    }
+
+    @Override
+    public Optional<Znode> readAndWatch(String path, Consumer<String> listener) {
+      return tree.read(path, tree.latest());
+    }
+
+    @Override
+    public Closeable watchCreations(String parent, Consumer<String> created, Runnable missed) {
+      throw new UnsupportedOperationException();
+    }
   }
 
   /** Only the survey finds an edit that the bucket's listings leave out. */

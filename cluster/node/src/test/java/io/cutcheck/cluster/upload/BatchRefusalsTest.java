@@ -19,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a batch hears of an upload that is accepted. */
 class BatchRefusalsTest {
   @Test
-  void onlyAnUploadOfARunThatItHasGainedShowsThatItsNameIsStillInUse(@TempDir Path folder) throws IOException {
+  void onlyAnUploadOfARunThatItHasGainedShowsThatItsNameIsStillInUse(@TempDir Path folder)
+      throws IOException {
     try (LoneStore node = LoneStore.start(folder)) {
       Catalog catalog = node.catalog();
       var record =

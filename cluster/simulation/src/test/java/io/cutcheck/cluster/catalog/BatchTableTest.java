@@ -3,12 +3,14 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Batch;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.VersionedTree;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +79,48 @@ class BatchTableTest {
         .containsExactly("since", "third", "fast", "first");
   }
 
-  /** It is expected to fail, and then counts as skipped. */
+  @Test
+  void andBesideThoseThatHaveBegunSinceARestoredCatalogMissedTheLast() throws Unavailable {
+    var lost = new VersionedTree();
+    begin(lost, "first", 1000);
+    begin(lost, "fast", 9000);
+    var restored = new VersionedTree();
+    begin(restored, "first", 1000);
+    miss(restored, LaggingSession.open(lost), "fast");
+    begin(restored, "since", 4000);
+    begin(restored, "then", 5000);
+    // Its manifests are written before the rebuild, and may never be again.
+    Catalog fromThose = rebuilt(LaggingSession.open(restored), new VersionedTree());
+    Catalog once = rebuilt(LaggingSession.open(lost), restored);
+    fromThose.archive().restoreStarts(manifestOf(LaggingSession.open(lost), "fast"));
+
+    for (Catalog catalog : List.of(once, fromThose, rebuilt(once, new VersionedTree()))) {
+      assertThat(namesOf(catalog)).containsExactly("then", "since", "fast", "first");
+    }
+  }
+
+  @Test
+  void aMissedOneStaysAfterThoseThatTheCatalogHadKept() throws Unavailable {
+    var lost = new VersionedTree();
+    begin(lost, "fast", 9000);
+    var restored = new VersionedTree();
+    begin(restored, "kept", 4000);
+    miss(restored, LaggingSession.open(lost), "fast");
+
+    assertThat(namesOf(rebuilt(LaggingSession.open(lost), restored)))
+        .containsExactly("fast", "kept");
+  }
+
+  /** As a node does that compares its disk. The clock says 0 then. */
+  private static void miss(VersionedTree restored, Catalog lost, String batch) throws Unavailable {
+    Catalog catalog = LaggingSession.open(restored);
+    ObjectNode stored = CatalogJson.MAPPER.valueToTree(manifestOf(lost, batch));
+    var manifest =
+        CatalogJson.MAPPER.convertValue(stored.put("catalog", catalog.id()), RunManifest.class);
+    catalog.missing().note(List.of(manifest), Duration.ofDays(1));
+  }
+
+  /** Nobody has missed it here. It is expected to fail, and then counts as skipped. */
   @Test
   void evenIfTheWrongDateWasTheLastBeforeTheLoss() throws Unavailable {
     var lost = new VersionedTree();
@@ -98,13 +141,17 @@ class BatchTableTest {
   private static Catalog rebuilt(Catalog lost, VersionedTree tree) throws Unavailable {
     Catalog rebuilt = LaggingSession.open(tree);
     for (String name : lost.batches().names().stream().sorted().toList()) {
-      var record =
-          new RunRecord(Sha256.of(new byte[1]), List.of(), List.of(name), 1, 1, 1, true, "", 0, 1);
-      assertThat(lost.change(lost.runs().read(name)).put(record).commit()).isTrue();
-      var stored = CatalogJson.MAPPER.valueToTree(lost.archive().manifest(name).orElseThrow());
-      rebuilt.archive().restoreStarts(CatalogJson.MAPPER.convertValue(stored, RunManifest.class));
+      rebuilt.archive().restoreStarts(manifestOf(lost, name));
     }
     return rebuilt;
+  }
+
+  private static RunManifest manifestOf(Catalog lost, String name) throws Unavailable {
+    var record =
+        new RunRecord(Sha256.of(new byte[1]), List.of(), List.of(name), 1, 1, 1, true, "", 0, 1);
+    assertThat(lost.change(lost.runs().read(name)).put(record).commit()).isTrue();
+    var stored = CatalogJson.MAPPER.valueToTree(lost.archive().manifest(name).orElseThrow());
+    return CatalogJson.MAPPER.convertValue(stored, RunManifest.class);
   }
 
   /** They begin from d to a. The clock is fast for c, and slow for a. */
