@@ -244,7 +244,6 @@ The README's known issues break promises in ways that these runs did not try. By
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [rebuild-revives-what-version-one-deleted](bugs/rebuild-revives-what-version-one-deleted.md) | P53, P84, P85 |
 | [expired-failures-doubt-is-lost](bugs/expired-failures-doubt-is-lost.md) | P43 |
-| [expired-batch-comes-back-empty](bugs/expired-batch-comes-back-empty.md) | P43, P58 |
 | [starting-node-waits-for-slow-exports](bugs/starting-node-waits-for-slow-exports.md) | P80, in time |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |

@@ -1,23 +1,30 @@
-# A rebuild can bring an expired batch back empty
+# A rebuild could bring an expired batch back empty
 
-Status: open. It loses nothing.
+Status: fixed. It lost nothing.
 
 ## How it showed
 
-A tester of [a fix](expired-failure-leaves-a-passing-night.md#review) found it, on real nodes, in 2 of 9 runs. That fix has probably caused it. The catalog was lost just after the batch had gone. A new night of its name took the old place among the nights. No false pass was shown.
+A tester of [a fix](expired-failure-leaves-a-passing-night.md#review) found it, on real nodes, in 2 of 9 runs. That fix had caused it. The catalog was lost just after the batch had gone. A new night of its name took the old place among the nights. No false pass was shown.
 
 ## Cause
 
-A stale copy of the shared records has the batch's entry for expired runs, and only the catalog knows that it has gone.
+A stale copy of the shared records has the batch's entry for expired runs, and only the catalog knew that it had gone.
 
 ## Fix
 
-None was tried. The sweep could store a note. The first fix stays, since its bug was a false pass.
+A copy of that entry never makes a batch. It names its batch's start, and goes to no batch with another start if that one is known to have been deleted or to have expired.
+
+The sweep stores a note when a batch has expired, after which no copy of the shared records dates a later batch by that start. Its id is not that of a deletion, so it names no run, rejection or binding, and hides no batch of a restored catalog.
+As after any note of its kind, a rebuild removes a batch of that name only if it is quite empty, which the sweep does too.
+
+Narrower gaps, by reading: the note follows the removal, and is not repeated if it fails. A stale copy's ordinary rejections still bring their batch back, which then does not pass.
+A node that starts between a loss and the rebuild can give a later night the old one's entry. A node of 2728ba34 that starts or rebuilds takes the entry's note for an ordinary rejection.
 
 ## Test
 
-`ExpiredFailuresTest.aBatchThatHasGoneIsNotBroughtBackByAStaleCopy`, which is expected to fail.
+`ExpiredFailuresTest.aBatchThatHasGoneIsNotBroughtBackByAStaleCopy` and `ExpiryAfterLossTest.aLaterNightHasNeitherThePlaceNorTheDoubtOfAnExpiredOneOfItsName` fail without the fix.
+On a real node the race did not show in one run, so the stale copy was put back by hand. The batch came back without the fix, and did not with it.
 
 ## Cost
 
-None.
+One small note for each batch that expires, and one more read for each batch of a copy in a rebuild.

@@ -18,7 +18,7 @@ If one of those statuses is not what the suite expects, the digest has one more 
 The entry lies among the rejections, so copies and rebuilds keep it. Lists, summaries, results and the history of issues are as they were: they count the runs that the batch has.
 
 A batch that gets an upload after one of its runs has expired is no single night: its name is in use for longer than the retention. From then on it is judged by the runs that it has, as before.
-Nothing can tell that from a late upload to an old night, which so clears the doubt too.
+Nothing can tell that from a late upload to an old night, which so clears the doubt too. [Since then](expired-failures-doubt-is-lost.md) only a run that is new to the batch counts.
 
 Narrower gaps: nothing is known of runs that an older version has let expire. An expired run that was never asked the suite, or only had warnings, leaves no doubt, or no new suite could be asked of a pinned run's batch.
 A backup alone does not bring the entry back, since it would bring back a batch that has gone too.
@@ -38,7 +38,7 @@ Nodes of 1.0 and 2.0 would show the entry as a rejection, but nothing expires wh
 Read, and run on real nodes by somebody who did not write it. The first case no longer shows the bug, and six earlier cases with a short retention pass. Its tests were not run without the fix.
 On disks and with a bucket, runs still expire, a clean night still passes, a batch goes with its last run, and the doubt outlasts a rebuild once it has been copied. Three nodes were upgraded from 2.0 and from 2728ba34 while runs expired.
 
-These were found, and are not mended:
+These were found. [The first three](expired-failures-doubt-is-lost.md) and [the last](expired-batch-comes-back-empty.md) have their own files:
 
 - The entry is copied only once a minute. If the catalog is lost before that, the night passes after the rebuild (three runs of three).
 - The digest says "upload them again", but one upload of the passing run alone gives 0. That batch then notes no later failure either.

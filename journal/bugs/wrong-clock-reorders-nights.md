@@ -17,20 +17,28 @@ A batch now comes after all that the catalog had when it began, by the numbers o
 A rebuild loses those numbers. So a manifest names the starts of the batches that its own follows though their dates are later (`batchesFollow`), and a rebuild keeps that list beside the batch's date.
 Those batches are put just before it. While clocks are right there is no list, and nothing changes.
 
+A night that begins between a restore and the rebuild can't name one that the catalog has lost. But the nodes compare their files with a restored catalog before they serve. If they miss a run whose batch has a date in the future, the catalog records that start with the present transaction (`/missed-starts`).
+Each batch that begins later follows it, in the catalog and in its manifests. On a real node such a night came before the lost one, and its returned issue passed the gate. Now it fails, on disks and with a bucket, and after another loss too.
+
+The newest of several drafts is the one that the latest transaction has stored.
+
 ## What is left
 
-- A batch that begins between the loss and the rebuild has only its date to be compared by. If the last night before the loss had a date in the future, it comes before that one. No record links the two, and nothing was built for that.
+- A batch that begins after a loss, and before any node has missed the last night, has only its date to be compared by. So it has if the clock goes back only after that. A catalog that was lost as a whole misses nothing in that way, but its nodes take no uploads until the rebuild once a disk has shown the loss.
+  Without a record no fix is possible: a night that the catalog has kept from before the lost one has the same date and transaction, and must come before it.
 - There is no list in the manifests that older versions have written, nor if it would name over 64 batches, or the catalog has over 2,000. Such batches come back by their dates, and so before all that the catalog has kept from a fast clock's night on, as the review found.
-- The newest of several drafts is still chosen by the clock, by reading.
+- A rebuild stores drafts in the order in which it meets them, whatever the clock says, by reading.
 
 ## Test
 
 `BatchTableTest.nightsAreInTheOrderInWhichTheyBeganWhateverTheClockSaid`, `andStaySoThroughARebuildAndAnother`, `alsoBesideThoseThatARestoredCatalogHasKept` and `andBesideOneThatHasBegunSinceTheLoss` fail without the fix.
 The second replaces a test that was expected to fail, and rebuilt from the starts alone: it goes through manifests, as a rebuild does. `evenIfTheWrongDateWasTheLastBeforeTheLoss` is expected to fail.
+`andBesideThoseThatHaveBegunSinceARestoredCatalogMissedTheLast` and `SuiteVersionTableTest.theNewestDraftIsTheLastToBeStoredWhateverTheClockSaid` fail without the third part.
 
 ## Cost
 
 A manifest has a new field after a wrong clock, which older nodes ignore, and takes one or two more reads of the catalog. A node reads the starts of all batches once for each batch of which it writes manifests.
+`/missed-starts` exists only after a restore with a wrong clock, has at most 64 starts, and costs one more read there and for a list of rebuilt batches.
 
 ## Review
 

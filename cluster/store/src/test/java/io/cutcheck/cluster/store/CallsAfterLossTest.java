@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -458,6 +459,9 @@ class CallsAfterLossTest {
             }
             history.sleep(100);
           }
+          // The kept run has expired meanwhile, which has given its batch notes of a later date.
+          assertThat(kindsOfNotes(history, name -> !"night".equals(name))).isEmpty();
+          history.sleep(300);
           assertThat(kindsOfNotes(history)).isEmpty();
         });
   }
@@ -956,10 +960,16 @@ class CallsAfterLossTest {
   }
 
   private static List<Note.Kind> kindsOfNotes(Histories history) throws IOException {
+    return kindsOfNotes(history, _ -> true);
+  }
+
+  private static List<Note.Kind> kindsOfNotes(Histories history, Predicate<String> names)
+      throws IOException {
     var kinds = new ArrayList<Note.Kind>();
     for (SimulatedNode node : history.cluster().nodes()) {
       for (Note.Kind kind : Note.Kind.values()) {
-        if (!history.stores().of(node).rebuildSource().notes().names(kind).isEmpty()) {
+        if (history.stores().of(node).rebuildSource().notes().names(kind).stream()
+            .anyMatch(names)) {
           kinds.add(kind);
         }
       }
