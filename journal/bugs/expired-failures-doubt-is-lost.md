@@ -31,7 +31,7 @@ On a real node, the gate gave 0 after a repeated upload and after a lost catalog
 `evenAnUploadOfAPassingRunThatHadExpired` and `evenIfAnOlderVersionHasLetTheRunExpire` are expected to fail.
 
 Two tests asked for the bug, that a repeated upload ends the doubt: the one in `BatchRefusalsTest`, and what is now `oneThatStillGainsRunsIsJudgedByTheRunsThatItHas`. They ask the same of a new run now.
-`CallsAfterLossTest.notesGoAfterTheRetentionTimeThoughTheCatalogIsReplacedAndNodesRestart` lets a run expire near its end, which now makes notes. All others must be gone as soon as before, and those 300 s later.
+`CallsAfterLossTest.notesGoAfterTheRetentionTimeThoughTheCatalogIsReplacedAndNodesRestart` lets a run expire near its end, which now makes notes. All others must be gone as soon as before, and those three retention times later.
 
 ## Cost
 

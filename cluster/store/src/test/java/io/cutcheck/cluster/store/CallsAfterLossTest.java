@@ -461,7 +461,7 @@ class CallsAfterLossTest {
           }
           // The kept run has expired meanwhile, which has given its batch notes of a later date.
           assertThat(kindsOfNotes(history, name -> !"night".equals(name))).isEmpty();
-          history.sleep(300);
+          history.sleep(600); // A sweep of the batches, their own time, and a sweep of the notes.
           assertThat(kindsOfNotes(history)).isEmpty();
         });
   }
