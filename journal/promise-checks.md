@@ -158,6 +158,10 @@ Runs 83 to 85 are the saved check at `03a1b12d`, by somebody who wrote none of t
 Run 86 is `run --seed 5103 --ceph --recovery --faults 10 --pace 2` at `c3eae1ec`, on 5 shared cores at a load of 70 to 180, with 77,811 calls. It kept 36 checks, among them those of runs, jobs and verdicts.
 **Two were broken**, since [a rebuild outlasted its 600 s](bugs/rebuild-from-a-slow-bucket-is-late.md), and the nodes were not ready in time.
 
+Run 87 is the command of runs 76 to 79 with seed 6101, at `2bb8368e`, on 7 cores of its own, at a load of 60 to 125. It had 31,768 calls and 8 faults, and kept 34 checks.
+**Two were broken**: [a node was ready after 126 s](bugs/starting-node-waits-for-slow-exports.md), and [45 long jobs were late](bugs/turns-discard-the-checkers-work.md). It was stopped after its last reading, so it is no pass for recovery or expiry.
+Two more with that seed were stopped early and not judged: one for a profile, and one with 2.0's nodes, which started much faster and had as many long jobs waiting.
+
 An earlier `run --seed 4101`, at `884f7ef0` on 7 cores, had kept all its 37 checks.
 
 ## What they found
@@ -245,6 +249,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [rebuild-revives-what-version-one-deleted](bugs/rebuild-revives-what-version-one-deleted.md) | P53, P84, P85 |
 | [expired-failures-doubt-is-lost](bugs/expired-failures-doubt-is-lost.md) | P43 |
 | [starting-node-waits-for-slow-exports](bugs/starting-node-waits-for-slow-exports.md) | P80, in time |
+| [turns-discard-the-checkers-work](bugs/turns-discard-the-checkers-work.md) | P6, in time |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
 | [wrong-clock-reorders-nights](bugs/wrong-clock-reorders-nights.md) | P43 |

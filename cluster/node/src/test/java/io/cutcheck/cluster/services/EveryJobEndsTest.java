@@ -2,6 +2,7 @@ package io.cutcheck.cluster.services;
 
 import static io.cutcheck.cluster.catalog.JobOrigin.BACKGROUND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.JobClaim;
@@ -14,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -146,6 +149,36 @@ class EveryJobEndsTest {
             assertThat(night.endWithin(onTheSlowestCore.multipliedBy(3), List.of(job))).isTrue();
           }
         });
+  }
+
+  /** Expected to fail: each turn that ends throws away what has no checkpoint. */
+  @Test
+  void twoLongQuestionsTakeLittleMoreThanEachAlone() {
+    long alone = secondsOfWorkFor(1);
+    long together = secondsOfWorkFor(2);
+
+    assumeTrue(
+        together < 2.5 * alone,
+        "an open bug: journal/bugs/turns-discard-the-checkers-work.md: %d s, and %d s alone"
+            .formatted(together, alone));
+  }
+
+  private static long secondsOfWorkFor(int questions) {
+    var times = new Times(Duration.ofMillis(100), Duration.ofSeconds(100));
+    Map<String, Double> speeds = Map.of("n0", 1.0, "n1", 1.0, "n2", 1.0);
+    var seconds = new AtomicLong();
+    SimulatedCluster.play(
+        1,
+        cluster -> {
+          try (var night =
+              new SimulatedNight(cluster, 3, FOR_ONE_CHECK, times, questions, speeds)) {
+            night.store(1);
+            CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+            assertThat(night.endWithin(Duration.ofMinutes(15), List.of(job))).isTrue();
+            seconds.set(workDone(cluster, night).toSeconds());
+          }
+        });
+    return seconds.get();
   }
 
   @Test

@@ -53,6 +53,9 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
   private static final Duration SILENCE = Duration.ofSeconds(10);
   private static final int MOST_FAILURES = 6;
 
+  /** At first briefly, so that a paused node holds up no caller while another would do. */
+  private static final List<Duration> BRIEFLY_FIRST = List.of(Peers.POLL_TIMEOUT, SILENCE);
+
   private final Catalog catalog;
   private final Peers peers;
   private final NodeDisk disk;
@@ -319,18 +322,28 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     if (draining.contains(peers.self().id())) {
       new NoteReplicator(peers, disk.notes(), tasks).handOver(staying);
     }
-    renewShared(staying);
+    renewShared(staying, BRIEFLY_FIRST);
+  }
+
+  /**
+   * Renews the shared records for a node that starts. Patiently first: a peer that is given up goes
+   * on with its export, and on a busy cluster each next one would be given up too.
+   */
+  void renewSharedAtStart() throws IOException {
+    renewShared(peers.workers(), BRIEFLY_FIRST.reversed());
+    ;
   }
 
   /**
    * Has two of these nodes, which lie apart, store the catalog's shared records. No record says who
    * had a copy. The first are preferred, since coordinators keep one anyway.
    */
-  void renewShared(List<Member> nodes) throws IOException {
+  private void renewShared(List<Member> nodes, List<Duration> patiences) throws IOException {
     if (!catalog.suites().names().isEmpty() || !catalog.batches().names().isEmpty()) {
       spread(
           new ArrayList<>(),
           nodes,
+          patiences,
           (node, patience) ->
               peers.isSelf(node.id())
                   ? refreshShared()
@@ -396,18 +409,20 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     spread(
         copies,
         staying,
+        BRIEFLY_FIRST,
         (node, patience) ->
             !peers.isSelf(node.id())
                 && peers.post(node, SHARED_PATH + "?change=1", change, Boolean.class, patience));
   }
 
   /** Adds to the copies until they would survive any one of those nodes' machines. */
-  private void spread(List<Member> copies, List<Member> nodes, Copier copier) throws Unavailable {
+  private void spread(
+      List<Member> copies, List<Member> nodes, List<Duration> patiences, Copier copier)
+      throws Unavailable {
     var able = new ArrayList<>(nodes);
     BooleanSupplier enough =
         () -> copies.size() >= Math.min(2, able.size()) && Spread.survivesOneLoss(copies, able);
-    // At first briefly, so that a paused node holds up no edit while another would do.
-    for (Duration patience : List.of(Peers.POLL_TIMEOUT, SILENCE)) {
+    for (Duration patience : patiences) {
       var untried = new ArrayList<>(able);
       untried.removeAll(copies);
       // Older versions decline at once, so any number of them is passed over.

@@ -274,7 +274,7 @@ public final class ReplicatedStore implements RunStore {
   /** Silent peers or full disks must not keep this node from serving. */
   private void renewSharedRecords() {
     try {
-      manifests.renewShared(peers.workers());
+      manifests.renewSharedAtStart();
     } catch (IOException e) {
       LOG.warn("can't have the copies of the suites and issues renewed: {}", e.getMessage());
     }

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunEntry;
 import io.cutcheck.cluster.catalog.RunManifest;
 import io.cutcheck.cluster.catalog.SharedRecords;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
@@ -57,6 +58,34 @@ class ReplacedDisksTest {
           } else {
             assertThat(run.entry().exists()).isFalse();
           }
+        });
+  }
+
+  @Test
+  void aStartingNodeDoesNotHavePeerAfterPeerBeginAnExportThatItGivesUp() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          history.catalog().suites().put("suite", "text");
+          var exports = new AtomicLong();
+          for (int i = 0; i < 6; i++) {
+            SimulatedNode busy = history.cluster().start("busy" + i, "", "busy" + i);
+            PeerEndpoint.Handler slowly =
+                _ -> {
+                  exports.incrementAndGet();
+                  busy.tasks().clock().sleep(Duration.ofSeconds(5));
+                  return true;
+                };
+            busy.serve(List.of(PeerEndpoint.post(ManifestReplicator.SHARED_PATH, slowly)));
+          }
+          history.cluster().node("n1").leave();
+          history.cluster().node("n2").leave();
+          history.sleep(1);
+
+          catchUp(history, history.cluster().node("n0"));
+
+          assertThat(exports.get()).isBetween(1L, 2L);
         });
   }
 

@@ -1,0 +1,28 @@
+# Long jobs pile up, and each turn discards the checker's work
+
+Status: open. It costs only time. It is what is left of bugs 14 and 17 in [faults.md](../faults.md).
+
+## How it showed
+
+One of the authors found it, in [run 87](../promise-checks.md): 45 long jobs were unfinished three minutes after the last fault. A log showed one of them resume at the same step five times in six minutes.
+
+## Cause
+
+It is a backlog, which lost work makes worse. It is no livelock: that job ended 160 s after a node had taken it, and others kept ending until the audit was stopped.
+
+- **The work.** In 18 minutes the clients asked for 83 long jobs. Alone, with the audit's compiler flags, their four kinds take 48, 32, 20 and 8 s of CPU, measured once each. That is 2,400 s, or 2.2 cores, if nothing is lost.
+  In two profiles of a repeated run, searching and confirming had 33% and 26% of the nodes' samples, which is about 2 of the 7 cores. The rest was spread over ZooKeeper, calls between nodes, uploads and the scrubber.
+- **The loss.** Of the 48 and the 32 s, the search is 8. The rest is the independent checker, which has no checkpoints. The step at which a job resumes again and again is its search's last checkpoint: that job's
+  search ends at 54,249,659 steps, and resumed at 53,824,961. In thread dumps of all nodes, 20 of 21 jobs were in the checker. A turn is 30 s on the clock, however little of a real core the node gets. When it ends,
+  or the job is preempted or moved, the checker's work is discarded. Turns double, so the loss is [bounded](long-job-restarts-for-ever.md), by about twice the work. Its sum in this run was not measured.
+
+It is not new in 2.1. With 2.0 the first three kinds take 50, 32 and 20 s. The same audit with 2.0's nodes built up much the same backlog: after 8, 10 and 14 minutes its nodes listed 18, 28 and 25 long jobs,
+and these 22, 31 and 27. It had taken 5,225 runs by then, and this one 3,971. It was stopped after 15 minutes, so it does not show whether 2.0 would have finished them in time.
+
+## Why it is not fixed
+
+Nothing was built. The checker would need checkpoints, or a question would have to keep its memory between turns. Longer turns only move the limit, and let an endless question hold up the others of its suite.
+
+## Test
+
+`EveryJobEndsTest.twoLongQuestionsTakeLittleMoreThanEachAlone` is expected to fail: one question takes 100 s, and two take 600. The simulation overstates that, since it ends a turn only after a whole step.
