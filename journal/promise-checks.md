@@ -325,6 +325,14 @@ By reading, the second can still fail by chance, though far more rarely. The ser
 If the second then also starts late, that is the open case. It was not seen.
 The set-up now reads the three disks after the kill, and starts the servers and kills them again until all end at one write. With a write forced between the first round's kills, both cases passed.
 
+Somebody who wrote none of them has read the tests that changed with [the notes of expired runs](bugs/expired-failures-doubt-is-lost.md), and run them once.
+
+| test | judgement |
+| --- | --- |
+| `BatchRefusalsTest`, `ExpiredFailuresTest` | stricter. The two cases that asked for the bug ask the same of a new run, a repeated upload must keep the doubt, and two assumptions have become assertions |
+| `BatchTableTest` | as strict: a helper was split, and two cases are new |
+| `CallsAfterLossTest.notesGoAfterTheRetentionTime…` | as strict for every note that it had: none of those bears the exempted name, and they must be gone at the same moment. The old form was wrong to forbid notes that are younger than the retention. Those get 600 s more, and took up to 160 s on disks and 360 s with a bucket. No node restarts in that time; on real nodes they went after restarts and a lost catalog |
+
 ## What the races still lack
 
 They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` and `audit large` have some of those, but keep their clients from a lost catalog. No run has had all 31 faults.

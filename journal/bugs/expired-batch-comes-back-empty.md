@@ -28,3 +28,9 @@ On a real node the race did not show in one run, so the stale copy was put back 
 ## Cost
 
 One small note for each batch that expires, and one more read for each batch of a copy in a rebuild.
+
+## Review
+
+Read, and run on real nodes by somebody who did not write it. With the stale copy put back by hand the batch stays away, and a new night of its name is the newest. Its tests were not run without the fix.
+The note of an expiry took or hid no later night, through restarts and a lost catalog, on disks and with a bucket. Nor did it beside nodes of 2.0 and 2728ba34, or on a node that went back to 2728ba34. A restored catalog that had the batch kept it, with its doubt.
+The gap in which a later night gets the old one's entry was [wider than is said above](expired-failures-doubt-is-lost.md#review).

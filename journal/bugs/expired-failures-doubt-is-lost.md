@@ -37,3 +37,14 @@ Two tests asked for the bug, that a repeated upload ends the doubt: the one in `
 
 A note for each new status among a batch's expired runs, usually one or two. The entry has the batch's start in a new field.
 A batch that is only ever sent runs that it has gives 3 from the expiry of a failure until it gains a run or is deleted. If the catalog is lost within a minute of that run, the doubt is back until the next.
+
+## Review
+
+Read, and run on real nodes by somebody who did not write it. Both first cases now give 3: the repeated upload, and the lost catalog on one node, on three, and with a bucket. The doubt also outlasts a loss after its notes have gone. Its tests were not run without the fix.
+A later night of the same name passed and kept its place after the old one had expired or been deleted, through restarts and a lost catalog, on disks and with a bucket. So did a name that is still in use, on disks. No sound cluster asked for a rebuild, and all notes went in time. Full disks were not tried.
+
+**The notes caused a new bug**, if the catalog does not know that the old night has ended. At the next restart its note goes to a later night of that name, which then gives 3. Once that gains a run it counts as in use, and passes after its own failure has expired.
+It showed when the catalog was lost between the last run's expiry and the sweep of batches (three runs of three), and after the restore of a backup from before the night (one run). The first did not show without the fix, or after the sweep.
+Neither showed in a trial build in which a note goes to no batch that began later than the start which it names.
+
+A node of 2728ba34 removes the entry when it sweeps the batches, and the night passes, as it did before this fix. Now the note brings the doubt back when that node is upgraded. Runs that a node of 2.0 or 2728ba34 let expire left no doubt, as is said above.

@@ -53,3 +53,6 @@ That review is of the first part. The list in the manifests came after it, and m
 The second part was read, and run on one real node, by somebody else who did not write it. The first review's case now fails the gate, as it should.
 Eight nights that share a run, two begun by a fast clock and one by a slow one, kept their order through three rebuilds and a deletion, on disks and with a bucket. Nothing was found. A wrong clock was not tried with mixed versions.
 `andStaySoThroughARebuildAndAnother` is as strict as the test that it replaces: it has the same nights and asks for the same order, by an assertion, and after two rebuilds. It and the two beside it fail if a rebuild does not restore the lists.
+
+The third part was read, and run on one real node, by somebody who did not write it. Its case fails the gate as it should, on disks and with a bucket, and after another loss.
+Eight nights, of which a restore lost four and two began before the rebuild, kept their order through that and a lost catalog, with a fast, a slow and a right clock for two of the lost. Nothing was found. The drafts were only read, and mixed versions were not tried.
