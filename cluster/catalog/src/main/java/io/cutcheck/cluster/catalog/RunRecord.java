@@ -212,6 +212,18 @@ public record RunRecord(
         .with(new Acknowledgements(state(), List.of(state()), null, null, null));
   }
 
+  /**
+   * See {@link RunAnnotations#withPinned(boolean, int)}. If that changes what an older version has
+   * written, both states become tokens, or later calls would not name the first.
+   */
+  public RunRecord withPinned(boolean keep, int changesElsewhere) {
+    RunRecord changed = with(annotations.withPinned(keep, changesElsewhere));
+    return acks != null || changed.equals(this)
+        ? changed
+        : changed.with(
+            new Acknowledgements(state(), List.of(changed.state(), state()), null, null, null));
+  }
+
   /** With a nonce and a token that no deletion names. */
   RunRecord reborn(RandomGenerator random) {
     // A record without tokens would forget its old nonce, which the other copies have.

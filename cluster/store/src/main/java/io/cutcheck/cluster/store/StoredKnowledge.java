@@ -41,7 +41,7 @@ public record StoredKnowledge(
   /** The record with its pin set or taken off, later than any change that a restore has lost. */
   public RunRecord withPin(RunRecord run, boolean pinned, RandomGenerator random) {
     RunRecord record = pinned ? acknowledgeable(run, random) : run;
-    return record.with(record.annotations().withPinned(pinned, pinChanges));
+    return record.withPinned(pinned, pinChanges);
   }
 
   /** A store, as far as it can be asked for that. */

@@ -102,6 +102,30 @@ class UnorderedCopiesTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"DISKS,true", "DISKS,false", "BUCKET,true", "BUCKET,false"})
+  void anUnpinHidesNoLaterTagOrDeletion(Medium medium, boolean deletes) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          run.tag(Map.of("build", "1"));
+          run.pin(true);
+          writeAsOlderVersion(history, record -> record);
+          long before = history.backUp();
+          run.pin(false);
+          if (deletes) {
+            run.delete();
+          } else {
+            run.tag(Map.of("build", "2"));
+          }
+          history.restore(before);
+          history.rebuild();
+
+          run.assertAsAcknowledged();
+        });
+  }
+
   /** Its first token has moved its clock beyond the time at which that version was last seen. */
   @Test
   void aRunThatVersionOneHasDeletedIsNotMissed() {
