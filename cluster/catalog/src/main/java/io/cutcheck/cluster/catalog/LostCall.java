@@ -113,6 +113,17 @@ record LostCall(String name, Note deletion, RunRecord record, SavedCheck check) 
         && !catalog.tombstones().contains(name, record);
   }
 
+  /**
+   * Whether the run has left all its other batches, for which that one's deletion would keep it.
+   */
+  boolean leavesOnly(String batch, Catalog catalog) throws Unavailable {
+    return catalog.runs().read(name).record() instanceof RunRecord known
+        && known.batches().contains(batch)
+        && known.batches().size() > 1
+        && merged(known).batches().equals(List.of(batch))
+        && isLackingIn(catalog);
+  }
+
   private boolean repeatsSharedJoining(String batch, RunRecord known) {
     return record.joining(batch) instanceof Long joining
         && !joining.equals(known.joining(batch))

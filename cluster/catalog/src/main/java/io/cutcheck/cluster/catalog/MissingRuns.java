@@ -354,13 +354,20 @@ public final class MissingRuns {
     }
   }
 
-  /** Also fails if a rebuild would take a lost upload for one that came after the deletion. */
+  /**
+   * Also fails if a rebuild would take a lost upload for one that came after the deletion, or if a
+   * run would stay for a batch that it has left.
+   */
   public void requireDeletable(String batch) throws Unavailable {
     requireAllRunsOf(batch);
     for (LostCall call : read().openCalls(call -> call.record() != null)) {
       if (call.wouldRejoin(batch, catalog)) {
         throw new Unavailable(
             "the catalog lacks an upload of " + call.name() + " to the batch " + batch + CURE);
+      }
+      if (call.leavesOnly(batch, catalog)) {
+        throw new Unavailable(
+            "the catalog lacks the deletion of another batch of the run " + call.name() + CURE);
       }
     }
   }

@@ -511,6 +511,30 @@ class LostCallsTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void norWhileOnlyALostDeletionLeavesItsRunInAnotherBatch(Medium medium) {
+    play(
+        medium,
+        history -> {
+          RunClient run = history.upload("run");
+          run.uploadAgainTo("other");
+          history.sleep(5);
+          long before = history.backUp();
+          run.leave("other");
+          history.catalog().deleteBatch("other");
+          history.catalog().missing().requireDeletable("night");
+          history.sleep(5);
+          restore(history, before);
+          history.sleep(30);
+
+          assertRefused(() -> history.catalog().missing().requireDeletable("night"));
+          history.catalog().missing().requireDeletable("other");
+          history.rebuild();
+          history.catalog().missing().requireDeletable("night");
+        });
+  }
+
   private static void cancel(Histories history, String run) throws IOException {
     Catalog catalog;
     CheckEntry check;
