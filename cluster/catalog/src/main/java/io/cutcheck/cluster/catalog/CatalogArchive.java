@@ -226,6 +226,15 @@ public final class CatalogArchive {
     }
   }
 
+  /** Puts back what says which text a bare name means, and the issues. That needs no rebuild. */
+  public void recall(SharedRecords copy) throws Unavailable {
+    // A binding needs its version, and must be there before a later edit is.
+    catalog.bindings().recall(copy, catalog);
+    restoreSuites(copy.suites());
+    catalog.bindings().recall(copy, catalog);
+    catalog.issues().revise(copy.issues());
+  }
+
   /** Returns the names under which the catalog has another text. */
   public Set<String> restoreSuites(Map<String, String> suites) throws Unavailable {
     var different = new TreeSet<String>();

@@ -313,6 +313,38 @@ public final class SuiteBindingTable {
   }
 
   /**
+   * Adds the bare names that the copy shows to be bound in the very batches that the catalog has.
+   * The catalog may be sound and the copy stale, so all that is in doubt waits for a rebuild.
+   */
+  void recall(SharedRecords copy, Catalog catalog) throws Unavailable {
+    Set<String> known = Set.copyOf(keys());
+    for (var entry : copy.bindings().entrySet()) {
+      Matcher receipt = RECEIPT.matcher(entry.getKey());
+      String key = receipt.matches() ? receipt.group(1) : entry.getKey();
+      String batch = batchOf(key);
+      if (!known.contains(key)
+          && key.equals(batch + SEPARATOR + bare(entry.getValue()))
+          && copy.started().get(batch) instanceof String started
+          && started.equals(catalog.batches().starts(List.of(batch)).get(batch))
+          && isOfPresentBatch(entry.getKey(), key, copy)
+          && catalog.suites().read(entry.getValue()).isPresent()) {
+        restore(SharedRecords.ofBindings(new TreeMap<>(Map.of(entry.getKey(), entry.getValue()))));
+      }
+    }
+  }
+
+  /** Whether the entry was made after the last deletion that the catalog or the copy knows of. */
+  private boolean isOfPresentBatch(String entry, String key, SharedRecords copy)
+      throws Unavailable {
+    Optional<Long> cleared = tombstones.lastClearedMillis(batchOf(key));
+    return entry.equals(cleared.map(millis -> key + "+" + millis).orElse(key))
+        && copy.bindings().keySet().stream()
+            .map(RECEIPT::matcher)
+            .filter(receipt -> receipt.matches() && receipt.group(1).equals(key))
+            .allMatch(receipt -> Long.parseLong(receipt.group(2)) <= cleared.orElse(-1L));
+  }
+
+  /**
    * Where a deletion has named the batch's binding, a later batch's manifest is as good as a
    * receipt.
    */

@@ -503,8 +503,7 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
     if (copy.isEmpty() || !disk.replicas().belongsTo(catalog)) {
       return false;
     }
-    catalog.archive().restoreSuites(copy.get().suites());
-    catalog.issues().revise(copy.get().issues());
+    catalog.archive().recall(copy.get());
     return true;
   }
 

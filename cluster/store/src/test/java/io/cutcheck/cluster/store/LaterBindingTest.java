@@ -344,6 +344,67 @@ class LaterBindingTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aBindingThatNoRunShowsIsBackWithTheEditThatFollowedIt(Medium medium) {
+    for (boolean isLater : List.of(false, true)) {
+      Histories.play(
+          medium,
+          Histories.FORTNIGHT,
+          history -> {
+            RunClient shared = history.upload("run");
+            history.catalog().suites().put("other", "text");
+            if (isLater) {
+              begin(history, shared);
+              delete(history, shared);
+            }
+            shared.uploadAgainTo("batch");
+            history.sleep(5);
+            long before = history.backUp();
+            history.catalog().bindings().bind("batch", "other", "other");
+            history.catalog().suites().put("other@v2", "edited");
+            history.sleep(5);
+            history.restore(before);
+            history.stores().awaitReady();
+
+            assertThat(history.catalog().suites().read("other@v2")).isPresent();
+            assertThat(bound(history)).contains("other");
+            history.rebuild();
+            assertThat(bound(history)).contains("other");
+          });
+    }
+  }
+
+  @Test
+  void butASoundCatalogTakesNoneFromADeletedBatch() {
+    Histories.play(
+        Medium.DISKS,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient shared = history.upload("run");
+          history.catalog().suites().put("other", "text");
+          var copies = new ArrayList<SharedRecords>();
+          for (int i = 0; i < 2; i++) {
+            begin(history, shared);
+            copies.add(history.catalog().archive().sharedRecords());
+            delete(history, shared);
+          }
+          shared.uploadAgainTo("batch");
+          var starts = history.catalog().archive().sharedRecords().started();
+          for (SharedRecords stale : copies) {
+            history.catalog().archive().recall(stale);
+            history
+                .catalog()
+                .archive()
+                .recall(
+                    new SharedRecords(
+                        stale.suites(), stale.rejected(), stale.bindings(), null, starts));
+          }
+
+          assertThat(bound(history)).isEmpty();
+        });
+  }
+
   private static void ask(Histories history, String suite) throws IOException {
     Catalog catalog = history.catalog();
     catalog.suites().put(suite, "text");

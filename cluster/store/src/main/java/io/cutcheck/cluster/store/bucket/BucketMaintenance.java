@@ -318,8 +318,7 @@ final class BucketMaintenance implements ManifestUpdater.Destination {
   private void recall(Optional<SharedRecords> copy) throws IOException {
     ownership.require();
     if (copy.isPresent()) {
-      catalog.archive().restoreSuites(copy.get().suites());
-      catalog.issues().revise(copy.get().issues());
+      catalog.archive().recall(copy.get());
     }
   }
 
