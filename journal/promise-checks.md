@@ -333,6 +333,16 @@ Somebody who wrote none of them has read the tests that changed with [the notes 
 | `BatchTableTest` | as strict: a helper was split, and two cases are new |
 | `CallsAfterLossTest.notesGoAfterTheRetentionTime…` | as strict for every note that it had: none of those bears the exempted name, and they must be gone at the same moment. The old form was wrong to forbid notes that are younger than the retention. Those get 600 s more, and took up to 160 s on disks and 360 s with a bucket. No node restarts in that time; on real nodes they went after restarts and a lost catalog |
 
+Somebody who wrote none of them has read these changes, and has not run them.
+
+| test | judgement |
+| --- | --- |
+| `WholeBatchDeletionTest`, in `fae74763` | stricter: four expected failures now assert what they assumed, and more. No set-up has changed |
+| `CallsBeforeRebuildTest.alsoAmongThreeFirstUploads` | stricter: the same history, also with a bucket, and it asserts all that was acknowledged where it assumed one tag |
+| `OpenBugsTest`'s test of raised copies, now in `AbsentNodesTest` | stricter for the bug: it rebuilds, after a loss and after a restore. The old one asked a roster that tells no copies, as an earlier version's, and would still fail. No test shows [that gap](bugs/raised-copies-let-a-rebuild-miss-a-node.md#cost) now |
+| `RunClient`, since `2728ba34` | as strict: no assertion has changed. A repeated upload makes the call that the product makes, a first one keeps its tags, and the old callers pass the old values |
+| `BrowserTest.submit`, since `54240ace` | as strict: the suite and the exit code are parameters, and the old callers pass the same suite, and 1 |
+
 ## What the races still lack
 
 They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` and `audit large` have some of those, but keep their clients from a lost catalog. No run has had all 31 faults.

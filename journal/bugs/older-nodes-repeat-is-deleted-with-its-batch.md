@@ -69,3 +69,9 @@ In both forms the run and its logs stay, in its other batches. It leaves the one
   To keep it always would make such a batch impossible to delete beside 1.0. To take it out in the decision's own transaction would come before the note that lets a rebuild finish the deletion, so a night could pass without its pinned failure. Neither was built.
   `WholeBatchDeletionTest.aPinnedAndSharedRunThatVersionOneHasAcknowledgedSinceStaysInTheBatch` is expected to fail.
 - By reading: this version stores the run for another batch during the deletion, and within the same tick an older node that no upgraded one has seen yet acknowledges it for this one. That node writes nothing either.
+
+## Review of the second fix
+
+By a tester who did not write it, on real nodes with disks. Beside 2.0, both orders of the two uploads and the node that joins later each kept the run, with the rejection. Deletions that nothing overtook got 200, also amid a rolling upgrade from 2.0 and `2728ba34`.
+With three nodes and `--retention 30s`, four clients sent and deleted the same nights 287 times in 55 s. Each deletion got 200, and no night a rejection. The clock gained 54.0 s in 55.5, a run expired after 35 s, and a pinned one stayed.
+Neither 1.0 nor an older node with a bucket was tried.

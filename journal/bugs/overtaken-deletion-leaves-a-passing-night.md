@@ -50,3 +50,15 @@ Cost: such a batch does not pass until it is deleted again, even if the night is
 A second deletion that overlaps the first one's end may get 503. Each deleted batch has one more mark, for some hours.
 
 An upload into the batch counts as beginning it again once it has left its mark, even if it then fails. A deletion that a node of an earlier version finishes leaves no rejection.
+
+## Review of the second fix
+
+By a tester who did not write it, on one and on three real nodes. An upload without a batch left the rejection, which outlasted the catalog and went with a second deletion, on a disk and in a bucket.
+A night got none that was sent again during its deletion, or after a rebuild had finished that. No run was lost, and no half batch lacked the rejection. The tests were only read, and the six hours were not tried.
+
+**A whole night can now get the rejection needlessly.** It then fails until it is deleted and sent again. None of these three showed at `2728ba34`:
+
+- The node is killed during a deletion, and the client repeats that elsewhere. The night is sent again, and a pinned run that had stayed is unpinned. Then a rebuild lists it, with no loss of the catalog, in 2 of 2 tries.
+  A replaced decision's note never gets its end, so every rebuild asks `wasToGo`. It did not show without the kill, or without the unpin.
+- With a bucket, the catalog is lost during a deletion, a rebuild finishes that, the night is sent again, and the catalog is lost again within a minute: 3 of 3. The old manifests are still there, so the merged records name the old uploads. One try on a disk did not show it.
+- A catalog from the middle of the deletion is restored after the night was sent again, as the cost above says.

@@ -28,3 +28,9 @@ About 35 bytes a node in the roster, which older nodes ignore. After `--copies` 
 A machine that is lost for good before it has said that its runs have theirs takes `cluster rebuild --force`, as with `--copies 1`.
 
 By reading, the old gap is left where no disk that is up has heard the number: if an earlier version stored the runs and the upgrade itself raises the copies, or for up to a minute after they were lowered.
+
+## Review
+
+By a tester who did not write it, on three to five real nodes of one machine. The first case exits with 4 and names the node, and with that all 20 runs came back.
+A rebuild without one node needed no `--force` after a rolling upgrade from 2.0 and `2728ba34`, after a drain and a rise from 1 copy to 3, and when 3 became 5 as the catalog was lost. Once they had their five, it went without two.
+After the rise from 1 the roster said so a minute later than the runs had their copies. The tests were only read.

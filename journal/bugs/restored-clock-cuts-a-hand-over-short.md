@@ -22,3 +22,8 @@ A note that is dated ahead of the clock counts too (`StoredNotes.hasGainedEarlie
 ## Cost
 
 While a starting node waits and gains only later notes, it reads the clock five times a second. Notes of the ticks that pass during the wait still don't count, whichever history they are of.
+
+## Review
+
+By a tester who did not write it. By reading, the wait ends: a new note is never dated ahead of the clock, and only so many are left from before a restore.
+On five real nodes, after a restore that lost 150 deletions and while clients deleted batches, an empty node was ready after 5 s, and beside a paused member after 27 s. A hand-over that outlasts the patience was not made, so this does not show the fix at work.

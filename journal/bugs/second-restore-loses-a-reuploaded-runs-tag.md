@@ -45,3 +45,8 @@ Two earlier forms of the fix lost a tag in 2 of 150 and 3 of 400 such histories,
 
 **Cost.** No further request. About 100 bytes in a record for each tag that came from another first upload, and a token for each lost run in a repeated upload's. Older nodes ignore the new fields, and drop them when they write, which leaves the former order.
 By reading, the earlier value can still win after several restores, as above, if the loss was not known or an older version wrote a record, and where the clocks decide and are wrong by more than the time between the calls.
+
+## Review of the second fix
+
+By a tester who did not write it, on one real node. Each of 180 runs got random uploads with two tags, between three or five restores of various copies. For 120 a rebuild came in between, and 60 were in a bucket.
+After the last rebuild all had their last values. Wrong clocks, several nodes and older versions were not tried, and the tests were only read.
