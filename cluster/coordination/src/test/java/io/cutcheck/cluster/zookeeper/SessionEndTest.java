@@ -2,6 +2,7 @@ package io.cutcheck.cluster.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
@@ -264,6 +265,30 @@ class SessionEndTest {
         servers.write(1, 1);
 
         assumeFalse(client.read().contains("odd"), "an open bug: the session has another tree");
+      }
+    }
+  }
+
+  /**
+   * As after it has failed to end the sessions. Two servers can't outvote each other, so here it
+   * has not tried yet. Expected to fail: see replaced-tree-is-believed-for-a-moment in the journal.
+   */
+  @Test
+  void alsoWhenAnOddServerStartsAgainBeforeItHasGivenWay() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        killAtOnePosition(servers);
+        makeOdd(servers, 0);
+        servers.start(0, 2);
+        servers.write(1, 0);
+        servers.killProcesses(0);
+        servers.start(0, 1);
+        Eventually.holds(
+            "its tree to go",
+            () -> servers.tryToWrite(1, 0) && !servers.namesAt(0).contains("odd"));
+
+        assumeTrue(client.read().isEmpty(), "an open bug: the session has outlasted a tree");
       }
     }
   }
