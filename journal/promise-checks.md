@@ -343,6 +343,13 @@ Somebody who wrote none of them has read these changes, and has not run them.
 | `RunClient`, since `2728ba34` | as strict: no assertion has changed. A repeated upload makes the call that the product makes, a first one keeps its tags, and the old callers pass the old values |
 | `BrowserTest.submit`, since `54240ace` | as strict: the suite and the exit code are parameters, and the old callers pass the same suite, and 1 |
 
+Somebody who wrote neither has checked the odd tree's new set-up, and one more change.
+
+| test | judgement |
+| --- | --- |
+| `SessionEndTest.itEndsWhenAnOddTreeGivesWay`, as of `b46e8b19` | stricter. It keeps its assertions and limits, repeats only its set-up, fails if ten rounds don't do, and also asks for the znode, which only a tree that gave way leaves. Both cases passed each time, alone and with the whole class. By reading, it can still fail if the odd server can't end the sessions in 5 s, which is an open case |
+| `theIndexKeepsEachRunOfManyAndForgetsTheRest`, as of `da22d9b2` | as strict as the fix allows. It lets the search's versions of an adopted head stay, and no others, and still asks that all runs be found without them. It failed on each of three planted bugs: no head is adopted, an adopted one is not pruned, and its keys are not taken over |
+
 ## What the races still lack
 
 They have no bucket, no zones, no expiry, no mixed versions and no large runs; `audit run` and `audit large` have some of those, but keep their clients from a lost catalog. No run has had all 31 faults.

@@ -21,3 +21,7 @@ Both go on to the next free number.
 ## Cost
 
 None.
+
+## Review
+
+By someone who did not write it, with the real program. The saved page of `run`, `run` and `run (2)` has three reports, and `view a a@3 a` lists three runs. Nothing was found.

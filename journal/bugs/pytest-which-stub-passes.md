@@ -21,3 +21,7 @@ It imports the function by name, as it does [`subprocess.run`](pytest-passes-whe
 ## Cost
 
 None.
+
+## Review
+
+By someone who did not write it, who ran the first case again and read the change. Nothing was found.

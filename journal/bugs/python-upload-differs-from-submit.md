@@ -21,3 +21,8 @@ The answer's warnings become Python warnings. A link that is no log is left out 
 ## Cost
 
 Where warnings are errors, such an upload raises one although the run is stored.
+
+## Review
+
+By someone who did not write it, on real nodes. The first case passes, and so do uploads to 2.0 and `2728ba34`. Twelve folders with links or a pipe were sent both ways, and no log was left out in silence.
+One still differs, on the safe side: a dangling link named `c.jsonl.tmp` is an error here, and a warning for `submit`.

@@ -21,3 +21,7 @@ Before it passes, it reads the digest, and exits with 3 if that has `expired+run
 ## Cost
 
 One digest for each such `submit` that would pass (not measured). If the cluster refuses the digest, the exit code is not 0.
+
+## Review
+
+By someone who did not write it, on real nodes. The first case exits with 3. A sound night still passes, on this version, on `2728ba34` and on 2.0. A node of 1.0 refuses `submit` as it did before. Nothing was found. A night too large for a digest was not run.

@@ -1,6 +1,6 @@
 # A node that keeps its session believes a replaced catalog until it has compared its disk
 
-Status: open for a catalog that an earlier version had split, if its odd tree is sent to the others, or its server fails as it gives way. Fixed otherwise. WRONG for a second, and for as long as the node takes to read its manifests. Nothing is lost.
+Status: open for a catalog that an earlier version had split, if its odd tree is sent to the others or replaced by a snapshot, or its server starts again before it has given way. Fixed otherwise. WRONG for a second, and for as long as the node takes to read its manifests. Nothing is lost.
 
 ## How it showed
 
@@ -33,7 +33,8 @@ Now a server that gives way first creates the znode `/cutcheck/gave-way`. A node
 ## What is open
 
 - [An odd leader may send its tree](#an-odd-leader-that-sends-its-tree) to all others.
-- A server that can't end the sessions in 5 s starts again. In a trial, its disk then counted as damaged, for the digests in its log, and was replaced. So it was not found out again, and the sessions went on. Nothing was built for that, and it has no test.
+- A server that can't end the sessions in 5 s starts again. In a trial, its disk then counted as damaged, for the digests in its log, and was replaced. So it was not found out again, and the sessions went on. The same follows any restart before it is found out. Nothing was built for that.
+- An odd follower that returns too late to catch up from the leader's memory is sent a snapshot. No tree gives way then, and no session ends. Nothing was built for that, and it has no test of its own.
 - Until the odd server is found out, which takes a few seconds, each half answers as it did before the upgrade.
 
 A leader of an older version ends no session, and nor does an older node with an external ensemble. An older node starts no survey for that znode.
@@ -42,8 +43,9 @@ A leader of an older version ends no session, and nor does an older node with an
 
 `SessionEndTest`, with real servers. Its five cases in which the session must end failed without the fix; in the sixth it outlasts elections. `SessionEnderTest`, and `ReadinessTest.aReadThatWaitsItsWayIntoAnotherSessionIsRefused`, which failed too.
 For an external ensemble, `SessionEndTest.aNodeGivesItUpWhenAnExternalEnsembleIsRestored` and `ReplacedTreeTest.aNodeThatHasNotNoticedThatItsExternalServerHasGoneVouchesForNothing`. Each failed without its part of the fix.
-For equal counts, `ReplacedTreeTest.norWhenBothHalvesHaveTheBucketsCount`, which failed without the nodes' part, and `SessionEndTest.itEndsWhenAnOddTreeGivesWay`, which now also looks for the znode. The two parts were not run together.
+For equal counts, `ReplacedTreeTest.norWhenBothHalvesHaveTheBucketsCount`, which failed without the nodes' part, and `SessionEndTest.itEndsWhenAnOddTreeGivesWay`, which now also looks for the znode.
 `ReplacedTreeTest.notEvenInTheFirstMoment` is still expected to fail. It keeps a session across a replaced tree, as an odd leader's snapshot does.
+So is `SessionEndTest.alsoWhenAnOddServerStartsAgainBeforeItHasGivenWay`. It kills the odd server while too few run to outvote it, since only a race could stall its 5 s. Its disk then counts as damaged, as in that trial.
 
 By hand, once each: of four real nodes with sessions of 60 s, two servers were emptied beside one that lagged, while four clients read the batch from the fourth node.
 Without the leader's part of the fix, eight answers showed it without its late run. With it all were 503, until the rebuild gave the run back.
@@ -81,6 +83,15 @@ Of the part for an external ensemble, by someone who did not write it. **Nothing
 - A long search went on through twelve resets of all connections, and was not set aside.
 
 Both new tests failed with the fix taken out.
+
+Of the znode for a bucket, by someone who did not write it. **Both parts work together.** Four real nodes used a bucket whose listings of runs took 7 s or more. The split was made by hand, by taking a failed run out of two stopped servers' trees.
+
+- The odd server led once and followed twice. After it had given way, all 13,329 reads of the batch were 503, and each rebuild gave the run back. With `2728ba34`, 327 reads showed the batch without the run.
+- Other batches were served again after 28 s. With listings of 12 s they were not in 60 s, which was not looked into.
+- Until it was found out, and that took up to 4 s, some reads lacked the run, as said above.
+- When the odd server came 9 s late, no tree gave way and the session went on. It was never found to differ, so it must have had a snapshot. That is the third open case above.
+
+A catalog that 2.0 had really split was not run, nor were older nodes beside these.
 
 ## An odd leader that sends its tree
 

@@ -21,3 +21,7 @@ The receipt has the hash of the run's record (`UploadPipeline.create`), as that 
 ## Cost
 
 None.
+
+## Review
+
+By someone who did not write it, on real nodes. The first case passes. On each of three nodes a large plain run had one hash in its acknowledgement, its repetition and its report, and so had six uploads of one run at once. Nothing was found. Older nodes were not run beside these.

@@ -84,3 +84,13 @@ With 200 ms for each request to the bucket, a node's first upload in a new sessi
 
 The tests of late puts and of bare names failed with the fix taken out, and no changed test is weaker.
 The page count in `theIndexKeepsEachRunOfManyAndForgetsTheRest` failed on 7 of 110 seeds, through no fault of the index: the notes of the deletions rightly stay, and a page has no fixed size. It also passed when no key was forgotten.
+
+The register and the adoption were run with real nodes, by someone who did not write them. **No run was hidden or lost, but nodes that enrol at once often get no entry.**
+
+- Three clusters of six or eight nodes made their first writes at once, with 100 or 300 ms for a request. One began with three nodes of `2728ba34`, which were upgraded. Two more nodes joined each, and in two clusters they left, were adopted and returned.
+  Then all were killed, the index's shared puts and its deletions landed again, the earliest last, and listings hid all runs. The list had lost both new nodes, yet the rebuilds named all 120 runs, and with right listings gave them back.
+- Eight nodes that wrote first at one moment were left without an entry in three trials of twelve. One cluster had it after a minute. On Ceph there was none after two, since nodes that start together also try again together.
+  So long they have only the list, as before, and each spoilt number stays and costs a survey three gets. If one node writes first, as when a suite is stored, its entry serves all.
+- No upload failed. Those first ones took 8 to 10 s at 100 ms when all attempts were spoilt, and 4 to 5 s beside older nodes, which took 3 s. At 300 ms they took up to 17 s.
+
+No more than ten nodes were run, and no adopted head had pages.
