@@ -247,7 +247,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [half-deleted-batch-of-an-upgrade-is-shown](bugs/half-deleted-batch-of-an-upgrade-is-shown.md) | P57 |
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |
 | [rebuild-revives-what-version-one-deleted](bugs/rebuild-revives-what-version-one-deleted.md) | P53, P84, P85 |
-| [expired-failures-doubt-is-lost](bugs/expired-failures-doubt-is-lost.md) | P43 |
+| [expired-failures-doubt-is-lost](bugs/expired-failures-doubt-is-lost.md), [expired-nights-note-goes-to-a-later-night](bugs/expired-nights-note-goes-to-a-later-night.md) | P43 |
 | [starting-node-waits-for-slow-exports](bugs/starting-node-waits-for-slow-exports.md) | P80, in time |
 | [turns-discard-the-checkers-work](bugs/turns-discard-the-checkers-work.md) | P6, in time |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |

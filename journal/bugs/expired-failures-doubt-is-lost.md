@@ -45,6 +45,6 @@ A later night of the same name passed and kept its place after the old one had e
 
 **The notes caused a new bug**, if the catalog does not know that the old night has ended. At the next restart its note goes to a later night of that name, which then gives 3. Once that gains a run it counts as in use, and passes after its own failure has expired.
 It showed when the catalog was lost between the last run's expiry and the sweep of batches (three runs of three), and after the restore of a backup from before the night (one run). The first did not show without the fix, or after the sweep.
-Neither showed in a trial build in which a note goes to no batch that began later than the start which it names.
+Neither shows with [the fix of that](expired-nights-note-goes-to-a-later-night.md).
 
 A node of 2728ba34 removes the entry when it sweeps the batches, and the night passes, as it did before this fix. Now the note brings the doubt back when that node is upgraded. Runs that a node of 2.0 or 2728ba34 let expire left no doubt, as is said above.

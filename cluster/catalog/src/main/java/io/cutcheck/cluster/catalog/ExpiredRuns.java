@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
 import io.cutcheck.cluster.common.Unavailable;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -89,9 +90,15 @@ public final class ExpiredRuns {
         cleared.contains(SharedRecords.idOf(batch, start))
             || cleared.contains(idOfEnd(batch, start));
     if (znodes.read(CatalogPaths.batch(batch)).orElse(null) instanceof Znode root
-        && (!hasGone || BatchTable.startOf(root).equals(start))) {
+        && (!hasGone || BatchTable.startOf(root).equals(start))
+        && (started != null || !beganAfter(root, start))) {
       add(batch, null, saved.problem(), saved.ids());
     }
+  }
+
+  /** A note dates no batch, and its own has got its start back with any of its runs. */
+  private static boolean beganAfter(Znode root, String start) {
+    return start != null && Instant.parse(BatchTable.startOf(root)).isAfter(Instant.parse(start));
   }
 
   /**

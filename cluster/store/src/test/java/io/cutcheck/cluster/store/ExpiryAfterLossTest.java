@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.cutcheck.cluster.catalog.BatchTable;
 import io.cutcheck.cluster.catalog.SharedRecords;
@@ -8,6 +9,8 @@ import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -64,6 +67,44 @@ class ExpiryAfterLossTest {
           assertThat(history.catalog().batches().list()).isEqualTo(nights).hasSize(1);
           assertThat(isInDoubt(history)).isFalse();
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norTheDoubtIfTheCatalogWasLostBeforeThatOneHadGone(Medium medium) {
+    assertThat(laterNightIsInDoubt(medium, 90)).isFalse();
+  }
+
+  /** Expected to fail, and then counts as skipped. */
+  @Test
+  void evenIfItIsRebuiltAgainAtOnce() {
+    assumeFalse(
+        laterNightIsInDoubt(Medium.DISKS, 0),
+        "an open bug: journal/bugs/expired-nights-note-goes-to-a-later-night.md");
+  }
+
+  private static boolean laterNightIsInDoubt(Medium medium, int secondsToSecondRebuild) {
+    var doubt = new AtomicBoolean();
+    Histories.play(
+        medium,
+        Duration.ofSeconds(200),
+        history -> {
+          history.upload("outage").publish();
+          for (int i = 0; i < 500 && history.catalog().runs().read("outage").exists(); i++) {
+            history.sleep(1);
+          }
+          history.sleep(5);
+          assertThat(isInDoubt(history)).isTrue();
+          history.loseCatalog();
+          history.rebuild();
+          assertThat(history.catalog().batches().names()).isEmpty();
+
+          history.upload("later").pin(true);
+          history.sleep(secondsToSecondRebuild);
+          history.rebuild();
+          doubt.set(isInDoubt(history));
+        });
+    return doubt.get();
   }
 
   private static boolean isInDoubt(Histories history) throws IOException {
