@@ -55,7 +55,7 @@ final class BatchOrder {
 
     long transactionOf(Znode root) {
       return isDated(root)
-          ? Math.min(root.created(), starts.getOrDefault(BatchTable.startOf(root), Long.MAX_VALUE))
+          ? Math.min(begunBy(root), starts.getOrDefault(BatchTable.startOf(root), Long.MAX_VALUE))
           : root.created();
     }
   }
@@ -176,7 +176,7 @@ final class BatchOrder {
       Begun begun, SortedMap<String, Znode> all, Map<String, Instant> times, Missed missed) {
     Stream<String> known =
         all.entrySet().stream()
-            .filter(other -> other.getValue().created() < begun.transaction())
+            .filter(other -> missed.transactionOf(other.getValue()) < begun.transaction())
             .filter(other -> times.get(other.getKey()).toEpochMilli() > begun.millis())
             .map(other -> BatchTable.startOf(other.getValue()));
     Stream<String> lost =
@@ -217,6 +217,16 @@ final class BatchOrder {
       }
     }
     return follows;
+  }
+
+  /**
+   * A rebuild may give the znode of a deleted batch to a later one of its name. That one did not
+   * begin when the znode was made.
+   */
+  private static long begunBy(Znode dated) {
+    boolean isLater =
+        Instant.parse(BatchTable.startOf(dated)).toEpochMilli() > dated.createdMillis();
+    return isLater ? dated.changed() : dated.created();
   }
 
   private static boolean isDated(Znode root) {

@@ -111,6 +111,36 @@ class BatchTableTest {
         .containsExactly("fast", "kept");
   }
 
+  /** The clock is right. A shared run has kept the deleted batch's znode in being. */
+  @Test
+  void oneThatWasBegunAnewInTheLostHistoryMovesNoOther() throws Unavailable {
+    var restored = new VersionedTree();
+    begin(restored, "staging", 1000);
+    begin(restored, "sun", 2000);
+    begin(restored, "mon", 3000);
+    var lost = new VersionedTree();
+    begin(lost, "tue", 4000);
+    begin(lost, "staging", 5000);
+    Catalog catalog = LaggingSession.open(restored);
+    long deleted = SharedRecords.idOf("staging", Instant.ofEpochMilli(1000).toString());
+    catalog.tombstones().clearOf("staging", List.of(deleted));
+
+    Catalog once = rebuilt(LaggingSession.open(lost), restored);
+
+    assertThat(namesOf(once)).containsExactly("staging", "tue", "mon", "sun");
+    assertThat(once.batches().follows(List.of("sun", "mon"))).isEmpty();
+  }
+
+  @Test
+  void oneOfAFastClockThatHasOutlivedItsDeletionKeepsItsPlace() throws Unavailable {
+    BatchTable batches = nightsByAWrongClock().batches();
+
+    batches.beforeClearing(
+        "c", List.of(SharedRecords.idOf("c", Instant.ofEpochMilli(9000).toString())));
+
+    assertThat(batches.list()).extracting(Batch::name).containsExactly("a", "b", "c", "d");
+  }
+
   /** As a node does that compares its disk. The clock says 0 then. */
   private static void miss(VersionedTree restored, Catalog lost, String batch) throws Unavailable {
     Catalog catalog = LaggingSession.open(restored);
