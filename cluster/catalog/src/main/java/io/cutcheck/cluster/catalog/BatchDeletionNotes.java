@@ -110,6 +110,28 @@ public final class BatchDeletionNotes {
   }
 
   /**
+   * Comes before the batch gets the rejections of these copies back. One that a restore has lost is
+   * later than any decision which the catalog has kept, so its upload's mark comes back first.
+   *
+   * @param skipped the ids of those that will not come back
+   */
+  void yieldToLost(String batch, List<SharedRecords> copies, Set<Long> skipped) throws Unavailable {
+    if (copies.stream().anyMatch(copy -> !copy.rejected().getOrDefault(batch, List.of()).isEmpty())
+        && catalog.batchDeletions().read(batch).orElse(null) instanceof CallArrival call
+        && catalog.marks().isOfEarlierEra(call)) {
+      var names = new HashSet<>(catalog.batches().names(batch, _ -> true));
+      var ids = new HashSet<>(rejectionsOf(batch));
+      for (SharedRecords copy : copies) {
+        if (catalog.batches().uncleared(batch, copy, skipped).stream()
+            .anyMatch(one -> !names.contains(one.run()) || !ids.containsAll(one.ids()))) {
+          catalog.marks().noteUploadAfter(call, batch);
+          return;
+        }
+      }
+    }
+  }
+
+  /**
    * Comes before a rebuild changes anything. Until its end, nobody is shown what it will finish.
    */
   public void hideUnfinished(String batch, List<Note> notes) throws Unavailable {

@@ -153,7 +153,9 @@ public final class CatalogArchive {
 
     catalog.issues().restore(shared.issues());
     for (String batch : shared.rejected().keySet()) {
-      catalog.batches().restore(batch, copy, catalog.tombstones().rejectionsOf(batch));
+      Set<Long> skipped = catalog.tombstones().rejectionsOf(batch);
+      catalog.notes().ofBatchDeletions().yieldToLost(batch, List.of(copy), skipped);
+      catalog.batches().restore(batch, copy, skipped);
     }
     catalog.bindings().restore(shared);
     for (var batch : shared.started().entrySet()) {

@@ -151,6 +151,7 @@ public final class NoteArchive {
     }
     var skipped = new HashSet<>(gone);
     skipped.addAll(catalog.tombstones().rejectionsOf(batch));
+    ofBatchDeletions().yieldToLost(batch, notes.stream().map(Note::rejection).toList(), skipped);
     for (Note note : notes) {
       catalog.batches().restore(batch, note.rejection(), skipped);
       if (note.olderVersions() != null && !skipped.containsAll(note.ids())) {

@@ -417,6 +417,46 @@ class HalfDeletedBatchTest {
         });
   }
 
+  /** A starting node gives it back, and another takes the deletion up before any rebuild. */
+  @ParameterizedTest
+  @CsvSource({"DISKS,true", "BUCKET,true", "DISKS,false", "BUCKET,false"})
+  void andToARejectionThatHasComeBack(Medium medium, boolean isLater) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          reject(history, "earlier");
+          history.catalog().marks().noteConnection();
+          CallArrival call = arrival(history);
+          history.catalog().batchDeletions().decide("night", call);
+          long during = history.backUp();
+          if (isLater) {
+            reject(history, "broken");
+          }
+          history.restore(during);
+          history.sleep(60);
+          Catalog catalog = history.catalog();
+          assertThat(catalog.batches().names("night", _ -> true)).hasSize(isLater ? 2 : 1);
+
+          try {
+            catalog
+                .marks()
+                .guarded(
+                    call,
+                    CallIntent.clearBatch("night"),
+                    () -> {
+                      catalog.deleteBatch("night");
+                      return null;
+                    });
+          } catch (Unavailable e) {
+            assertThat(e).hasMessageContaining("stored batch night");
+          }
+          history.rebuild();
+
+          assertThat(history.catalog().batches().hasRejections("night")).isEqualTo(isLater);
+        });
+  }
+
   @ParameterizedTest
   @EnumSource
   void theRebuildDropsARestoredDecisionThatHasEnded(Medium medium) {
