@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
@@ -330,34 +331,47 @@ class CallsBeforeRebuildTest {
   @ParameterizedTest
   @EnumSource
   void andAfterRandomUploadsAndRestores(Medium medium) {
-    SimulatedCluster.playMany(
-        20,
-        cluster -> {
-          try (var stores = new SimulatedStores(cluster, medium, 3, Histories.FORTNIGHT)) {
-            var history = new Histories(cluster, stores);
-            history.upload("other");
-            var backups = new ArrayList<>(List.of(history.backUp()));
-            var run = new RunClient(cluster, stores, "run");
-            for (int step = 0; step < 7; step++) {
-              var tags = new TreeMap<>(Map.of("t", "v" + step, "u", "v" + step));
-              tags.keySet().removeIf(_ -> cluster.random().nextBoolean());
-              run.uploadAnew(tags, Duration.ZERO);
-              history.sleep(5);
-              if (cluster.random().nextInt(8) == 0) {
-                history.rebuild();
-              }
-              backups.add(history.backUp());
-              if (cluster.random().nextInt(3) > 0) {
-                int copy = cluster.random().nextInt(2 * backups.size()) - backups.size();
-                history.restore(backups.get(Math.max(0, copy)));
-                history.sleep(10);
-              }
-            }
-            history.rebuild();
+    SimulatedCluster.playMany(20, randomUploadsAndRestores(medium));
+  }
 
-            run.assertAsAcknowledged();
+  /** It is expected to fail, and then counts as skipped. */
+  @Test
+  void evenInTheHistoryThatLosesATag() {
+    try {
+      SimulatedCluster.play(23, randomUploadsAndRestores(Medium.DISKS));
+    } catch (AssertionError e) {
+      assertThat(e).hasMessageContaining("the tags of run");
+      abort("an open bug: journal/bugs/several-restores-lose-a-tag.md");
+    }
+  }
+
+  private static SimulatedCluster.Scenario randomUploadsAndRestores(Medium medium) {
+    return cluster -> {
+      try (var stores = new SimulatedStores(cluster, medium, 3, Histories.FORTNIGHT)) {
+        var history = new Histories(cluster, stores);
+        history.upload("other");
+        var backups = new ArrayList<>(List.of(history.backUp()));
+        var run = new RunClient(cluster, stores, "run");
+        for (int step = 0; step < 7; step++) {
+          var tags = new TreeMap<>(Map.of("t", "v" + step, "u", "v" + step));
+          tags.keySet().removeIf(_ -> cluster.random().nextBoolean());
+          run.uploadAnew(tags, Duration.ZERO);
+          history.sleep(5);
+          if (cluster.random().nextInt(8) == 0) {
+            history.rebuild();
           }
-        });
+          backups.add(history.backUp());
+          if (cluster.random().nextInt(3) > 0) {
+            int copy = cluster.random().nextInt(2 * backups.size()) - backups.size();
+            history.restore(backups.get(Math.max(0, copy)));
+            history.sleep(10);
+          }
+        }
+        history.rebuild();
+
+        run.assertAsAcknowledged();
+      }
+    };
   }
 
   @ParameterizedTest
