@@ -150,20 +150,39 @@ public final class RunTable {
   }
 
   /**
+   * A run's {@link #files} at one moment.
+   *
+   * @param version read before the files; each file that is added in the run's shard changes it
+   */
+  public record Filing(int version, List<Blob> files) {}
+
+  public Filing filing(RunEntry run) throws Unavailable {
+    int version =
+        znodes
+            .read(CatalogPaths.filed(run.name()))
+            .orElseThrow(() -> new Unavailable("the catalog is not laid out"))
+            .version();
+    return new Filing(version, files(run));
+  }
+
+  /**
    * Changes the run's replicas, if it is still as it was read and has no file but these. So a
    * report is either among the files that the new replicas were given, or is written to them.
    */
   public boolean move(RunEntry run, List<String> replicas, Set<Blob> given) throws Unavailable {
-    String filed = CatalogPaths.filed(run.name());
-    int seen =
-        znodes
-            .read(filed)
-            .orElseThrow(() -> new Unavailable("the catalog is not laid out"))
-            .version();
+    Filing filing = filing(run);
+    return given.containsAll(filing.files()) && move(run, replicas, filing);
+  }
+
+  /**
+   * The same, if no file has been added since the filing was read. The new replicas must have been
+   * given all its files after the run was read.
+   */
+  public boolean move(RunEntry run, List<String> replicas, Filing given) throws Unavailable {
     var operations = new ArrayList<>(records.write(run, run.record().withReplicas(replicas)));
-    operations.add(znodes.expect(filed, seen));
+    operations.add(znodes.expect(CatalogPaths.filed(run.name()), given.version()));
     operations.add(znodes.expect(CatalogPaths.shardOf(run.name()), run.fence()));
-    boolean moved = given.containsAll(files(run)) && znodes.commit(operations);
+    boolean moved = znodes.commit(operations);
     if (moved) {
       listeners.forEach(listener -> listener.checksChanged(run.name()));
     }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CheckEntry;
 import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunTable.Filing;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -21,10 +22,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings a run back to its full number of copies, as far apart as the cluster allows. Any node may
  * do it at any time: a replica is replaced only by one that has confirmed the trace, and only if
- * the record has not changed and no file has been added.
+ * the record has not changed and no file has been added that the new one lacks.
  */
 final class ReplicaRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
+
+  /** These hand over most of what was added, so that writers wait only for the rest. */
+  private static final int ROUNDS_BEFORE_PAUSE = 2;
 
   /** How a run was left. */
   enum State {
@@ -103,12 +107,69 @@ final class ReplicaRepair {
       catalog
           .olderHolders()
           .listIfNobodyHas(); // Repair does not wait for a restored catalog to open.
-      if (catalog.runs().move(run, repaired, Set.copyOf(files))) {
+      if (catalog.runs().move(run, repaired, Set.copyOf(files))
+          || moveBusy(run, repaired, takers(repaired, replicas, sound), request, probe.lost())) {
         LOG.info("{} is now held by {}, and was by {}", name, repaired, replicas);
       }
       // Once more: a report may have been added meanwhile, or all must learn the new replicas.
     }
     throw Catalog.contended(name);
+  }
+
+  /** Those of the new replicas that have confirmed the files. Empty if one of them has left. */
+  private List<Member> takers(List<String> repaired, List<String> replicas, List<Member> sound) {
+    List<String> ids =
+        repaired.stream()
+            .filter(id -> !replicas.contains(id) || sound.stream().anyMatch(n -> n.id().equals(id)))
+            .toList();
+    List<Member> live = peers.live(ids);
+    return live.size() == ids.size() ? live : List.of();
+  }
+
+  /**
+   * Hands over only the files that were added since, since a run that gets verdicts steadily could
+   * overtake every whole attempt. The entry stays the same, so a node that has cleaned up meanwhile
+   * has raised the fence against the move.
+   */
+  private boolean moveBusy(
+      RunEntry run, List<String> repaired, List<Member> takers, Hold held, Set<Blob> lost)
+      throws IOException, InterruptedException {
+    var given = new HashSet<>(held.files());
+    given.removeAll(lost); // One that is computed again may have the same bytes.
+    boolean paused = false;
+    try {
+      for (int round = 0; round < Catalog.ATTEMPTS; round++) {
+        RunEntry now = catalog.runs().read(run.name());
+        if (takers.isEmpty() || now.version() != run.version() || now.fence() != run.fence()) {
+          return false;
+        }
+        paused = paused || round >= ROUNDS_BEFORE_PAUSE && replicator.pauses().begin(run.name());
+        Filing filing = catalog.runs().filing(run);
+        // A request's first file is taken for the trace.
+        var files = new ArrayList<>(List.of(run.record().trace()));
+        filing.files().stream().filter(file -> !given.contains(file)).forEach(files::add);
+        var request = new Hold(run.name(), files, held.nodes(), false);
+        for (Member node : takers) {
+          if (files.size() > 1 && !takes(node, request, Set.of()) || hasRestarted(node)) {
+            return false;
+          }
+        }
+        given.addAll(files);
+        if (catalog.runs().move(run, repaired, filing)) {
+          return true;
+        }
+      }
+    } finally {
+      if (paused) {
+        replicator.pauses().end(run.name());
+      }
+    }
+    throw Catalog.contended(run.name());
+  }
+
+  /** Or left. Its disk may then be another. */
+  private boolean hasRestarted(Member node) {
+    return peers.find(node.id()).filter(now -> now.incarnation() == node.incarnation()).isEmpty();
   }
 
   /** The replicas after filling the gaps, as far as there are nodes to fill them. */

@@ -293,7 +293,7 @@ public final class ReplicatedStore implements RunStore {
         boolean allPresent = peers.live(replicas).size() >= terms.copies();
         replicator.hold(
             new Hold(run, catalog.runs().files(entry), replicas, false).pacedIf(allPresent));
-      } else {
+      } else if (owes(entry)) {
         repair.repair(run);
       }
       repairs.lacking(run, Duration.ZERO);

@@ -52,6 +52,7 @@ public final class Replicator {
   private final StallGuard guard;
   private final BackgroundTasks tasks;
   private final Cache<String, Boolean> spared;
+  private final WriterPauses pauses;
 
   Replicator(
       Peers peers,
@@ -74,6 +75,11 @@ public final class Replicator {
     this.repairs = repairs;
     this.terms = terms;
     this.guard = guard;
+    this.pauses = new WriterPauses(tasks.clock());
+  }
+
+  WriterPauses pauses() {
+    return pauses;
   }
 
   int wanted() {
@@ -138,7 +144,7 @@ public final class Replicator {
   public Held hold(Hold request) throws IOException, InterruptedException {
     // A writer does not wait for one node anyway, and may have no other.
     return request.thorough()
-        ? holdHere(request)
+        ? holdForWriter(request)
         : guard.call(copies.lacksAny(request), () -> holdWithManifest(request));
   }
 
@@ -151,6 +157,11 @@ public final class Replicator {
     Held held = holdHere(request);
     collector.addManifest(request.run(), before);
     return held;
+  }
+
+  private Held holdForWriter(Hold request) throws IOException, InterruptedException {
+    pauses.await(request.run());
+    return holdHere(request);
   }
 
   private Held holdHere(Hold request) throws IOException, InterruptedException {
@@ -267,7 +278,7 @@ public final class Replicator {
   private Answer answer(Member node, Hold request) {
     try {
       return new Answer(
-          node, peers.isSelf(node.id()) ? holdHere(request) : ask(node, request), null);
+          node, peers.isSelf(node.id()) ? holdForWriter(request) : ask(node, request), null);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       repairs.lacking(request.run());
       return new Answer(node, null, e);

@@ -2,8 +2,10 @@ package io.cutcheck.cluster.store;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
 import io.cutcheck.cluster.store.bucket.BucketStore;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -27,6 +29,12 @@ final class SimulatedStores implements AutoCloseable {
   private final Map<SimulatedNode, Long> boundInSession = new HashMap<>();
   private final SimulatedBucket bucket;
   private int disksMade;
+  private HoldObserver afterHold = (_, _) -> {};
+
+  /** Runs on a node that has served a peer's request to hold files, before it answers. */
+  interface HoldObserver {
+    void served(String node, Hold request) throws IOException, InterruptedException;
+  }
 
   /** Where the files are kept. */
   enum Medium {
@@ -118,7 +126,7 @@ final class SimulatedStores implements AutoCloseable {
             node.catalog(), node.peers(), store.rebuildSource(), (_, _, _) -> Optional.empty());
     stores.put(id, store);
     rebuilders.put(id, rebuilder);
-    node.serve(store.endpoints());
+    node.serve(store.endpoints().stream().map(endpoint -> observed(id, endpoint)).toList());
     node.serve(
         List.of(rebuilder.endpoint(), rebuilder.notesEndpoint(), rebuilder.deletionsEndpoint()));
     node.tasks()
@@ -135,6 +143,23 @@ final class SimulatedStores implements AutoCloseable {
                 }
               }
             });
+  }
+
+  void afterHold(HoldObserver observer) {
+    afterHold = observer;
+  }
+
+  private PeerEndpoint observed(String id, PeerEndpoint endpoint) {
+    if (!endpoint.pattern().equals("/peer/hold")) {
+      return endpoint;
+    }
+    return PeerEndpoint.post(
+        endpoint.pattern(),
+        call -> {
+          Object answer = endpoint.handler().handle(call);
+          afterHold.served(id, call.json(Hold.class, Integer.MAX_VALUE));
+          return answer;
+        });
   }
 
   boolean isReady(SimulatedNode node) {
