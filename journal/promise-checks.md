@@ -162,6 +162,9 @@ Run 87 is the command of runs 76 to 79 with seed 6101, at `2bb8368e`, on 7 cores
 **Two were broken**: [a node was ready after 126 s](bugs/starting-node-waits-for-slow-exports.md), and [45 long jobs were late](bugs/turns-discard-the-checkers-work.md). It was stopped after its last reading, so it is no pass for recovery or expiry.
 Two more with that seed were stopped early and not judged: one for a profile, and one with 2.0's nodes, which started much faster and had as many long jobs waiting.
 
+Run 88 is the saved check, `check --seed 77123`, at `2bb8368e`, by a tester, at a load of about 100. It had 7,177 calls and 13 faults. **P80 was broken**: [a restarted node was not ready in 120 s](bugs/busy-run-is-not-repaired.md), since fixed.
+That stopped it before the loss of the catalog, so it is no pass for a rebuild, nor for every job's end. No other rule was broken.
+
 An earlier `run --seed 4101`, at `884f7ef0` on 7 cores, had kept all its 37 checks.
 
 ## What they found
