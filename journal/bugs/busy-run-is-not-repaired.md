@@ -20,7 +20,7 @@ Raised fences played no part in the one run in which they were logged: a node cl
 While all three replicas answer, as in a drain, writers can do without one that pauses. Such a move has shorter rounds than before, but is still a race. That was not measured.
 
 ## Test
-`BusyRunTest`. Three of its cases were seen to fail without the fix, and that of the clean-up also if the move takes a fresh entry. The fourth is for the pause.
+`BusyRunTest`. Three of its cases were seen to fail without the fix, and that of the clean-up also if the move takes a fresh entry. The fourth fails without the pause.
 On real nodes the tester's case was repaired after 5 s, before the pause was added. With the pause, a run of over 1,000 verdicts, getting six a second, was repaired 19 s after the kill. Each ran once. The saved check was not repeated for this.
 
 ## Cost
