@@ -254,6 +254,8 @@ The README's known issues break promises in ways that these runs did not try. By
 | [expired-failures-doubt-is-lost](bugs/expired-failures-doubt-is-lost.md), [expired-nights-note-goes-to-a-later-night](bugs/expired-nights-note-goes-to-a-later-night.md) | P43 |
 | [starting-node-waits-for-slow-exports](bugs/starting-node-waits-for-slow-exports.md) | P80, in time |
 | [turns-discard-the-checkers-work](bugs/turns-discard-the-checkers-work.md) | P6, in time |
+| [replaced-deletion-rejects-a-sound-night](bugs/replaced-deletion-rejects-a-sound-night.md) | P57 |
+| [raised-copies-let-a-rebuild-miss-a-node](bugs/raised-copies-let-a-rebuild-miss-a-node.md) | P8, P52, P61 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
 | [wrong-clock-reorders-nights](bugs/wrong-clock-reorders-nights.md) | P43 |
@@ -343,7 +345,7 @@ Somebody who wrote none of them has read these changes, and has not run them.
 | --- | --- |
 | `WholeBatchDeletionTest`, in `fae74763` | stricter: four expected failures now assert what they assumed, and more. No set-up has changed |
 | `CallsBeforeRebuildTest.alsoAmongThreeFirstUploads` | stricter: the same history, also with a bucket, and it asserts all that was acknowledged where it assumed one tag |
-| `OpenBugsTest`'s test of raised copies, now in `AbsentNodesTest` | stricter for the bug: it rebuilds, after a loss and after a restore. The old one asked a roster that tells no copies, as an earlier version's, and would still fail. No test shows [that gap](bugs/raised-copies-let-a-rebuild-miss-a-node.md#cost) now |
+| `OpenBugsTest`'s test of raised copies, now in `AbsentNodesTest` | stricter for the bug: it rebuilds, after a loss and after a restore. The old one asked a roster that tells no copies, as an earlier version's, and would still fail. [That gap](bugs/raised-copies-let-a-rebuild-miss-a-node.md#still-open) has since got a test of its own |
 | `RunClient`, since `2728ba34` | as strict: no assertion has changed. A repeated upload makes the call that the product makes, a first one keeps its tags, and the old callers pass the old values |
 | `BrowserTest.submit`, since `54240ace` | as strict: the suite and the exit code are parameters, and the old callers pass the same suite, and 1 |
 

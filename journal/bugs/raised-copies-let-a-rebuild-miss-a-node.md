@@ -1,6 +1,6 @@
 # A rebuild went without the only copies if `--copies` was raised as the catalog was lost
 
-Status: fixed. It was WRONG until the next rebuild, and lost nothing.
+Status: fixed, but [open](#still-open) if the upgrade itself raises the copies. WRONG until the next rebuild, and it loses nothing.
 
 ## How it showed
 
@@ -27,7 +27,13 @@ On two real nodes the first case now exits with 4 and names the node, whose run 
 About 35 bytes a node in the roster, which older nodes ignore. After `--copies` is raised, each node reads its runs' records once a minute, up to the first that lacks copies.
 A machine that is lost for good before it has said that its runs have theirs takes `cluster rebuild --force`, as with `--copies 1`.
 
-By reading, the old gap is left where no disk that is up has heard the number: if an earlier version stored the runs and the upgrade itself raises the copies, or for up to a minute after they were lowered.
+## Still open
+
+The old gap is left where no disk that is up has heard the number: if an earlier version stored the runs and the upgrade itself raises the copies, or, by reading, for up to a minute after they were lowered.
+`AbsentNodesTest.norIfTheUpgradeItselfRaisesThem` shows the first with a roster that tells no copies, and is expected to fail. It also asserts that a rebuild with that node brings the run back.
+
+Nothing was built for it. An earlier version's roster is the same whatever the copies were. To take an untold number for 1 would make a rebuild refuse a sound cluster that lacks one node which has not been upgraded.
+To guess from the manifests of the nodes that are up would be a new rule for every rebuild, and was not tried.
 
 ## Review
 

@@ -510,6 +510,71 @@ class WholeBatchDeletionTest {
     assertThat(catalog.batches().read(batch)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void noRebuildTakesUpOneThatARepeatHasFinished(int kills) throws Exception {
+    String batch = fill("batch");
+    var service = new PinAndDeleteService(catalog, node.store());
+    service.setPinned("batch-0", true);
+    for (int i = 0; i < kills; i++) {
+      CallArrival now = arrival();
+      String era = i == 0 ? now.era() : "that of a killed leader";
+      dieAfterTheNote(
+          batch, new CallArrival(i, now.catalog(), era, now.latest(), now.latest(), List.of()));
+    }
+    assertThat(delete(batch, arrival(), node.store()).pinned()).containsExactly("batch-0");
+    store("new", batch);
+    service.setPinned("batch-0", false);
+
+    rebuild();
+
+    assertThat(catalog.batches().runs(batch)).containsExactly("batch-0", "new");
+    assertThat(catalog.batches().hasRejections(batch)).isFalse();
+  }
+
+  @Test
+  void butItDoesIfTheRepeatHasDiedBeforeItsNote() throws Exception {
+    String batch = fill("batch");
+    dieAfterTheNote(batch, arrival());
+    CallArrival repeat = arrival();
+    catalog.batchDeletions().decide(batch, repeat);
+    catalog.batchDeletions().end(batch, repeat); // As a loss of the catalog would.
+
+    rebuild();
+
+    assertThat(catalog.batches().read(batch)).isEmpty();
+  }
+
+  @Test
+  void orIfThatCallWasNotMeantForAllOfItsRuns() throws Exception {
+    String batch = "batch";
+    CallArrival earlier = arrival();
+    fill(batch);
+    dieAfterTheNote(batch, arrival());
+    catalog.batchDeletions().decide(batch, earlier);
+    finishAbandoned(node.store());
+    assertThat(catalog.batches().runs(batch)).contains("batch-3");
+
+    rebuild();
+
+    assertThat(catalog.runs().names()).isEmpty();
+  }
+
+  private void dieAfterTheNote(String batch, CallArrival call) throws IOException {
+    catalog.batchDeletions().decide(batch, call);
+    catalog.notes().ofBatchDeletions().begin(batch, catalog.batches().runs(batch), call, false);
+  }
+
+  private void rebuild() throws IOException, InterruptedException {
+    var rebuilder =
+        new CatalogRebuilder(
+            catalog,
+            LoneStore.peers(node.coordination()),
+            node.store().rebuildSource(),
+            (_, _, _) -> Optional.empty());
+    assertThat(rebuilder.rebuild(Optional.empty(), false).problems()).isEmpty();
+  }
+
   @Test
   void aRestoredDecisionSparesTheRunsWhoseLaterUploadsAreLost() throws IOException {
     String batch = fill("batch");
@@ -535,6 +600,28 @@ class WholeBatchDeletionTest {
 
     assertThat(catalog.batches().runs(batch)).containsExactly("batch-0", "batch-1");
     assertThat(catalog.batchDeletions().batches()).isEmpty();
+  }
+
+  /** Expected to fail, and then counts as skipped. A rebuild gives the later uploads back. */
+  @Test
+  void aNightThatWasSentAgainBeforeItsDecisionWasRestoredGetsNoRejection() throws IOException {
+    String batch = fill("batch");
+    CallArrival now = arrival();
+    var call = new CallArrival(1, now.catalog(), "earlier", now.latest(), now.latest(), List.of());
+    catalog.batchDeletions().decide(batch, call);
+    for (String name : catalog.batches().runs(batch)) {
+      RunEntry run = catalog.runs().read(name);
+      RunRecord again = run.record().acknowledged(7).uploadedAgain(0, 1, batch, Map.of());
+      RunManifest lost = RunManifest.of(name, again);
+      catalog.archive().restoreSome(run, lost, Set.of(), "n").orElseThrow().commit();
+    }
+
+    finishAbandoned(node.store());
+
+    assertThat(catalog.batches().runs(batch)).hasSize(RUNS);
+    assumeTrue(
+        !catalog.batches().hasRejections(batch),
+        "an open bug: journal/bugs/replaced-deletion-rejects-a-sound-night.md");
   }
 
   @Test

@@ -2,17 +2,21 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Roster;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -285,6 +289,38 @@ class AbsentNodesTest {
           history.stores().awaitReady();
           run.assertReadable();
         });
+  }
+
+  /** Expected to fail, and then counts as skipped. */
+  @Test
+  void norIfTheUpgradeItselfRaisesThem() {
+    var isMissed = new AtomicBoolean(true);
+    play(
+        history -> {
+          RunClient run = storeWithOneCopyOnN2(history);
+          kill(history, FIRST);
+          for (String node : FIRST) {
+            NodeDisk disk = history.stores().diskOf(history.cluster().node(node));
+            Path file = disk.sharedRecords().resolveSibling("roster");
+            ObjectNode saved = DurableFiles.read(file, ObjectNode.class).orElseThrow();
+            // An earlier version's tells none.
+            assertThat(saved.withObject("roster").remove("copies")).isNotNull();
+            DurableFiles.write(file, saved);
+          }
+          history.loseCatalog();
+          start(history, List.of("n0", "n1", "n3"));
+          history.sleep(130);
+          if (rebuild(history, false).problems().isEmpty()) {
+            isMissed.set(false);
+          }
+
+          start(history, List.of("n2"));
+          assertThat(rebuild(history, false).problems()).isEmpty();
+          history.stores().awaitReady();
+          run.assertReadable();
+        });
+    assumeTrue(
+        isMissed.get(), "an open bug: journal/bugs/raised-copies-let-a-rebuild-miss-a-node.md");
   }
 
   @Test

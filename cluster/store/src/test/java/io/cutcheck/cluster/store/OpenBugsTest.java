@@ -14,6 +14,7 @@ import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,46 @@ class OpenBugsTest {
           assertThat(history.catalog().batches().hasRejections("night"))
               .isEqualTo(run.entry().exists());
           return history.catalog().batches().read("night").isEmpty();
+        });
+  }
+
+  @Test
+  void aNightThatIsSentAgainBetweenTwoLossesOfTheCatalogGetsNoRejection() {
+    expectedToFail(
+        "replaced-deletion-rejects-a-sound-night",
+        Medium.BUCKET,
+        history -> {
+          // The old manifests are still there at the second loss.
+          history
+              .bucket()
+              .setGateway(
+                  (verb, key, _) -> {
+                    if ("DELETE".equals(verb) && key.contains("/manifest")) {
+                      throw new Unavailable("held back");
+                    }
+                  });
+          var runs = new ArrayList<RunClient>();
+          for (int i = 0; i < 8; i++) {
+            runs.add(history.upload("run" + i));
+            runs.getLast().awaitManifest();
+          }
+          Catalog catalog = history.catalog();
+          List<String> names = catalog.batches().runs("night");
+          catalog
+              .notes()
+              .ofBatchDeletions()
+              .begin("night", names, catalog.marks().arrival(1), false);
+          history.loseCatalog();
+          history.rebuild();
+          assertThat(history.catalog().batches().read("night")).isEmpty();
+          for (RunClient run : runs) {
+            run.uploadAgain();
+            run.awaitManifest();
+          }
+          history.loseCatalog();
+          history.rebuild();
+          assertThat(history.catalog().batches().runs("night")).isEqualTo(names);
+          return !history.catalog().batches().hasRejections("night");
         });
   }
 

@@ -1,0 +1,42 @@
+# A night that was sent again got the rejection of its earlier deletion
+
+Status: fixed in the way that needs no loss of the catalog, and open in two that do. It fails a sound night, and passes none.
+
+## How it showed
+
+A tester of [the fix that caused it](overtaken-deletion-leaves-a-passing-night.md#review-of-the-second-fix) found three ways on real nodes. In each a whole night lists `unfinished-deletion` until it is deleted and sent again.
+
+1. A node is killed during a deletion, and the client repeats that elsewhere. The night is sent again, and a pinned run that had stayed is unpinned. Any rebuild then lists it.
+2. With a bucket, the catalog is lost during a deletion, a rebuild finishes that, the night is sent again, and the catalog is lost again while the old manifests are still there, which is about a minute.
+3. A catalog from the middle of the deletion is restored after the night was sent again.
+
+## Cause
+
+In the first, the repeat's decision replaced the other, whose note so never got its end. Every rebuild took it up, and found a run that was to go and had changed since.
+
+## Fix
+
+A decision names those that it replaces, if its call is meant for all of their runs. Once it has ended, and has kept no run for a later call or an older node, it stores their ends too (`BatchDeletionNotes.endReplaced`).
+Until then they stay open, so a rebuild still finishes a batch whose second deletion was cut off too.
+
+A first version also asked that both calls be of one era. On real nodes that mended nothing, since a kill can bring an election.
+
+## Test
+
+`WholeBatchDeletionTest.noRebuildTakesUpOneThatARepeatHasFinished` failed without the fix. The two tests after it show where a rebuild must still finish the deletion.
+The first case was run again once on three real nodes, and the night had no rejection. Nobody else has yet tried to break the fix.
+
+## Cost
+
+A decision has the field `replaced`, with at most 16 numbers, and each is one more note. A deletion reads its decision once more.
+The first way stays if a node of an earlier version replaces or finishes the decision, or if the repeat gets 503 for a run that it has to keep.
+
+## Still open
+
+Nothing was built for the other two. By reading, each small change that would mend them could let half a batch pass.
+
+- The second still showed on a real node with the fix. The rebuild merges the new upload's record with the old manifest's, so it names the state that was to go, and no longer shows which upload named the batch.
+  A run that was sent to another batch looks the same. Nor may the first rebuild store the deletion's end: it leaves no notes of the runs that it deletes, so the next one would bring them back.
+  `OpenBugsTest.aNightThatIsSentAgainBetweenTwoLossesOfTheCatalogGetsNoRejection` is expected to fail.
+- In the third, the restored decision learns that a run has had a later upload, but not for which batch. A first upload has no token for its batch, so the merged record can't tell either.
+  `WholeBatchDeletionTest.aNightThatWasSentAgainBeforeItsDecisionWasRestoredGetsNoRejection` is expected to fail.
