@@ -25,3 +25,11 @@ On real nodes the tester's case was repaired after 5 s, before the pause was add
 
 ## Cost
 A busy run's verdicts and checkpoints may wait up to 5 s for each attempt to move it. No format or protocol has changed.
+
+## Review
+Somebody who did not write it read it, and ran five real nodes five times on a loaded machine: a run with 270 to 1,100 verdicts, getting 2 to 12 a second, had a replica drained (twice) or killed, and lost a second one just after the move. In one run two nodes were of 2.0.
+Just after each of eight moves, every acknowledged verdict was on all three new replicas. All read the same in the end, and none was computed again. No upload of another run failed; the slowest took 5.4 s. A former replica was ready again in 10 and 12 s.
+The drains moved the run in 6 and 20 s, and the losses in 9 to 36 s. By reading, the pause can't deadlock: it ends by itself, and a repair's own requests don't wait for it.
+
+**Still open, in time only:** in the two runs in which the busy run was also uploaded again every few seconds, the second loss was not repaired in 60 s, but only after that load had stopped. Two of those uploads got 503.
+By reading, each changes the record and so forces a whole attempt. Those runs also had the highest load, so that is not proved. `BusyRunTest`, the first script and an upgrade from 2728ba34 were not run.

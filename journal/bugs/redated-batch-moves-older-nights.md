@@ -25,3 +25,8 @@ The first case passes on one real node, with disks and with a bucket.
 ## Cost
 
 None.
+
+## Review
+
+Somebody who did not write it reran the first case on one real node, with disks and with a bucket, and went on to a second restore of that copy and a loss of the whole catalog. The order and the gate were kept each time.
+Wrong clocks, several nodes, older versions and the unit tests were not run.

@@ -27,3 +27,8 @@ The first case passes on one real node and on three, with a bucket, and after a 
 ## Cost
 
 One more read of the catalog for each batch whose rejections are restored.
+
+## Review
+
+Somebody who did not write it reran the first case on one real node with a bucket, and three relatives: the deleted batch had a rejection of another name, or the very same one, or had one while the next batch had none.
+After the rebuild each had the runs, rejections and gate that it had before the restore. In the last the restored deletion was finished, as it should be. Disks, several nodes, older versions and the unit test were not run.
