@@ -23,3 +23,9 @@ That does not help if a second rebuild comes while the copies of the shared reco
 ## Cost
 
 None.
+
+## Review
+
+A tester who had not written it reran the case of the lost catalog, which passed. On one real node, a copy from before a night was restored, and its remaining run was uploaded again before the rebuild, which gave the batch a later start.
+After the rebuild the night gave 3: also with a restart in between, with a bucket, and with shared records from before the night. A lost catalog refused the upload, and after a restart and the rebuild the doubt was listed.
+Not run: several nodes, wrong clocks, and the test without the fix.

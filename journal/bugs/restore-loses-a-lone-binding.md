@@ -32,3 +32,11 @@ Each recall, as when a node joins, lists the bindings twice; not measured. No fo
 
 By reading. A binding still waits for the rebuild, and the name can be bound anew before that, if the restored catalog lacks the batch itself, or no node that is up has a copy with both the binding and the batch's start.
 A copy gets the start in the background, after the binding.
+
+## Review
+
+A tester who had not written it reran the first case, which passed. On three real nodes, with disks and with a bucket, batches were deleted and begun anew while a node was away. Each later batch took the new version
+when that node returned, and after a restore and its rebuild. On disks the node had its stale copy both times. A batch that had expired passed on no binding at such a return either. Not run: older nodes, and the test without the fix.
+
+One gap showed with and without this fix, once each, and is open. The restored catalog had a batch with a bound name. That batch had expired since, and a later one of its name had bound the next version. After the rebuild the name meant the old version there.
+A batch whose pinned run had outlived its deletion also kept its old version, with and without the fix, and without a restore.

@@ -23,3 +23,8 @@ That needs a lost call which is on record and still lacking, for which the other
 ## Cost
 
 Such a deletion waits for the rebuild. Like every such guard, it holds only [once a disk has shown the loss](loss-is-unknown-until-a-disk-shows-it.md).
+
+## Review
+
+A tester who had not written it reran the first case, which passed. On three sound nodes, 210 deletions of batches that shared their runs all got 200, and the runs went with their last batch.
+So did 12 just after the return of a node that had missed a deletion and an upload. Not run: a bucket, older nodes, and the test without the fix.

@@ -46,3 +46,8 @@ The cost: a peer that is a member but silent holds a start up for 10 s, where it
 **What stays.** The other steps grow with the runs, and with the load: the first three restarts of that audit took 5 to 11 s.
 Peers that are out of reach are still waited for in turn. The open test could pass only if a node gave the copies up sooner, and a ready node tells the operator that the next machine may go. That was not built.
 The node also helped with four searches as it caught up. That is one thread, on cores that the other nodes kept busy anyway, and it was left as it is.
+
+## Review of the longer patience
+
+A tester who had not written it restarted one of five idle real nodes five times, just after pausing another. It was ready in 7 to 8 s, and in 3 to 5 s with none paused. The shared records took at most 4.6 s.
+Not run: a peer that stays a member but is silent, several paused peers, and the audit's load.

@@ -24,3 +24,7 @@ The clock stays, unlike in `withOrigin`. Otherwise an unpin during a batch's del
 ## Cost
 
 Such a record has three more numbers, in a field that exists. An unpin that an earlier version has answered [stays unordered](older-versions-changes-stay-unordered.md).
+
+## Review
+
+A tester who had not written it read it, and reran the first case on three real nodes, with disks and with a bucket. All three calls were kept. Not run: an unpin while older nodes are still up, and the test without the fix.
