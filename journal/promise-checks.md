@@ -246,7 +246,6 @@ The README's known issues break promises in ways that these runs did not try. By
 | [unseen-heap-is-not-guarded](bugs/unseen-heap-is-not-guarded.md) | P74 |
 | [slowest-nodes-miss-a-stops-limit](bugs/slowest-nodes-miss-a-stops-limit.md) | P87 |
 | [older-versions-changes-stay-unordered](bugs/older-versions-changes-stay-unordered.md) | P9, P49, P84 |
-| [several-restores-lose-a-tag](bugs/several-restores-lose-a-tag.md) | P84 |
 | [older-nodes-repeat-is-deleted-with-its-batch](bugs/older-nodes-repeat-is-deleted-with-its-batch.md) | P9, P57 |
 | [half-deleted-batch-of-an-upgrade-is-shown](bugs/half-deleted-batch-of-an-upgrade-is-shown.md) | P57 |
 | [rebuild-advises-deleting-the-current-run](bugs/rebuild-advises-deleting-the-current-run.md) | P53, P85 |

@@ -1,6 +1,6 @@
 # second-restore-loses-a-reuploaded-runs-tag
 
-Status: fixed, for two first uploads and [then for more](#three-and-more-first-uploads), but [not in every history](several-restores-lose-a-tag.md). LOST DATA: a tag's last value, after several restores with no rebuild between.
+Status: fixed, for two first uploads and [then for more](#three-and-more-first-uploads), and [for a value that a rebuild had replaced](several-restores-lose-a-tag.md). LOST DATA: a tag's last value, after several restores with no rebuild between.
 
 ## How it showed
 

@@ -20,6 +20,7 @@ import java.util.TreeMap;
  * @param times for each token in those two, the time of day in milliseconds, but always later than
  *     all that its record had before. It has a say only where the tokens can't tell
  * @param sources for each tag that a rebuild has taken from another first upload of these logs
+ * @param merged the nonces of the last few such uploads, also if none of their values has stayed
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Acknowledgements(
@@ -28,11 +29,15 @@ public record Acknowledgements(
     Map<String, Long> tags,
     Map<String, Long> batches,
     Map<Long, Long> times,
-    Map<String, TagSource> sources) {
+    Map<String, TagSource> sources,
+    List<Long> merged) {
   static final Acknowledgements FIRST = new Acknowledgements(null, null, null, null, null);
 
   /** A copy that is further behind counts as unknown, and is kept. */
   private static final int MOST_TOKENS = 64;
+
+  /** Each costs an upload a token while the run is lost. */
+  private static final int MOST_MERGED = 8;
 
   public Acknowledgements {
     tokens = tokens == null ? List.of() : tokens.stream().distinct().limit(MOST_TOKENS).toList();
@@ -44,6 +49,7 @@ public record Acknowledgements(
     used.keySet().retainAll(setters);
     times = Collections.unmodifiableMap(used);
     sources = sources == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(sources));
+    merged = merged == null ? List.of() : merged.stream().distinct().limit(MOST_MERGED).toList();
   }
 
   Acknowledgements(
@@ -52,11 +58,11 @@ public record Acknowledgements(
       Map<String, Long> tags,
       Map<String, Long> batches,
       Map<Long, Long> times) {
-    this(origin, tokens, tags, batches, times, null);
+    this(origin, tokens, tags, batches, times, null, null);
   }
 
   Acknowledgements withOrigin(long other) {
-    return new Acknowledgements(other, tokens, tags, batches, times, sources);
+    return new Acknowledgements(other, tokens, tags, batches, times, sources, merged);
   }
 
   boolean recallsAll() {

@@ -33,7 +33,7 @@ public final class MissingRuns {
    * @param noted the {@link ClusterClock} then, or the run's own reading if that is later
    * @param cancelled true if a check of it was, and otherwise null
    * @param givenUp whether a rebuild has ended without it, and has said so
-   * @param merged the nonces of the other first uploads from which it has tags
+   * @param merged the nonces of the other first uploads that a rebuild has merged into it
    */
   record Entry(
       long nonce,

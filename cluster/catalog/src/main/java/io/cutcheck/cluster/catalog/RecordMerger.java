@@ -138,7 +138,19 @@ record RecordMerger(RunRecord known, RunRecord saved) {
         latest(Acknowledgements::tags, this::isTagSetLater),
         joinings,
         times,
-        sources());
+        sources(),
+        mergedUploads());
+  }
+
+  /** A restore may bring back a value of theirs that is replaced now, so later calls name them. */
+  private List<Long> mergedUploads() {
+    var all = new ArrayList<Long>();
+    if (!isOrdered() && !saved.annotations().tags().isEmpty()) {
+      all.add(saved.nonce());
+    }
+    all.addAll(saved.mergedUploads());
+    all.addAll(known.mergedUploads());
+    return all.stream().filter(nonce -> nonce != known.nonce()).toList();
   }
 
   private Map<String, TagSource> sources() {

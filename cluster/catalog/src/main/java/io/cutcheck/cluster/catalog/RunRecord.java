@@ -189,7 +189,13 @@ public record RunRecord(
   private RunRecord withTokens(List<Long> tokens) {
     return with(
         new Acknowledgements(
-            origin(), tokens, acks.tags(), acks.batches(), acks.times(), acks.sources()));
+            origin(),
+            tokens,
+            acks.tags(),
+            acks.batches(),
+            acks.times(),
+            acks.sources(),
+            acks.merged()));
   }
 
   /** With tokens which show that its last call came after the lost runs of those nonces. */
@@ -251,7 +257,8 @@ public record RunRecord(
     var sources = new TreeMap<>(acks.sources());
     sources.keySet().removeAll(tags.keySet());
     return record.with(
-        new Acknowledgements(acks.origin(), acks.tokens(), tagged, joined, times, sources));
+        new Acknowledgements(
+            acks.origin(), acks.tokens(), tagged, joined, times, sources, acks.merged()));
   }
 
   /** A first upload, with tokens which show that it came after the lost runs of those nonces. */
@@ -265,11 +272,14 @@ public record RunRecord(
     return with(new Acknowledgements(origin(), tokens, tagged, null, null));
   }
 
-  /** The nonces of the other first uploads from which it has tags. */
+  /** The nonces of the other first uploads that a rebuild has merged into it. */
   List<Long> mergedUploads() {
     return acks == null
         ? List.of()
-        : acks.sources().values().stream().map(TagSource::run).distinct().toList();
+        : Stream.concat(
+                acks.sources().values().stream().map(TagSource::run), acks.merged().stream())
+            .distinct()
+            .toList();
   }
 
   /** Whether it was first uploaded while the other was known to be lost. */

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
@@ -334,15 +333,39 @@ class CallsBeforeRebuildTest {
     SimulatedCluster.playMany(20, randomUploadsAndRestores(medium));
   }
 
-  /** It is expected to fail, and then counts as skipped. */
   @Test
-  void evenInTheHistoryThatLosesATag() {
-    try {
-      SimulatedCluster.play(23, randomUploadsAndRestores(Medium.DISKS));
-    } catch (AssertionError e) {
-      assertThat(e).hasMessageContaining("the tags of run");
-      abort("an open bug: journal/bugs/several-restores-lose-a-tag.md");
-    }
+  void alsoInAHistoryThatOnceLostATag() {
+    SimulatedCluster.play(23, randomUploadsAndRestores(Medium.DISKS));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andIfARestoreBringsBackAValueThatARebuildHadReplaced(Medium medium) {
+    play(
+        medium,
+        history -> {
+          history.upload("other");
+          long without = history.backUp();
+          var run = new RunClient(history.cluster(), history.stores(), "run");
+          var copies = new ArrayList<Long>();
+          for (String value : List.of("0", "1", "2")) {
+            history.restore(without);
+            history.sleep(10);
+            run.uploadAnew(Map.of("t", value, "0".equals(value) ? "u" : "v", value), Duration.ZERO);
+            history.sleep(5);
+            copies.add(history.backUp());
+          }
+          history.rebuild();
+          history.restore(copies.get(0));
+          history.sleep(10);
+          run.tag(Map.of("t", "3"));
+          history.sleep(5);
+          history.restore(copies.get(1));
+          history.sleep(10);
+          history.rebuild();
+
+          run.assertAsAcknowledged();
+        });
   }
 
   private static SimulatedCluster.Scenario randomUploadsAndRestores(Medium medium) {
