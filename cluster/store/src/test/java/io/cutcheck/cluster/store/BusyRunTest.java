@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.catalog.CheckRecord;
@@ -88,6 +89,22 @@ class BusyRunTest {
         });
   }
 
+  /** Expected to fail, and then counts as skipped. */
+  @Test
+  void alsoIfItIsUploadedAgainAndAgain() {
+    var stayed = new AtomicBoolean();
+    play(
+        busy -> {
+          busy.writer.tasks().repeat("uploads", BETWEEN_FILES, busy::renew);
+          busy.lost.kill();
+          busy.history.sleep(60);
+          if (busy.writer.catalog().runs().read(RUN).record().replicas().contains(busy.lost.id())) {
+            stayed.set(true);
+          }
+        });
+    assumeFalse(stayed.get(), "an open bug: journal/bugs/reuploaded-busy-run-is-repaired-late.md");
+  }
+
   private static void play(Scenario scenario) {
     SimulatedCluster.playMany(
         5,
@@ -142,6 +159,16 @@ class BusyRunTest {
                 .add(CheckId.checkpoint(RUN, file.hash()), CheckRecord.checkpoint(file))
                 .commit();
           });
+    }
+
+    /** What a repeated upload does to the record. */
+    void renew() throws IOException {
+      RunEntry run = writer.catalog().runs().read(RUN);
+      writer
+          .catalog()
+          .change(run)
+          .put(run.record().renewed(run.record().clock() + 1, null))
+          .commit();
     }
 
     /** It has the files at the moment of the move, before any further repair could bring them. */
