@@ -40,3 +40,20 @@ Nothing was built for the other two. By reading, each small change that would me
   `OpenBugsTest.aNightThatIsSentAgainBetweenTwoLossesOfTheCatalogGetsNoRejection` is expected to fail.
 - In the third, the restored decision learns that a run has had a later upload, but not for which batch. A first upload has no token for its batch, so the merged record can't tell either.
   `WholeBatchDeletionTest.aNightThatWasSentAgainBeforeItsDecisionWasRestoredGetsNoRejection` is expected to fail.
+
+## Review
+
+By a tester who did not write it, on three real nodes. **The fix (`c24c2a01`) lets a part of a deleted batch pass, and should be undone.**
+
+A batch of 80 runs, 70 of them also in another, was being deleted when its node was killed. The repeat got 200, and the batch was gone. After a loss of the catalog and a rebuild it was back with 16 runs and no rejection, and `digest` exited with 0.
+A shared run leaves the batch in the catalog before its manifest says so, and the kill fell between the two. The repeat does not find such a run, so only the first deletion's open note had a rebuild take it out again.
+That showed in 2 of 2 tries on disks and in 0 of 1 with a bucket, and under another load once on each. It did not show in 3 tries before the fix, in one without the kill, or in one with the node back for 30 s before the loss.
+
+**The same happens without the fix if nobody repeats the deletion**, and another node finishes it and stores its end: in 2 of 2 tries just before the fix, and 1 of 3 at `2728ba34`. Undoing the fix does not mend that.
+
+The first case passed. With shared and pinned runs, no run was lost, no deleted run came back and no half batch was shown in these, each tried once:
+
+- A catalog from the middle of the first deletion was restored after the repeat, on disks and with a bucket. A night that had been sent again got the rejection, which is the third way above.
+- The first deleter was paused, and resumed after the repeat, and then the catalog was lost, on disks.
+
+Upgrades were not tried, and the tests were not run. No existing test has lost a line.
