@@ -56,7 +56,7 @@ An upload into the batch counts as beginning it again once it has left its mark,
 By a tester who did not write it, on one and on three real nodes. An upload without a batch left the rejection, which outlasted the catalog and went with a second deletion, on a disk and in a bucket.
 A night got none that was sent again during its deletion, or after a rebuild had finished that. No run was lost, and no half batch lacked the rejection. The tests were only read, and the six hours were not tried.
 
-**A whole night can now get the rejection needlessly.** It then fails until it is deleted and sent again. None of these three showed at `2728ba34`, and [the first is fixed since](replaced-deletion-rejects-a-sound-night.md):
+**A whole night can now get the rejection needlessly.** It then fails until it is deleted and sent again. None of these three showed at `2728ba34`, and [a fix of the first was undone](replaced-deletion-rejects-a-sound-night.md):
 
 - The node is killed during a deletion, and the client repeats that elsewhere. The night is sent again, and a pinned run that had stayed is unpinned. Then a rebuild lists it, with no loss of the catalog, in 2 of 2 tries.
   A replaced decision's note never gets its end, so every rebuild asks `wasToGo`. It did not show without the kill, or without the unpin.

@@ -1,6 +1,6 @@
 # A night that was sent again got the rejection of its earlier deletion
 
-Status: fixed in the way that needs no loss of the catalog, and open in two that do. It fails a sound night, and passes none.
+Status: open in all three ways. A fix of the first was undone. It fails a sound night, and passes none.
 
 ## How it showed
 
@@ -14,26 +14,20 @@ A tester of [the fix that caused it](overtaken-deletion-leaves-a-passing-night.m
 
 In the first, the repeat's decision replaced the other, whose note so never got its end. Every rebuild took it up, and found a run that was to go and had changed since.
 
-## Fix
+## A fix that was undone
 
-A decision names those that it replaces, if its call is meant for all of their runs. Once it has ended, and has kept no run for a later call or an older node, it stores their ends too (`BatchDeletionNotes.endReplaced`).
-Until then they stay open, so a rebuild still finishes a batch whose second deletion was cut off too.
+In `c24c2a01` a decision named those that it replaced, and stored their ends once it had ended itself. That mended the first way, also on three real nodes.
 
-A first version also asked that both calls be of one era. On real nodes that mended nothing, since a kill can bring an election.
+A tester who did not write it found that it caused a worse bug. A run that is also in another batch leaves in the catalog first, and its manifest is written after that. If the node is killed between the two, the repeat no longer finds the run in the batch.
+Only the first deletion's open note has a rebuild take it out again, and the fix ended that note. After a loss of the catalog the batch was back with 16 of its 80 runs, and no rejection.
 
 ## Test
 
-`WholeBatchDeletionTest.noRebuildTakesUpOneThatARepeatHasFinished` failed without the fix. The two tests after it show where a rebuild must still finish the deletion.
-The first case was run again once on three real nodes, and the night had no rejection. Nobody else has yet tried to break the fix.
+`WholeBatchDeletionTest.noRebuildTakesUpOneThatARepeatHasFinished` shows the first way, and is expected to fail. The two tests after it show where a rebuild must still finish the deletion.
 
-## Cost
+## The other two ways
 
-A decision has the field `replaced`, with at most 16 numbers, and each is one more note. A deletion reads its decision once more.
-The first way stays if a node of an earlier version replaces or finishes the decision, or if the repeat gets 503 for a run that it has to keep.
-
-## Still open
-
-Nothing was built for the other two. By reading, each small change that would mend them could let half a batch pass.
+Nothing was built for them. By reading, each small change that would mend them could let half a batch pass.
 
 - The second still showed on a real node with the fix. The rebuild merges the new upload's record with the old manifest's, so it names the state that was to go, and no longer shows which upload named the batch.
   A run that was sent to another batch looks the same. Nor may the first rebuild store the deletion's end: it leaves no notes of the runs that it deletes, so the next one would bring them back.

@@ -78,13 +78,6 @@ public final class BatchDeletionNotes {
     store(Note.of(Note.Kind.BATCH_CLEARED, batch, List.of(endOf(call))));
   }
 
-  /** The same for those that it has replaced. Only if it has ended, and nothing has kept a run. */
-  public void endReplaced(String batch, CallArrival call) throws Unavailable {
-    for (long end : catalog.batchDeletions().replacedBy(batch, call)) {
-      store(Note.of(Note.Kind.BATCH_CLEARED, batch, List.of(end)));
-    }
-  }
-
   /**
    * The notes to store for those that have not ended, if an older version has been seen since they
    * began. The catalog that knows of that may be lost or restored.
@@ -294,7 +287,7 @@ public final class BatchDeletionNotes {
     catalog.notes().store(note, List.of());
   }
 
-  static long endOf(CallArrival call) {
+  private static long endOf(CallArrival call) {
     return SharedRecords.idOf("deletion ended", call.nonce() + " " + call.position());
   }
 

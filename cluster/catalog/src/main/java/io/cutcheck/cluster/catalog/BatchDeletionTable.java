@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * The deletions of batches that are decided and not yet done. A batch has too many runs for one
@@ -23,11 +22,6 @@ public final class BatchDeletionTable {
 
   /** The mark of the {@link OlderVersions} then. */
   private static final String OLDER_VERSIONS = "olderVersions";
-
-  /** The {@linkplain BatchDeletionNotes#endOf ends} of the decisions whose work it takes over. */
-  private static final String REPLACED = "replaced";
-
-  private static final int MOST_REPLACED = 16;
 
   /** Tells the runs that an older version, which leaves no mark, may have acknowledged again. */
   public interface Renewals {
@@ -67,15 +61,6 @@ public final class BatchDeletionTable {
         record.put(LATER_FROM, Math.min(next, laterFrom(old)));
         record.put(MIXED, isMixed || hasMetOlderVersion(old));
       }
-      if (old != null && isMeantForAllOf(call, old.as(CallArrival.class))) {
-        Stream.concat(
-                Stream.of(BatchDeletionNotes.endOf(old.as(CallArrival.class))),
-                replaced(old).stream())
-            .distinct()
-            .filter(end -> end != BatchDeletionNotes.endOf(call))
-            .limit(MOST_REPLACED)
-            .forEach(record.putArray(REPLACED)::add);
-      }
       var change = new ArrayList<ZnodeOp>();
       change.add(
           old == null ? znodes.create(path(batch), record) : znodes.set(path(batch), record, -1));
@@ -85,26 +70,6 @@ public final class BatchDeletionTable {
       }
     }
     throw Catalog.contended(batch);
-  }
-
-  /** Whatever their eras: the other's decision is in this history, and so are its runs. */
-  private static boolean isMeantForAllOf(CallArrival call, CallArrival other) {
-    return call.catalog().equals(other.catalog()) && call.latest() >= other.latest();
-  }
-
-  /** The ends of those that this call's decision has replaced, while it is on the list. */
-  List<Long> replacedBy(String batch, CallArrival call) throws Unavailable {
-    return znodes
-        .read(path(batch))
-        .filter(decision -> decision.as(CallArrival.class).equals(call))
-        .map(BatchDeletionTable::replaced)
-        .orElse(List.of());
-  }
-
-  private static List<Long> replaced(Znode decision) {
-    var ends = new ArrayList<Long>();
-    decision.as(JsonNode.class).path(REPLACED).forEach(end -> ends.add(end.asLong()));
-    return ends;
   }
 
   /** The clock's present reading, unless one of the batch's runs has that already. */

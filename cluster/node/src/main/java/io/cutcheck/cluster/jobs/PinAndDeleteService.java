@@ -86,9 +86,6 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
       catalog.notes().ofBatchDeletions().leaveIfOutdated(batch, arrival);
     }
     catalog.notes().ofBatchDeletions().end(batch, arrival);
-    if (overtaken.get() == null && !fates.contains(Fate.KEPT_BY_AN_OLDER_NODE)) {
-      catalog.notes().ofBatchDeletions().endReplaced(batch, arrival);
-    }
     catalog.batchDeletions().end(batch, arrival);
     if (overtaken.get() != null) {
       throw overtaken.get();
