@@ -331,7 +331,6 @@ final class ManifestReplicator implements ManifestUpdater.Destination {
    */
   void renewSharedAtStart() throws IOException {
     renewShared(peers.workers(), BRIEFLY_FIRST.reversed());
-    ;
   }
 
   /**
