@@ -245,6 +245,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [old-node-cannot-read-newer-forms](bugs/old-node-cannot-read-newer-forms.md) | P55, P87 |
 | [unseen-heap-is-not-guarded](bugs/unseen-heap-is-not-guarded.md) | P74 |
 | [reuploaded-busy-run-is-repaired-late](bugs/reuploaded-busy-run-is-repaired-late.md) | P76, in time |
+| [restore-binds-later-night-to-expired-ones-version](bugs/restore-binds-later-night-to-expired-ones-version.md), [restore-loses-a-lone-binding](bugs/restore-loses-a-lone-binding.md) | P60 |
 | [slowest-nodes-miss-a-stops-limit](bugs/slowest-nodes-miss-a-stops-limit.md) | P87 |
 | [older-versions-changes-stay-unordered](bugs/older-versions-changes-stay-unordered.md) | P9, P49, P84 |
 | [older-nodes-repeat-is-deleted-with-its-batch](bugs/older-nodes-repeat-is-deleted-with-its-batch.md) | P9, P57 |

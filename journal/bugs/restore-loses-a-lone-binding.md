@@ -1,6 +1,6 @@
 # After a restore, a batch's bare suite name passed to a later edit
 
-Status: fixed, within the limits below. WRONG. P8, P60.
+Status: fixed in part; the limits below are open. WRONG. P8, P60.
 
 ## How it showed
 
@@ -33,10 +33,14 @@ Each recall, as when a node joins, lists the bindings twice; not measured. No fo
 By reading. A binding still waits for the rebuild, and the name can be bound anew before that, if the restored catalog lacks the batch itself, or no node that is up has a copy with both the binding and the batch's start.
 A copy gets the start in the background, after the binding.
 
+The first was then tried in simulation, not on real nodes. If the lacking batch has a run, the guard refuses, and the rebuild brings the binding back (`ifTheRestoredCatalogLacksTheBatchItsNamesWaitForTheRebuild`).
+If its only run was deleted, on disks the guard lets the name be bound to the edit, and the rebuild keeps that. With a bucket the name is unbound after the rebuild.
+`alsoIfItsOnlyRunWasDeleted` shows both, and is expected to fail. No fix was tried. The second limit has no test.
+
 ## Review
 
 A tester who had not written it reran the first case, which passed. On three real nodes, with disks and with a bucket, batches were deleted and begun anew while a node was away. Each later batch took the new version
 when that node returned, and after a restore and its rebuild. On disks the node had its stale copy both times. A batch that had expired passed on no binding at such a return either. Not run: older nodes, and the test without the fix.
 
-One gap showed with and without this fix, once each, and is open. The restored catalog had a batch with a bound name. That batch had expired since, and a later one of its name had bound the next version. After the rebuild the name meant the old version there.
+One gap showed with and without this fix, once each, and [is open](restore-binds-later-night-to-expired-ones-version.md). The restored catalog had a batch with a bound name. That batch had expired since, and a later one of its name had bound the next version. After the rebuild the name meant the old version there.
 A batch whose pinned run had outlived its deletion also kept its old version, with and without the fix, and without a restore.

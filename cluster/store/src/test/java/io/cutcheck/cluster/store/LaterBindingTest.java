@@ -1,6 +1,9 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CatalogListener;
@@ -15,11 +18,13 @@ import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -373,6 +378,105 @@ class LaterBindingTest {
             assertThat(bound(history)).contains("other");
           });
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ifTheRestoredCatalogLacksTheBatchItsNamesWaitForTheRebuild(Medium medium) {
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          RunClient shared = history.upload("run");
+          history.catalog().suites().put("other", "text");
+          history.sleep(5);
+          long before = history.backUp();
+          shared.uploadAgainTo("batch");
+          history.catalog().bindings().bind("batch", "other", "other");
+          history.catalog().suites().put("other@v2", "edited");
+          history.sleep(5);
+          history.restore(before);
+          history.stores().awaitReady();
+
+          // A node asks this before it binds a name that has several versions.
+          assertThatThrownBy(() -> history.catalog().missing().requireAllRunsOf("batch"))
+              .isInstanceOf(Unavailable.class);
+          history.rebuild();
+          assertThat(bound(history)).contains("other");
+        });
+  }
+
+  /** Expected to fail, and then counts as skipped. */
+  @ParameterizedTest
+  @EnumSource
+  void alsoIfItsOnlyRunWasDeleted(Medium medium) {
+    var free = new AtomicBoolean();
+    Histories.play(
+        medium,
+        Histories.FORTNIGHT,
+        history -> {
+          history.upload("run");
+          history.catalog().suites().put("other", "text");
+          history.sleep(5);
+          long before = history.backUp();
+          history.catalog().bindings().bind("batch", "other", "other");
+          var only = new RunClient(history.cluster(), history.stores(), "only");
+          only.uploadInto("batch");
+          only.delete();
+          history.catalog().suites().put("other@v2", "edited");
+          history.sleep(5);
+          assertThat(bound(history)).contains("other");
+          history.restore(before);
+          history.stores().awaitReady();
+
+          if (catchThrowable(() -> history.catalog().missing().requireAllRunsOf("batch")) == null) {
+            history.catalog().bindings().bind("batch", "other", "other@v2");
+            new RunClient(history.cluster(), history.stores(), "later").uploadInto("batch");
+          }
+          history.rebuild();
+          if (!bound(history).equals(Optional.of("other"))) {
+            free.set(true);
+          }
+        });
+    assumeFalse(free.get(), "an open bug: journal/bugs/restore-loses-a-lone-binding.md");
+  }
+
+  /** Expected to fail, and then counts as skipped. */
+  @ParameterizedTest
+  @EnumSource
+  void aLaterBatchKeepsItsVersionIfARestoreBringsBackAnExpiredOne(Medium medium) {
+    var changed = new AtomicBoolean();
+    Histories.play(
+        medium,
+        Duration.ofSeconds(200),
+        history -> {
+          history.catalog().suites().put("other", "text");
+          history.catalog().bindings().bind("night", "other", "other");
+          history.upload("old").publish();
+          long before = history.backUp();
+          for (int i = 0; i < 200 && history.catalog().runs().read("old").exists(); i++) {
+            history.sleep(5);
+          }
+          history.catalog().batches().expire("night", Long.MAX_VALUE);
+          history.catalog().bindings().expire(Long.MAX_VALUE);
+          assertThat(history.catalog().batches().names()).isEmpty();
+          history.catalog().suites().put("other@v2", "edited");
+          assertThat(history.catalog().bindings().bind("night", "other", "other@v2"))
+              .isEqualTo("other@v2");
+          history.upload("run").pin(true);
+          ask(history, "other@v2");
+          history.sleep(5);
+          history.restore(before);
+          history.rebuild();
+
+          String version = history.catalog().bindings().current("night", "other").orElseThrow();
+          if (!"other@v2".equals(version)) {
+            changed.set(true);
+          }
+        });
+    assumeFalse(
+        changed.get(),
+        "an open bug: journal/bugs/restore-binds-later-night-to-expired-ones-version.md");
   }
 
   @Test
