@@ -255,7 +255,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [expired-failures-doubt-is-lost](bugs/expired-failures-doubt-is-lost.md), [expired-nights-note-goes-to-a-later-night](bugs/expired-nights-note-goes-to-a-later-night.md) | P43 |
 | [starting-node-waits-for-slow-exports](bugs/starting-node-waits-for-slow-exports.md) | P80, in time |
 | [turns-discard-the-checkers-work](bugs/turns-discard-the-checkers-work.md) | P6, in time |
-| [replaced-deletion-rejects-a-sound-night](bugs/replaced-deletion-rejects-a-sound-night.md) | P57 |
+| [replaced-deletion-rejects-a-sound-night](bugs/replaced-deletion-rejects-a-sound-night.md), [repeated-deletion-lets-shared-runs-come-back](bugs/repeated-deletion-lets-shared-runs-come-back.md#what-is-left) | P57 |
 | [raised-copies-let-a-rebuild-miss-a-node](bugs/raised-copies-let-a-rebuild-miss-a-node.md) | P8, P52, P61 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |

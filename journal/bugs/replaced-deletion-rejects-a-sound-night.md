@@ -18,7 +18,7 @@ In the first, the repeat's decision replaced the other, whose note so never got 
 
 In `c24c2a01` a decision named those that it replaced, and stored their ends once it had ended itself. That mended the first way, also on three real nodes.
 
-A tester who did not write it found that it caused a worse bug. A run that is also in another batch leaves in the catalog first, and its manifest is written after that. If the node is killed between the two, the repeat no longer finds the run in the batch.
+A tester who did not write it found that it caused [a worse bug](repeated-deletion-lets-shared-runs-come-back.md). A run that is also in another batch leaves in the catalog first, and its manifest is written after that. If the node is killed between the two, the repeat no longer finds the run in the batch.
 Only the first deletion's open note has a rebuild take it out again, and the fix ended that note. After a loss of the catalog the batch was back with 16 of its 80 runs, and no rejection.
 
 ## Test

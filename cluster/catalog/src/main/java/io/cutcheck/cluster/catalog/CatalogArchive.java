@@ -83,6 +83,18 @@ public final class CatalogArchive {
     }
   }
 
+  /** The same for the runs that a deletion has taken out of the batch. It reads all records. */
+  public void awaitManifestsOfThoseThatLeft(String batch) throws Unavailable {
+    var left = new ArrayList<String>();
+    RunTable.Scan all = catalog.runs().scan(catalog.runs().names());
+    for (RunEntry run = all.next(); run != null; run = all.next()) {
+      if (run.exists() && run.record().annotations().leftBatches().contains(batch)) {
+        left.add(run.name());
+      }
+    }
+    awaitManifests(left);
+  }
+
   private String awaitManifest(String run) {
     try {
       for (CatalogListener listener : catalog.listeners()) {

@@ -58,11 +58,16 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
     catalog.batches().requireNoneBackSince(batch, arrival);
     store.requireLastingDeletions();
     catalog.batchDeletions().decide(batch, arrival, store.mayHaveOlderNodes());
-    return finishDeletion(batch, arrival);
+    return carryOut(batch, arrival, false);
   }
 
   /** Does what is left of a deletion that is decided. Several nodes may, at the same time. */
   BatchDeletion finishDeletion(String batch, CallArrival arrival) throws IOException {
+    return carryOut(batch, arrival, true);
+  }
+
+  private BatchDeletion carryOut(String batch, CallArrival arrival, boolean isTakenOver)
+      throws IOException {
     Renewals renewals = catalog.batchDeletions().renewals(batch, store::mayHaveOlderNodes);
     List<String> runs = catalog.batches().runs(batch, arrival);
     catalog.notes().ofBatchDeletions().begin(batch, runs, arrival, store.mayHaveOlderNodes());
@@ -78,6 +83,10 @@ public record PinAndDeleteService(Catalog catalog, RunStore store) {
                           unlessLate(
                               () -> removeOrRelease(run, batch, arrival, renewals), overtaken)))
               .toList();
+      if (isTakenOver) {
+        // A run leaves before its manifest says so, and no rebuild takes it out after the end.
+        catalog.archive().awaitManifestsOfThoseThatLeft(batch);
+      }
       unlessLate(() -> removeRest(batch, arrival, fates), overtaken);
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CatalogJson;
+import io.cutcheck.cluster.catalog.CatalogListener;
 import io.cutcheck.cluster.catalog.Note;
 import io.cutcheck.cluster.catalog.RunAnnotations;
 import io.cutcheck.cluster.catalog.RunEntry;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
@@ -561,6 +563,37 @@ class WholeBatchDeletionTest {
     rebuild();
 
     assertThat(catalog.runs().names()).isEmpty();
+  }
+
+  @Test
+  void whoeverFinishesItStoresTheManifestsOfRunsThatHadLeftBeforeItsEnd() throws IOException {
+    String batch = fill("batch");
+    storeAgain("batch-0", "other");
+    store("bystander", "other");
+    dieAfterTheNote(batch, arrival());
+    RunEntry shared = catalog.runs().read("batch-0");
+    catalog.change(shared).put(shared.record().without(batch)).commit();
+    var stored = new CopyOnWriteArrayList<String>();
+    InvocationHandler listener =
+        (_, method, arguments) -> {
+          if ("recordChanged".equals(method.getName())) {
+            stored.add((String) arguments[0]);
+          } else if ("noted".equals(method.getName())
+              && arguments[0] instanceof Note note
+              && note.kind() == Note.Kind.BATCH_CLEARED
+              && !note.beginsDeletion()) {
+            stored.add("end");
+          }
+          return null;
+        };
+    catalog.addListener(
+        (CatalogListener)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {CatalogListener.class}, listener));
+
+    finishAbandoned(node.store());
+
+    assertThat(stored).startsWith("batch-0").endsWith("end").doesNotContain("bystander");
   }
 
   private void dieAfterTheNote(String batch, CallArrival call) throws IOException {

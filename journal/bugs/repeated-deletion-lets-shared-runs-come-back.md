@@ -1,0 +1,39 @@
+# Runs that another batch shares came back into a deleted batch
+
+Status: fixed, but for [what is left](#what-is-left). It was WRONG: a part of a deleted batch could pass. No run was lost.
+
+## How it showed
+
+A tester found it on three real nodes. A batch of 80 runs, 70 of which are also in another batch, is being deleted, and its node is killed. The deletion is finished, the batch is 404, and the catalog is then lost and rebuilt.
+The batch was back with 16 runs and no rejection. There were two ways:
+
+1. The client repeats the deletion elsewhere. This came with `c24c2a01`, [which is undone](replaced-deletion-rejects-a-sound-night.md#a-fix-that-was-undone).
+2. Nobody repeats it, and a coordinator finishes it. This is older. `cutcheck digest` exited with 0.
+
+## Cause
+
+A shared run leaves the batch in the catalog first, and its manifest is written after that. The kill falls between the two for up to 16 runs. Whoever goes on no longer finds them in the batch, and did not write their manifests.
+Once the deletion's end was stored, no rebuild took them out again.
+
+## Fix
+
+A repeat leaves the first deletion's note open, as it did before. A coordinator that finishes a deletion stores the manifests of all runs whose records say that they have left the batch, and only then its end (`CatalogArchive.awaitManifestsOfThoseThatLeft`).
+
+## Test
+
+`WholeBatchDeletionTest.whoeverFinishesItStoresTheManifestsOfRunsThatHadLeftBeforeItsEnd` failed without the fix. It checks the order of the writes, and does not rebuild.
+The tester's script was run again on three real nodes in both ways, and the batch stayed deleted. That proves little, since its kill must hit a short gap: the second way also passed 5 of 5 times without the fix.
+So that way was run with a bucket that holds back the manifests until the kill, once each. Without the fix 16 runs came back and the digest exited with 0. With it the batch stayed deleted.
+Nobody else has yet tried to break the fix.
+
+## Cost
+
+No format changes. A coordinator that takes up a deletion, which it also does with one that lasts more than 3 to 6 seconds, reads every run's record once, and writes the manifests of the batch's shared runs once more. That was not measured.
+While one of those can't be stored, it does not end the deletion, and reads of the batch get 503.
+
+## What is left
+
+By reading; neither was tried, and no test shows them. Each needs a loss of the catalog before those manifests are next written.
+
+- The coordinator is of an earlier version.
+- A coordinator that helps a slow node is itself killed between a run's two steps, and that node then ends the deletion.
