@@ -165,6 +165,34 @@ Two more with that seed were stopped early and not judged: one for a profile, an
 Run 88 is the saved check, `check --seed 77123`, at `2bb8368e`, by a tester, at a load of about 100. It had 7,177 calls and 13 faults. **P80 was broken**: [a restarted node was not ready in 120 s](bugs/busy-run-is-not-repaired.md), since fixed.
 That stopped it before the loss of the catalog, so it is no pass for a rebuild, nor for every job's end. No other rule was broken.
 
+Runs 89 to 97 were made at `2bb8368e` by a tester who wrote none of the product, on five cores, at a load of 40 to 250. Those that don't name a program are `python3 audit`.
+
+| | command | calls, faults | result |
+| --- | --- | --- | --- |
+| 89 | the saved `check --seed 48001` | 14,414, 16 | none broken |
+| 90 | `race --seed 48003 --only late_drain drained_nodes_destroyed other_flags edited_backup large_night flood_of_queries flood_of_strangers catalog_lost_with_nodes_absent most_keepers_lost catalog_restored` | 16,745, 10 | none broken |
+| 91 | `large --seed 48002`, with two payments runs | 69 full-size runs, 13 | none broken |
+| 92 | `run --seed 48004 --ceph --kinds most_nodes_destroyed kill_gateway second_cluster machine_gone --faults 4 --pace 2` | 10,931, 4 | none broken |
+| 93 | `alone --seed 48005 --older` 1.0, in two parts | 3,439 cases | none broken |
+| 94 | `run --short --nodes 5 --seed 48006 --kinds damaged_uploads broken_links flipped_bits lost_reports full_disk --faults 5 --pace 2` | 5,700, 5 | none broken, in the short form |
+| 95 | `oracle.py fuzz --extended --seed 48007 --rounds 5` | 10,000 verdicts | none wrong |
+| 96 | the tester's own cases of P95 | 279 | 15 alarms, all for `Host: evil%2eexample`. A browser would decode that before it sends it, so they were taken for the case's mistake. No browser was run |
+| 97 | six known issues, on real nodes | | **five showed**, and broke P9, P43, P53 to P55, P57, P61 and P87. Two of them have been fixed since, one only in part |
+
+That tester counted 88 promises kept, those eight and P48's time broken (12.2 s, against 10.7 at `54240ace`), and P10 untried.
+
+Runs 98 and 99 are `recover --seed 611`, and `--seed 612 --pace 10` with the other ten recipes, at `2bb8368e`, by another tester. The second kept its 31 checks. The first is **no pass**: its recipes worked, but it was stopped in the tenth, whose reading had taken five minutes at a load of 188.
+That tester carried out most recipes by hand too, under load, and upgraded from 1.0, 2.0 and `2728ba34`. Not tried were a tree that an earlier version has split, and a bucket that another cluster has taken.
+
+Run 100 is run 87's command at `8af377c0`, after the fix of the start, on 7 cores that other work shared in part, at a load of 40 to 170. It had 42,785 calls and 16 faults, every node came back in time, and it kept 33 checks. **Three were broken:**
+
+- [62 long jobs were late](bugs/turns-discard-the-checkers-work.md).
+- With one node paused, the last of the others acknowledged an upload after 10.5 s, where 10 are allowed. Why was not established, and no test shows it.
+- While links were broken, the count of copies found two of one run, which ended the faults. That count read the nine disks in turn, for 60 s. Meanwhile the run's third copy moved four times, and at last from a disk that was read late to one that was read early.
+  So by the logs it had three throughout. Those moves are wasted work: a node that reached the cut-off one gave the run back to it, to keep the zones apart.
+
+The recovery deck was left out for that, and the run was stopped before its expiry.
+
 An earlier `run --seed 4101`, at `884f7ef0` on 7 cores, had kept all its 37 checks.
 
 ## What they found
@@ -369,6 +397,8 @@ At `35af0024`, four at a time, at a load of 25 to 80: 118 kept, 4 have only a te
 [The other](bugs/out-of-memory-wedges-node.md) lost a node too early.
 
 At `2d63804f`, and again at `e2f9f2d0`: 119 kept, 4 have only a test, and the first of those two could not set up.
+
+At `32abe8be`, three at a time on five cores: 118 kept, 4 have only a test, and 2 could not set up. One is that first one. In the other, [the search ended](bugs/zeroed-spill-poisons-checkpoint.md) before its file could be damaged, with the right verdict.
 
 ## The engine and the checker
 
