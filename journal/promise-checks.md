@@ -385,6 +385,7 @@ Somebody who wrote neither has checked the odd tree's new set-up, and one more c
 | `SessionEndTest.itEndsWhenAnOddTreeGivesWay`, as of `b46e8b19` | stricter. It keeps its assertions and limits, repeats only its set-up, fails if ten rounds don't do, and also asks for the znode, which only a tree that gave way leaves. Both cases passed each time, alone and with the whole class. By reading, it can still fail if the odd server can't end the sessions in 5 s, which is an open case |
 | `theIndexKeepsEachRunOfManyAndForgetsTheRest`, as of `da22d9b2` | as strict as the fix allows. It lets the search's versions of an adopted head stay, and no others, and still asks that all runs be found without them. It failed on each of three planted bugs: no head is adopted, an adopted one is not pruned, and its keys are not taken over |
 | `CallsBeforeRebuildTest.andAfterRandomUploadsAndRestores`, in `f59d92ac` | as strict, by reading: its history has only moved into a method, with the same twenty seeds, media and assertion. The new expected failure accepts only a failure about the tags of the run. The twenty pass by their seeds, and [the bug](bugs/several-restores-lose-a-tag.md) is open |
+| `CallsBeforeRebuildTest.evenInTheHistoryThatLosesATag`, in `608f18bf` | stricter. As `alsoInAHistoryThatOnceLostATag` it plays the same seed, medium and history, and no longer excuses a failure. It failed without the fix, and passed with it |
 
 ## What the races still lack
 
