@@ -377,6 +377,7 @@ Somebody who wrote none of them has read these changes, and has not run them.
 | `OpenBugsTest`'s test of raised copies, now in `AbsentNodesTest` | stricter for the bug: it rebuilds, after a loss and after a restore. The old one asked a roster that tells no copies, as an earlier version's, and would still fail. [That gap](bugs/raised-copies-let-a-rebuild-miss-a-node.md#still-open) has since got a test of its own |
 | `RunClient`, since `2728ba34` | as strict: no assertion has changed. A repeated upload makes the call that the product makes, a first one keeps its tags, and the old callers pass the old values |
 | `BrowserTest.submit`, since `54240ace` | as strict: the suite and the exit code are parameters, and the old callers pass the same suite, and 1 |
+| `WholeBatchDeletionTest.noRebuildTakesUpOneThatARepeatHasFinished`, in `8f4cb7fc` | weaker, and rightly so: its fix was undone, so its last assertion is an expected failure, and [the bug](bugs/replaced-deletion-rejects-a-sound-night.md) is open and a known issue. The set-up and the assertions on the pinned run and the batch's runs are unchanged, and come first. It is skipped on any rejection, not only on `unfinished-deletion` |
 
 Somebody who wrote neither has checked the odd tree's new set-up, and one more change.
 

@@ -24,7 +24,6 @@ A repeat leaves the first deletion's note open, as it did before. A coordinator 
 `WholeBatchDeletionTest.whoeverFinishesItStoresTheManifestsOfRunsThatHadLeftBeforeItsEnd` failed without the fix. It checks the order of the writes, and does not rebuild.
 The tester's script was run again on three real nodes in both ways, and the batch stayed deleted. That proves little, since its kill must hit a short gap: the second way also passed 5 of 5 times without the fix.
 So that way was run with a bucket that holds back the manifests until the kill, once each. Without the fix 16 runs came back and the digest exited with 0. With it the batch stayed deleted.
-Nobody else has yet tried to break the fix.
 
 ## Cost
 
@@ -37,3 +36,17 @@ By reading; neither was tried, and no test shows them. Each needs a loss of the 
 
 - The coordinator is of an earlier version.
 - A coordinator that helps a slow node is itself killed between a run's two steps, and that node then ends the deletion.
+
+## Review
+
+By a tester who did not write it, on three real nodes, each case once. No regression was found.
+
+- With the bucket that holds back the manifests, 16 runs came back just before the fix, and the digest exited with 0. With the fix the batch stayed deleted.
+- No fault, on disks: three deletions of 1,080 to 1,200 runs, about nine in ten of them shared, got 200 in 7 to 9 s. Both coordinators took each up, and went on for some seconds after the answer.
+  What was sent to the batch at once stayed: two runs, a rejection, and 300 runs. The 300 were also there after a rebuild; the other two batches were not read successfully after theirs.
+  In that case the coordinators warn that the deletion "has left some of it", though it has not.
+- The deleter of 1,080 runs was killed and left down. The batch was 404 after 13 s, also after a loss of the catalog, and the other batch was whole.
+- With a coordinator's store on a full disk, a deletion through another node got 200. With the deleter killed as well, the batch stayed 503 until that node was back, and was then finished with the disk still full. It is the same before the fix.
+
+By reading, a coordinator that can't write a manifest of its own never ends such a deletion now, so with both coordinators' disks full it waits for room, or for a repeat through another node.
+Not tried: upgrades, more than three nodes, a catalog of more than 1,200 runs, and the two cases that are left. The Java tests were not run.
