@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cutcheck.cluster.catalog.BatchTable.Rejected;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -366,6 +368,61 @@ class CallsBeforeRebuildTest {
 
           run.assertAsAcknowledged();
         });
+  }
+
+  @Test
+  void aRunThatWasDeletedAfterNineFirstUploadsStaysDeleted() {
+    assertThat(deletedRunComesBack(0)).isFalse();
+  }
+
+  /** Expected to fail, and then counts as skipped. */
+  @Test
+  void evenAfterEightRepeatsWhileItsOtherUploadsWereLost() {
+    assumeTrue(
+        !deletedRunComesBack(8), "an open bug: journal/bugs/merged-uploads-use-up-tokens.md");
+  }
+
+  /** The repeats come between the backup that is restored in the end and the deletion. */
+  private static boolean deletedRunComesBack(int repeats) {
+    var isBack = new AtomicBoolean();
+    SimulatedCluster.play(
+        1,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 3, Histories.FORTNIGHT)) {
+            var history = new Histories(cluster, stores);
+            history.upload("other");
+            long without = history.backUp();
+            var run = new RunClient(cluster, stores, "run");
+            var copies = new ArrayList<Long>();
+            for (int i = 0; i < 9; i++) {
+              history.restore(without);
+              history.sleep(10);
+              run.uploadAnew(Map.of("t", "first" + i), Duration.ZERO);
+              history.sleep(5);
+              copies.add(history.backUp());
+            }
+            history.rebuild();
+            history.restore(copies.getFirst());
+            history.sleep(10);
+            run.tag(Map.of("t", "backed-up"));
+            history.sleep(5);
+            long backup = history.backUp();
+            for (int i = 0; i < repeats; i++) {
+              run.tag(Map.of("t", "repeat" + i));
+            }
+            history.rebuild();
+            run.assertAsAcknowledged();
+            run.delete();
+            history.sleep(5);
+            run.assertAsAcknowledged();
+            history.restore(backup);
+            history.sleep(10);
+            history.rebuild();
+
+            isBack.set(run.entry().exists());
+          }
+        });
+    return isBack.get();
   }
 
   private static SimulatedCluster.Scenario randomUploadsAndRestores(Medium medium) {

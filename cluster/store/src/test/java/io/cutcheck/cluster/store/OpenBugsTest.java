@@ -66,6 +66,43 @@ class OpenBugsTest {
   }
 
   @Test
+  void aSharedRunStaysOutOfABatchWhoseDeletionAnEarlierVersionHasFinished() {
+    expectedToFail(
+        "repeated-deletion-lets-shared-runs-come-back",
+        Medium.DISKS,
+        history -> {
+          RunClient run = history.upload("run");
+          run.uploadAgainTo("other");
+          history.sleep(5);
+          Catalog catalog = history.catalog();
+          var call = catalog.marks().arrival(history.cluster().random().nextLong());
+          catalog.batchDeletions().decide("other", call);
+          catalog.notes().ofBatchDeletions().begin("other", List.of("run"), call, false);
+          // It has no listeners, so it stores no manifest, like a node that is killed just then.
+          var killed =
+              new Catalog(
+                  history.cluster().node("n0").tree(),
+                  history.cluster().clock(),
+                  history.cluster().random());
+          var shared = run.entry();
+          assertThat(killed.change(shared).put(shared.record().without("other")).commit()).isTrue();
+
+          // An earlier version finds no run left in the batch, and ends the deletion.
+          assertThat(catalog.batches().runs("other")).isEmpty();
+          catalog.notes().awaitDeletions();
+          catalog.deleteBatch("other");
+          catalog.notes().ofBatchDeletions().end("other", call);
+          catalog.batchDeletions().end("other", call);
+          assertThat(catalog.batches().read("other")).isEmpty();
+          history.loseCatalog();
+          history.rebuild();
+
+          run.assertReadable();
+          return history.catalog().batches().runs("other").isEmpty();
+        });
+  }
+
+  @Test
   void aNightThatIsSentAgainBetweenTwoLossesOfTheCatalogGetsNoRejection() {
     expectedToFail(
         "replaced-deletion-rejects-a-sound-night",
