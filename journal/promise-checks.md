@@ -286,6 +286,7 @@ The README's known issues break promises in ways that these runs did not try. By
 | [replaced-deletion-rejects-a-sound-night](bugs/replaced-deletion-rejects-a-sound-night.md), [repeated-deletion-lets-shared-runs-come-back](bugs/repeated-deletion-lets-shared-runs-come-back.md#what-is-left) | P57 |
 | [raised-copies-let-a-rebuild-miss-a-node](bugs/raised-copies-let-a-rebuild-miss-a-node.md) | P8, P52, P61 |
 | [renamed-nodes-wait-for-themselves](bugs/renamed-nodes-wait-for-themselves.md) | P57, P58 |
+| [merged-uploads-use-up-tokens](bugs/merged-uploads-use-up-tokens.md) | P53, P84 |
 | [misread-upload-leaves-no-rejection](bugs/misread-upload-leaves-no-rejection.md) | P61 |
 | [wrong-clock-reorders-nights](bugs/wrong-clock-reorders-nights.md) | P43 |
 | [rebuild-from-a-slow-bucket-is-late](bugs/rebuild-from-a-slow-bucket-is-late.md) | the audit's limit on P84 |

@@ -32,10 +32,11 @@ While one of those can't be stored, it does not end the deletion, and reads of t
 
 ## What is left
 
-By reading; neither was tried, and no test shows them. Each needs a loss of the catalog before those manifests are next written.
+Both were found by reading, and no fix was tried. Each needs a loss of the catalog before those manifests are next written.
 
-- The coordinator is of an earlier version.
-- A coordinator that helps a slow node is itself killed between a run's two steps, and that node then ends the deletion.
+- The coordinator is of an earlier version. `OpenBugsTest.aSharedRunStaysOutOfABatchWhoseDeletionAnEarlierVersionHasFinished`, in the store, shows it in simulation, and is expected to fail.
+  It takes that version's steps by hand, and runs no older node. With the fix's step added to them, it passed.
+- A coordinator that helps a slow node is itself killed between a run's two steps, and that node then ends the deletion. No test shows this one.
 
 ## Review
 

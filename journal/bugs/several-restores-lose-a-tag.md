@@ -41,4 +41,4 @@ Somebody who did not write it tried it on one real node with disks, with and wit
 - Nodes of 2.0 and 1.0 read records with `acks.merged`, took repeated uploads of them, and deleted them. A restart asked for no rebuild. What 1.0 had deleted [came back](rebuild-revives-what-version-one-deleted.md), as without the fix.
 - No deletion hit a run that should have stayed, and no run that was never deleted lost its tag, after nine first uploads and up to 15 repeats.
 - **A further cost: the tokens use up the 64 that a record recalls sooner, so a deletion can miss sooner.** Nine first uploads were merged, and the first was restored. Then came a repeat with a tag, a backup, more such repeats, a rebuild and a deletion.
-  After a restore of that backup and a rebuild, the deleted run was shown again, and one that had been uploaded anew since had its old tag. Four further repeats did that, and one did not. Without the fix eight did, and four did not. It was played once each way, on three runs for each number. This is not mended, and has no test.
+  After a restore of that backup and a rebuild, the deleted run was shown again, and one that had been uploaded anew since had its old tag. Four further repeats did that, and one did not. Without the fix eight did, and four did not. It was played once each way, on three runs for each number. This [is open](merged-uploads-use-up-tokens.md).
