@@ -193,6 +193,9 @@ Run 100 is run 87's command at `8af377c0`, after the fix of the start, on 7 core
 
 The recovery deck was left out for that, and the run was stopped before its expiry.
 
+Runs 101 to 103 are the saved check at `8f4cb7fc`, by somebody who wrote none of the product, on five cores each, at a load of 35 to 160, with seeds 49001 to 49003. Each had 16 faults and over 13,000 calls, and **none broke a promise**.
+One fix [has followed](bugs/repeated-deletion-lets-shared-runs-come-back.md).
+
 An earlier `run --seed 4101`, at `884f7ef0` on 7 cores, had kept all its 37 checks.
 
 ## What they found
