@@ -105,6 +105,11 @@
       </dependency>
       <dependency>
         <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-previous-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-client</artifactId>
         <version>${project.version}</version>
       </dependency>

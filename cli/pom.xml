@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-node</artifactId>
+      <artifactId>cutcheck-previous-node</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>

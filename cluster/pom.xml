@@ -14,12 +14,12 @@
     <module>security</module>
     <module>zookeeper</module>
     <module>peer</module>
-    <module>catalog</module>
-    <module>coordination</module>
-    <module>simulation</module>
-    <module>store</module>
-    <module>s3</module>
-    <module>node</module>
+    <module>previous/catalog</module>
+    <module>previous/coordination</module>
+    <module>previous/simulation</module>
+    <module>previous/store</module>
+    <module>previous/s3</module>
+    <module>previous/node</module>
     <module>client</module>
     <module>night</module>
     <module>local</module>
@@ -75,6 +75,51 @@
       <dependency>
         <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-archive</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-keeper</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-jobs</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-migration</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-previous-catalog</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-previous-coordination</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-previous-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-previous-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-previous-s3</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

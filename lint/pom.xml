@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-node</artifactId>
+      <artifactId>cutcheck-previous-node</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
@@ -42,7 +42,7 @@
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-simulation</artifactId>
+      <artifactId>cutcheck-previous-simulation</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

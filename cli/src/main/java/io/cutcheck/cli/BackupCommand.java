@@ -1,7 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.cluster.client.ClusterClient;
-import io.cutcheck.cluster.store.CatalogBackup;
+import io.cutcheck.previous.store.CatalogBackup;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

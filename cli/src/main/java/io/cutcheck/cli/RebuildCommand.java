@@ -3,7 +3,7 @@ package io.cutcheck.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
-import io.cutcheck.cluster.store.CatalogBackup;
+import io.cutcheck.previous.store.CatalogBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,12 +2,12 @@ package io.cutcheck.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutcheck.cluster.Node;
-import io.cutcheck.cluster.NodeSettings;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.previous.Node;
+import io.cutcheck.previous.NodeSettings;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
 import java.io.IOException;

@@ -1,0 +1,104 @@
+package io.cutcheck.previous.coordination;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.Collection;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import org.apache.zookeeper.client.HostProvider;
+
+/**
+ * Decides how long ZooKeeper's client pauses before it tries the next server.
+ *
+ * <p>A client that still has a session hurries: it leaves out ZooKeeper's pause after each round,
+ * and keeps only the random one of up to a second. A client without one waits longer the larger the
+ * cluster is, so that servers which are starting see the same few attempts a second from any number
+ * of nodes.
+ *
+ * <p>A client with a session also passes over servers whose machines do not answer at once, unless
+ * none does. An attempt on a leader whose machine has died would cost a third of the session, and
+ * outlast the election.
+ */
+final class ReconnectBackoff implements HostProvider {
+  private static final int MILLIS_A_NODE = 8;
+  private static final int MILLIS_A_FAILURE = 250;
+  private static final int LONGEST_MILLIS = 8000;
+  private static final int PROBE_MILLIS = 250;
+
+  private final HostProvider servers;
+  private final IntSupplier crowd;
+  private final CountDownLatch noMorePauses = new CountDownLatch(1);
+  private int failures;
+  private volatile boolean hasSession;
+  private Runnable beforeReconnecting = () -> {};
+
+  ReconnectBackoff(HostProvider servers, IntSupplier crowd) {
+    this.servers = servers;
+    this.crowd = crowd;
+  }
+
+  /** It runs before a session that has been connected tries another connection. */
+  void beforeReconnecting(Runnable step) {
+    beforeReconnecting = step;
+  }
+
+  @Override
+  public InetSocketAddress next(long restMillis) {
+    if (hasSession) {
+      beforeReconnecting.run();
+    }
+    long millis =
+        ThreadLocalRandom.current().nextLong(1 + longestPause(failures++, crowd.getAsInt()));
+    try {
+      noMorePauses.await(millis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    InetSocketAddress server = servers.next(0);
+    for (int tried = 1; hasSession && tried <= servers.size() && !accepts(server); tried++) {
+      server = servers.next(0);
+    }
+    return server;
+  }
+
+  /** Its kernel answers, however busy the server is. */
+  private static boolean accepts(InetSocketAddress server) {
+    try (var probe = new Socket()) {
+      probe.connect(server, PROBE_MILLIS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** A node that has never joined can tell a crowd only by how often it is turned away. */
+  private static long longestPause(long failures, long crowd) {
+    long millis = crowd > 0 && failures > 0 ? MILLIS_A_NODE * crowd : MILLIS_A_FAILURE * failures;
+    return Math.min(millis, LONGEST_MILLIS);
+  }
+
+  void end() {
+    noMorePauses.countDown();
+  }
+
+  /** An attempt gets the session's time divided by this. A fifth is short for a busy handshake. */
+  @Override
+  public int size() {
+    return Math.min(3, servers.size());
+  }
+
+  @Override
+  public void onConnected() {
+    hasSession = true;
+    end();
+    servers.onConnected();
+  }
+
+  @Override
+  public boolean updateServerList(Collection<InetSocketAddress> all, InetSocketAddress current) {
+    return servers.updateServerList(all, current);
+  }
+}

@@ -1,0 +1,336 @@
+package io.cutcheck.cluster.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.cutcheck.previous.coordination.Coordination;
+import io.cutcheck.previous.coordination.CoordinationFlags;
+import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
+import io.cutcheck.testkit.Eventually;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.DataTree;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session outlasts elections, and never the tree that it had. */
+@Execution(ExecutionMode.CONCURRENT)
+class SessionEndTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  /** A session that is there on all these servers, and that no outage in a test lets time out. */
+  private record Client(ZooKeeper session) implements AutoCloseable {
+    static Client of(TestEnsemble servers, int... all) throws Exception {
+      var client = new Client(new ZooKeeper(servers.connectString(all), 120_000, _ -> {}));
+      Eventually.holds(
+          "its znode",
+          () ->
+              client.session.exists("/client", false) != null
+                  || client.session.create(
+                          "/client", null, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL)
+                      != null);
+      for (int k : all) {
+        Eventually.holds(k + " to have it", () -> servers.namesAt(k).contains("client"));
+      }
+      return client;
+    }
+
+    /** What its first read gets: the names at the root, or none if the session has ended. */
+    List<String> read() {
+      var names = new AtomicReference<List<String>>();
+      Eventually.holds(
+          "an answer",
+          () -> {
+            try {
+              names.set(session.getChildren("/", false));
+            } catch (KeeperException.SessionExpiredException ended) {
+              names.set(List.of());
+            }
+            return true;
+          });
+      return names.get();
+    }
+
+    @Override
+    public void close() {
+      try {
+        session.close();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** The copies have its session, so the servers would take it back. */
+  @Test
+  void aNodeGivesItUpWhenAnExternalEnsembleIsRestored() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.stock(folder, 2)) {
+      var flags =
+          CoordinationFlags.parse(
+              "--zookeeper", servers.connectString(0, 1), "--session-timeout", "10");
+      servers.start(0, 1);
+      try (var node = Coordination.start(flags.resolve(folder, 2))) {
+        Eventually.holds("it to join", node::ready);
+        long session = node.tree().session();
+        servers.kill(0, 1);
+        List<Path> copies = List.of(servers.get(0).copyDisk(), servers.get(1).copyDisk());
+        servers.start(0, 1);
+        servers.write(5, 0, 1);
+        servers.kill(0, 1);
+        servers.get(0).restoreDisk(copies.get(0));
+        servers.get(1).restoreDisk(copies.get(1));
+        servers.start(0, 1);
+
+        Eventually.holds("a read", () -> !node.tree().children("/members").isEmpty());
+        assertThat(node.isInSession(session)).isFalse();
+        Eventually.holds(
+            "it to be the only member again",
+            () -> node.ready() && node.members().list().equals(List.of(node.self())));
+      }
+    }
+  }
+
+  /** What a call keeps under it was read in the next session, and must not outlive that. */
+  @Test
+  void eachTimeWithoutASessionHasAnIdOfItsOwn() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.stock(folder, 2)) {
+      var flags =
+          CoordinationFlags.parse(
+              "--zookeeper", servers.connectString(0, 1), "--session-timeout", "10");
+      servers.start(0, 1);
+      try (var node = Coordination.start(flags.resolve(folder, 2))) {
+        var ids = new ArrayList<Long>();
+        long before = 0;
+        for (int round = 0; round < 2; round++) {
+          long connections = before;
+          Eventually.holds(
+              "it to join", () -> node.ready() && node.tree().connection() > connections);
+          before = node.tree().connection();
+          servers.kill(0, 1);
+          Eventually.holds("it to have no session", () -> node.isInSession(0));
+          ids.add(node.tree().session());
+          servers.start(0, 1);
+        }
+        assertThat(ids).doesNotHaveDuplicates();
+      }
+    }
+  }
+
+  @Test
+  void itEndsWhenMostServersAreEmptiedBesideOneThatLagged() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        servers.killProcesses(2);
+        servers.write(5, 0, 1);
+        servers.kill(0, 1);
+        servers.get(0).wipeDisk();
+        servers.get(1).wipeDisk();
+        servers.start(0, 1, 2);
+        assertThat(client.read()).isEmpty();
+        Eventually.holds("its znode to go", () -> !servers.namesAt(0).contains("client"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itEndsWhenAllFoldersAreRestored(int count) throws Exception {
+    int[] all = IntStream.range(0, count).toArray();
+    try (TestEnsemble servers = TestEnsemble.of(folder, count)) {
+      servers.start(all);
+      try (Client client = Client.of(servers, all)) {
+        servers.killProcesses(all);
+        var copies = new ArrayList<Path>();
+        for (int k : all) {
+          copies.add(servers.get(k).copyDisk());
+        }
+        servers.start(all);
+        servers.write(5, all);
+        assertThat(client.read()).as("after a restart of the processes").contains("client");
+
+        servers.killProcesses(all);
+        for (int k : all) {
+          servers.get(k).restoreDisk(copies.get(k));
+        }
+        servers.start(all);
+        servers.write(20, all); // Or the client would take no server, since it has seen more.
+        assertThat(client.read()).isEmpty();
+      }
+    }
+  }
+
+  /** Such a leader leaves disks that count as current, in an epoch that has no write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itEndsWhenTheFirstLeaderOfRestoredFoldersDiedAsItStarted(boolean marked) throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        servers.killProcesses(0, 1, 2);
+        Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
+        for (int k = 0; k < 3; k++) {
+          Path keeper = servers.get(k).data().resolve("keeper");
+          try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
+            if (!marked) {
+              DataTree tree = disk.database().getDataTree();
+              tree.deleteNode(History.PATH, tree.lastProcessedZxid);
+              disk.log().save(tree, disk.database().getSessionWithTimeOuts(), false);
+            }
+            disk.updateEpochs(old -> old.inEpoch(100, old.epochZxid()));
+            disk.marker(servers.address(k)).issue();
+          }
+        }
+        servers.start(0, 1, 2);
+        assertThat(client.read()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void itOutlastsTheLossOfEachLeadersDiskInTurn() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        for (int round = 0; round < 2; round++) {
+          int leader = servers.leader();
+          servers.kill(leader);
+          servers.get(leader).wipeDisk();
+          servers.start(leader);
+          servers.awaitPhase(leader, Phase.FOLLOWING);
+          assertThat(client.read()).contains("client");
+        }
+      }
+    }
+  }
+
+  /** The last server wins ties, so it most likely leads, and the first follows. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void itEndsWhenAnOddTreeGivesWay(int odd) throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        Eventually.holds("a catalog", () -> servers.hasAt(0, "/cutcheck"));
+        // If the first follower lagged, an odd leader would send its tree, and none would give way.
+        killAtOnePosition(servers);
+        makeOdd(servers, odd);
+        servers.start(0, 1, 2);
+
+        Eventually.holds(
+            "the servers to agree",
+            () -> {
+              servers.write(1, 0, 1, 2);
+              return IntStream.range(0, 3)
+                      .mapToObj(k -> servers.namesAt(k).contains("odd"))
+                      .distinct()
+                      .count()
+                  == 1;
+            });
+        assertThat(client.read()).isEmpty();
+        assertThat(servers.hasAt(1, "/cutcheck/gave-way")).as("its word to the nodes").isTrue();
+      }
+    }
+  }
+
+  /** Expected to fail: see replaced-tree-is-believed-for-a-moment in the journal. */
+  @Test
+  void alsoWhenAnOddLeaderSendsItsTreeToAllOthers() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        servers.killProcesses(0);
+        servers.write(1, 1, 2);
+        servers.killProcesses(1, 2);
+        makeOdd(servers, 2);
+        servers.start(0, 2);
+        servers.write(1, 0, 2);
+        servers.start(1);
+        servers.write(1, 1);
+
+        assumeFalse(client.read().contains("odd"), "an open bug: the session has another tree");
+      }
+    }
+  }
+
+  /**
+   * As after it has failed to end the sessions. Two servers can't outvote each other, so here it
+   * has not tried yet. Expected to fail: see replaced-tree-is-believed-for-a-moment in the journal.
+   */
+  @Test
+  void alsoWhenAnOddServerStartsAgainBeforeItHasGivenWay() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      try (Client client = Client.of(servers, 0, 1, 2)) {
+        killAtOnePosition(servers);
+        makeOdd(servers, 0);
+        servers.start(0, 2);
+        servers.write(1, 0);
+        servers.killProcesses(0);
+        servers.start(0, 1);
+        Eventually.holds(
+            "its tree to go",
+            () -> servers.tryToWrite(1, 0) && !servers.namesAt(0).contains("odd"));
+
+        assumeTrue(client.read().isEmpty(), "an open bug: the session has outlasted a tree");
+      }
+    }
+  }
+
+  /** They die one after another, so a write may come between. Only the disks can tell. */
+  private static void killAtOnePosition(TestEnsemble servers) throws Exception {
+    Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
+    for (int round = 0; round < 10; round++) {
+      Eventually.holds(
+          "the servers to be at one position",
+          () ->
+              Stream.of(0, 1, 2)
+                      .map(k -> servers.status(k).orElseThrow().position())
+                      .distinct()
+                      .count()
+                  == 1);
+      servers.killProcesses(0, 1, 2);
+      var ends = new HashSet<Long>();
+      for (int k = 0; k < 3; k++) {
+        Path keeper = servers.get(k).data().resolve("keeper");
+        try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
+          ends.add(disk.database().getDataTreeLastProcessedZxid());
+        }
+      }
+      if (ends.size() == 1) {
+        return;
+      }
+      servers.start(0, 1, 2);
+      for (int k = 0; k < 3; k++) {
+        assertThat(servers.namesAt(k)).contains("client");
+      }
+    }
+    throw new AssertionError("the servers never died at one position");
+  }
+
+  private static void makeOdd(TestEnsemble servers, int index) throws Exception {
+    Path keeper = servers.get(index).data().resolve("keeper");
+    Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
+    try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
+      DataTree tree = disk.database().getDataTree();
+      tree.createNode("/odd", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 1, 1);
+      disk.log().save(tree, disk.database().getSessionWithTimeOuts(), false);
+    }
+  }
+}

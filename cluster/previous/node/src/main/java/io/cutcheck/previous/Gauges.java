@@ -1,0 +1,88 @@
+package io.cutcheck.previous;
+
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.previous.coordination.Coordination;
+import io.cutcheck.previous.scheduling.WorkClass;
+import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.previous.services.NodeServices;
+import io.cutcheck.previous.store.RunStore;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The metrics that are read off a node's state. Events are counted where they happen. */
+record Gauges(MeterRegistry metrics) {
+  void watch(BooleanSupplier ready, Coordination coordination, RunStore store, NodeServices jobs) {
+    new JvmMemoryMetrics().bindTo(metrics);
+    new ProcessorMetrics().bindTo(metrics);
+    add("ready", "1 while /readyz says 200", () -> ready.getAsBoolean() ? 1 : 0);
+    add(
+        "leader",
+        "1 while this node leads the ZooKeeper servers",
+        () -> coordination.leadsEnsemble() ? 1 : 0);
+    add("warm", "1 once this node has warmed up", () -> jobs.warmUp().isDone() ? 1 : 0);
+    add("members", "nodes in the cluster", () -> coordination.members().list().size());
+    add(
+        "zookeeper.servers",
+        "embedded ZooKeeper servers that the cluster should have",
+        () -> coordination.configuredServers().size());
+    add(
+        "zookeeper.servers.down",
+        "those of them whose node is not a member",
+        coordination::serversDown);
+    add(
+        "store.set.aside",
+        "acknowledged runs here that the catalog has lost track of",
+        () -> store.status().setAside());
+    add(
+        "store.displaced",
+        "1 while another cluster has taken over this one's bucket",
+        () -> store.status().displaced() ? 1 : 0);
+    add(
+        "store.unreachable",
+        "1 while the object store fails this node's heartbeats",
+        () -> store.status().unreachable() ? 1 : 0);
+
+    add("jobs.open", "this node's checks, waiting or running", jobs.dispatcher()::jobs);
+    add("work.waiting", "work that waits to be admitted", () -> jobs.scheduler().load().waiting());
+    add("work.running", "work that has been admitted", () -> jobs.scheduler().load().running());
+    add(
+        "memory.free.bytes",
+        "heap not promised to work",
+        () -> jobs.scheduler().load().memoryFree());
+    for (WorkClass workClass : WorkClass.values()) {
+      FunctionCounter.builder(
+              "cutcheck.work.seconds",
+              jobs.scheduler(),
+              scheduler -> scheduler.timeUsedBy(workClass).toMillis() / 1e3)
+          .tag("class", workClass.name().toLowerCase(Locale.ROOT))
+          .description("the time for which each class of work has had a core")
+          .register(metrics);
+    }
+    add("store.runs", "runs with files on this disk", () -> store.status().runs());
+    add("store.bytes", "the size of those files", () -> store.status().bytes());
+    add("store.free.bytes", "room for new runs", store.scratch()::freeBytes);
+    add(
+        "store.under.replicated",
+        "runs that may lack a copy",
+        () -> store.status().underReplicated().size());
+    add("store.damaged", "bad copies found since the start", () -> store.status().damaged());
+  }
+
+  void watch(Credentials credentials) {
+    add(
+        "certificate.expiry.seconds",
+        "until this node's certificate runs out",
+        () -> Duration.between(Clock.SYSTEM.now(), credentials.expiry()).toSeconds());
+  }
+
+  private void add(String name, String description, Supplier<Number> value) {
+    Gauge.builder("cutcheck." + name, value).description(description).register(metrics);
+  }
+}

@@ -1,0 +1,457 @@
+package io.cutcheck.previous.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.cutcheck.previous.catalog.CallArrival;
+import io.cutcheck.previous.catalog.CallIntent;
+import io.cutcheck.previous.catalog.MarkTable;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.query.Json;
+import io.cutcheck.trace.RunTags;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.Fields;
+import org.eclipse.jetty.util.UrlEncoded;
+
+/** One request and its answer. Whatever the client got wrong is thrown as a {@link HttpProblem}. */
+public final class HttpCall implements PeerEndpoint.Request {
+  private static final String JSON = "application/json";
+  private static final double LONGEST_WAIT_SECONDS = 3600;
+  private static final int PIECE_BYTES = 8 << 10;
+
+  /** What a streamed answer is counted as: its buffers, and for JSON the value behind it. */
+  private static final int STREAM_BYTES = 96 << 10;
+
+  private static final int STREAMED_JSON_BYTES = 512 << 10;
+
+  /** Writes a body that is too large to hold. */
+  public interface Writer {
+    void write(OutputStream out) throws IOException;
+  }
+
+  /** Fails if what an answer rests on has changed. */
+  interface Condition {
+    void require() throws Unavailable;
+  }
+
+  private final Request request;
+  private final Response response;
+  private final RequestBody body;
+  private Map<String, String> pathValues = Map.of();
+  private Fields parameters;
+  private boolean isBadlyEncoded;
+  private CallerMemory.Share memory;
+  private long drainBytes = 64 << 20;
+  private CallArrival arrival;
+  private MarkTable marks;
+  private Runnable onAnswer = () -> {};
+  private Runnable onReplyMade = () -> {};
+  private Condition condition = () -> {};
+  private Condition session = () -> {};
+  private boolean guarded;
+
+  HttpCall(Request request, Response response) {
+    this.request = request;
+    this.response = response;
+    this.body = new RequestBody(request);
+  }
+
+  /** The value of {@code {key}} in the route, which follows the rule for names. */
+  @Override
+  public String name(String key) {
+    return checked(key, pathValues.get(key));
+  }
+
+  /** The same as it was sent. */
+  String uncheckedName(String key) {
+    return pathValues.get(key);
+  }
+
+  /** A parameter that, if present, follows the rule for names. */
+  public Optional<String> nameParameter(String key) {
+    return parameter(key).map(value -> checked(key, value));
+  }
+
+  /** The {@code tag} parameters, each written as {@code key=value}. */
+  public Map<String, String> tags() {
+    try {
+      return RunTags.parse(parameters().getValuesOrEmpty("tag"));
+    } catch (IllegalArgumentException e) {
+      throw new HttpProblem(400, e.getMessage());
+    }
+  }
+
+  public Optional<String> parameter(String key) {
+    return Optional.ofNullable(parameters().getValue(key));
+  }
+
+  /** An upload's batch, though other parameters are badly encoded: it must hear of the refusal. */
+  Optional<String> batch() {
+    return Optional.ofNullable(wellEncodedParameters().getValue("batch"))
+        .map(value -> checked("batch", value));
+  }
+
+  boolean isBadlyEncoded() {
+    wellEncodedParameters();
+    return isBadlyEncoded;
+  }
+
+  private Fields parameters() {
+    Fields read = wellEncodedParameters();
+    if (isBadlyEncoded) {
+      throw new HttpProblem(400, "the URL's parameters are not well encoded");
+    }
+    return read;
+  }
+
+  private Fields wellEncodedParameters() {
+    if (parameters == null) {
+      parameters = new Fields(true);
+      for (String pair : Objects.toString(request.getHttpURI().getQuery(), "").split("&")) {
+        try {
+          UrlEncoded.decodeUtf8To(pair, 0, pair.length(), parameters::add, false, false, false);
+        } catch (RuntimeException _) {
+          isBadlyEncoded = true;
+        }
+      }
+    }
+    return parameters;
+  }
+
+  /** A parameter that is a whole number, zero or more. */
+  @Override
+  public long number(String key, long otherwise) {
+    String text = parameter(key).orElse(null);
+    if (text != null && !text.matches("[0-9]{1,18}")) {
+      throw new HttpProblem(400, key + " must be a whole number, zero or more");
+    }
+    return text == null ? otherwise : Long.parseLong(text);
+  }
+
+  /** The {@code limit} parameter of a listing. */
+  public int limit(int otherwise) {
+    return (int) Math.min(Integer.MAX_VALUE, number("limit", otherwise));
+  }
+
+  public boolean flag(String key) {
+    String text = parameter(key).orElse("false");
+    if (!text.matches("(?i)true|false|1|0")) {
+      throw new HttpProblem(400, key + " must be true or false");
+    }
+    return text.matches("(?i)true|1");
+  }
+
+  /** The {@code wait} parameter, cut to an hour. */
+  public Duration waitTime() {
+    String text = parameter("wait").orElse("0");
+    if (!text.matches("[0-9]{1,30}(\\.[0-9]{0,30})?")) {
+      throw new HttpProblem(400, "wait must be a number of seconds");
+    }
+    double seconds = Math.min(Double.parseDouble(text), LONGEST_WAIT_SECONDS);
+    return Duration.ofMillis((long) (1000 * seconds));
+  }
+
+  public Optional<String> requestHeader(String name) {
+    return Optional.ofNullable(request.getHeaders().get(name));
+  }
+
+  /** The body's stated length, or -1. */
+  public long length() {
+    return request.getLength();
+  }
+
+  public InputStream body() {
+    return body;
+  }
+
+  public byte[] bytes(int mostBytes) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    while (Math.max(length(), bytes.size()) <= mostBytes) {
+      byte[] piece = body.readNBytes(PIECE_BYTES);
+      if (piece.length == 0) {
+        return bytes.toByteArray();
+      }
+      charge(piece.length);
+      bytes.write(piece);
+    }
+    throw new HttpProblem(413, "the body is longer than " + mostBytes + " bytes");
+  }
+
+  public String text(int mostBytes) throws IOException {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes(mostBytes))).toString();
+    } catch (CharacterCodingException e) {
+      throw new HttpProblem(422, "the body is not UTF-8 text");
+    }
+  }
+
+  @Override
+  public <T> T json(Class<T> type, int mostBytes) throws IOException {
+    return json(HttpJson.MAPPER.readerFor(type), mostBytes);
+  }
+
+  <T> T json(ObjectReader reader, int mostBytes) throws IOException {
+    byte[] bytes = bytes(mostBytes);
+    T value;
+    try {
+      value = reader.readValue(bytes);
+    } catch (IOException | RuntimeException e) {
+      // The body is in memory, so whatever fails now is its own fault.
+      throw new HttpProblem(400, "the body is not the JSON that this call takes: " + brief(e));
+    }
+    return Optional.ofNullable(value).orElseThrow(() -> new HttpProblem(400, "the body is null"));
+  }
+
+  /**
+   * Whether the client has closed its connection. Jetty does not read while a request is being
+   * handled, so this does.
+   */
+  @Override
+  public boolean clientHasGone() {
+    finishReading();
+    try {
+      int read =
+          request
+              .getConnectionMetaData()
+              .getConnection()
+              .getEndPoint()
+              .fill(BufferUtil.allocate(1));
+      if (read > 0) {
+        // That was the start of a pipelined request, which the client must now send again.
+        header("Connection", "close");
+      }
+      return read < 0;
+    } catch (IOException reset) {
+      return true;
+    }
+  }
+
+  /** The state of the catalog that this call, which writes, was meant for. */
+  public CallArrival arrival() {
+    return arrival;
+  }
+
+  /** Whether it says when it was sent, or else may have waited for this node. */
+  boolean mayBeLate() {
+    return requestHeader(ArrivalClock.SENT_AT).isPresent() || arrival.earliest() < arrival.latest();
+  }
+
+  /**
+   * Does a writing call's work, unless the call is late. Every writing route must write through
+   * this, or through {@link #store}. The work sees all that older calls will ever do against it.
+   */
+  public <T, E extends Exception> T change(CallIntent intent, MarkTable.Work<T, E> work)
+      throws IOException, E {
+    return store(
+        intent,
+        () -> {
+          marks.announce(arrival, intent);
+          return work.run();
+        });
+  }
+
+  /**
+   * The same for work that succeeds only by a commit, which then leaves the call's marks.
+   *
+   * <p>The client is looked for after the arrival was noted. So if it gives up, whatever it does
+   * next comes after that, and this call yields to it.
+   */
+  public <T, E extends Exception> T store(CallIntent intent, MarkTable.Work<T, E> work)
+      throws IOException, E {
+    if (!body.started()) {
+      body.read(); // A client that waits to be asked for its body shows by it that it is there.
+    }
+    requireClient();
+    guarded = true;
+    return marks.guarded(arrival, intent, work);
+  }
+
+  void requireClient() throws Unavailable {
+    if (clientHasGone()) {
+      throw new Unavailable("the client has gone");
+    }
+  }
+
+  public HttpCall header(String name, String value) {
+    response.getHeaders().put(name, value);
+    return this;
+  }
+
+  /** Answers with a report, a verdict, or anything that Jackson can write. */
+  public void reply(int status, Object value) throws IOException {
+    reply(
+        status,
+        JSON,
+        value instanceof Json json ? json.toBytes() : HttpJson.MAPPER.writeValueAsBytes(value));
+  }
+
+  public void reply(int status, String mediaType, byte[] bytes) throws IOException {
+    charge(bytes.length);
+    onReplyMade.run();
+    start(status, mediaType, bytes.length);
+    Content.Sink.write(response, true, ByteBuffer.wrap(bytes));
+  }
+
+  /** For what may be too large to hold as text, such as proofs. */
+  public void stream(Json value) throws IOException {
+    charge(STREAMED_JSON_BYTES);
+    stream(JSON, -1, value::writeTo);
+  }
+
+  public void replyEmpty() throws IOException {
+    setStatus(204);
+    Content.Sink.write(response, true, null);
+  }
+
+  /** If the writer fails the connection is cut, so that no client takes a part for the whole. */
+  public void stream(String mediaType, long length, Writer writer) throws IOException {
+    charge(STREAM_BYTES);
+    start(200, mediaType, length);
+    OutputStream out = Content.Sink.asOutputStream(response);
+    writer.write(out);
+    out.close();
+  }
+
+  void bind(Map<String, String> values) {
+    pathValues = values;
+  }
+
+  /** From now on the body and the answer count against this share, or against none if null. */
+  void chargeTo(CallerMemory.Share share) {
+    memory = share;
+  }
+
+  /** For what is needed until the answer is in memory and counted, and not while it is sent. */
+  void whenReplyIsMade(Runnable action) {
+    onReplyMade = action;
+  }
+
+  /** Counts something that the call makes of its body, until the result is closed. */
+  Closeable hold(long bytes) throws Unavailable {
+    charge(bytes);
+    return () -> Optional.ofNullable(memory).ifPresent(share -> share.giveBack(bytes));
+  }
+
+  private void charge(long bytes) throws Unavailable {
+    if (memory != null) {
+      memory.take(bytes);
+    }
+  }
+
+  /**
+   * A client sends its first request as soon as it has connected. If that has come much later, it
+   * was held back, and counts from the connection. Later ones may rightly follow after any time.
+   */
+  long beganAtNanos() {
+    Connection connection = request.getConnectionMetaData().getConnection();
+    long age = System.currentTimeMillis() - connection.getCreatedTimeStamp();
+    long openedAtNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(age);
+    boolean heldBack =
+        connection.getMessagesIn() <= 1
+            && request.getBeginNanoTime() - openedAtNanos >= ArrivalClock.PROMPT.toNanos();
+    return heldBack ? openedAtNanos : request.getBeginNanoTime();
+  }
+
+  /** The answer is given only if each of these still holds when it is ready. */
+  void answerOnlyIf(Condition further) {
+    Condition earlier = condition;
+    condition =
+        () -> {
+          earlier.require();
+          further.require();
+        };
+  }
+
+  /** The same, for the session in which all of it must have been read. */
+  void answerOnlyIn(Condition session) {
+    this.session = session;
+  }
+
+  /** Makes this a writing call. */
+  void arrived(CallArrival arrival, MarkTable marks, Runnable onAnswer) {
+    this.arrival = arrival;
+    this.marks = marks;
+    this.onAnswer = onAnswer;
+  }
+
+  /** How much of an unwanted body to read before answering. */
+  void drainUpTo(long bytes) {
+    drainBytes = bytes;
+  }
+
+  void fail(HttpProblem problem) throws IOException {
+    switch (problem.status()) {
+      case 401 -> header("WWW-Authenticate", "Bearer");
+      case 503 -> header("Retry-After", "1");
+      default -> {}
+    }
+    reply(
+        problem.status(),
+        HttpProblem.MEDIA_TYPE,
+        HttpJson.MAPPER.writeValueAsBytes(problem.json()));
+  }
+
+  private void start(int status, String mediaType, long length) throws Unavailable {
+    if (status < 300) {
+      condition.require();
+      session.require();
+    }
+    setStatus(status);
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
+    if (length >= 0) {
+      response.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
+    }
+    response.getHeaders().put("X-Content-Type-Options", "nosniff");
+  }
+
+  private void setStatus(int status) {
+    if (arrival != null && !guarded && status < 300) {
+      throw new IllegalStateException("a route that writes must do so through HttpCall.change");
+    }
+    finishReading();
+    if (guarded) {
+      onAnswer.run();
+    }
+    response.setStatus(status);
+  }
+
+  private void finishReading() {
+    boolean clientWaits = request.getHeaders().contains(HttpHeader.EXPECT) && !body.started();
+    if (!clientWaits && length() <= drainBytes) {
+      body.drain(drainBytes);
+    }
+  }
+
+  private static String checked(String key, String value) {
+    if (!NameRule.isValid(value)) {
+      throw new HttpProblem(400, "the name of a " + key + " must match " + NameRule.RULE);
+    }
+    return value;
+  }
+
+  private static String brief(Exception e) {
+    return "%.200s"
+        .formatted(e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage());
+  }
+}

@@ -1,0 +1,55 @@
+package io.cutcheck.previous.http;
+
+import io.cutcheck.cluster.peer.HttpTransport;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.net.URI;
+
+/**
+ * Lets a node answer only its own cluster, and only under its own name, so that no disk is counted
+ * twice or for another catalog.
+ */
+public record PeerGuard(Peers peers) implements Routes.Handler {
+  @Override
+  public void handle(HttpCall call) {
+    Member self = peers.self();
+    String name = HttpTransport.nameOf(self);
+    call.header(HttpTransport.FROM, name);
+    if (!call.requestHeader(HttpTransport.TO)
+        .map(to -> to.equals(name) && isFromThisCluster(self, call))
+        .orElseGet(() -> canOnlyMean(self, call))) {
+      throw new HttpProblem(
+          HttpTransport.MISDIRECTED,
+          "this is "
+              + self.id()
+              + " at "
+              + self.url()
+              + ", and the call may be meant for another node");
+    }
+  }
+
+  /**
+   * A node that has restarted may be in another cluster, as when --keepers was forgotten, while its
+   * last session still makes it a member of this one. Either list of members may lag, so it is
+   * enough that one of the two nodes knows the other's present session.
+   */
+  private boolean isFromThisCluster(Member self, HttpCall call) {
+    String called = call.requestHeader(HttpTransport.TO_SESSION).orElse("");
+    String caller = call.requestHeader(HttpTransport.FROM_SESSION).orElse("");
+    return called.equals(HttpTransport.sessionOf(self))
+        || peers.all().stream().map(HttpTransport::sessionOf).anyMatch(caller::equals);
+  }
+
+  /**
+   * Older versions name nobody. The address that they called must be this node's, and no other's.
+   */
+  private boolean canOnlyMean(Member self, HttpCall call) {
+    URI url = self.url();
+    String called = call.requestHeader("Host").orElse("");
+    boolean usualPort = url.getPort() == ("https".equals(url.getScheme()) ? 443 : 80);
+    return (called.equalsIgnoreCase(url.getAuthority())
+            || usualPort && called.equalsIgnoreCase(url.getHost()))
+        && self.incarnation() != 0
+        && self.rivalAmong(peers.all()).isEmpty();
+  }
+}

@@ -1,0 +1,29 @@
+package io.cutcheck.previous.http;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * The health of the copies. An operator takes a machine down on reading 0, so that needs the word
+ * of every node, and enough copies on their disks: nobody misses a run whose replicas are all gone.
+ *
+ * @param underReplicated at least so many runs may lack a copy
+ * @param unheard the nodes that did not answer
+ */
+record ReplicaHealth(int wanted, long underReplicated, int unheard, List<String> examples) {
+  static ReplicaHealth of(int wanted, long runs, Collection<NodeStatus> heard, int unheard) {
+    var named = new TreeSet<String>();
+    heard.forEach(node -> named.addAll(node.lackingRuns()));
+    List<String> examples = named.stream().limit(NodeStatus.MOST_NAMED).toList();
+    int mostOnOne = heard.stream().mapToInt(NodeStatus::lacking).max().orElse(0);
+    if (wanted == 0) {
+      // The runs are in a bucket, and only those whose logs are missing there count.
+      return new ReplicaHealth(0, Math.max(named.size(), mostOnOne), unheard, examples);
+    }
+    long unseenCopies = wanted * runs - heard.stream().mapToLong(NodeStatus::runs).sum();
+    long unseen = Math.max(Math.ceilDiv(unseenCopies, wanted), unheard > 0 && runs > 0 ? 1 : 0);
+    return new ReplicaHealth(
+        wanted, Math.max(Math.max(named.size(), mostOnOne), unseen), unheard, examples);
+  }
+}

@@ -1,0 +1,199 @@
+package io.cutcheck.previous.http;
+
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.common.Vitals;
+import io.cutcheck.previous.http.Routes.Route;
+import io.cutcheck.previous.jobs.SuiteLoans;
+import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.cluster.security.Role;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds a request's route, checks its token, and turns every failure into a problem document. */
+final class RequestDispatcher extends Handler.Abstract {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
+  private static final int MOST_CLIENT_CALLS = 4096;
+
+  /** The others are kept for uploads, and for whoever may send them. */
+  private static final int MOST_READERS_CALLS = 3072;
+
+  /** Checks may use three quarters of the heap. */
+  private static final long BYTES_A_ROLE = Runtime.getRuntime().maxMemory() / 16;
+
+  private static final Duration WAIT_FOR_CATCH_UP = Duration.ofSeconds(3);
+
+  private final Router router;
+  private final Optional<Credentials> credentials;
+  private final HostGuard hosts;
+  private final Readiness readiness;
+  private final MeterRegistry metrics;
+
+  /** Probes and peers are not counted, so that clients can't crowd them out. */
+  private final Semaphore clientCalls = new Semaphore(MOST_CLIENT_CALLS);
+
+  private final Semaphore readersCalls = new Semaphore(MOST_READERS_CALLS);
+
+  private final CallerMemory readers = new CallerMemory(BYTES_A_ROLE);
+  private final CallerMemory writers = new CallerMemory(BYTES_A_ROLE);
+  private final CallerMemory peers = new CallerMemory(Long.MAX_VALUE);
+
+  RequestDispatcher(
+      Routes routes,
+      Optional<Credentials> credentials,
+      HostGuard hosts,
+      Readiness readiness,
+      MeterRegistry metrics) {
+    this.router = new Router(routes);
+    this.credentials = credentials;
+    this.hosts = hosts;
+    this.readiness = readiness;
+    this.metrics = metrics;
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) {
+    long start = System.nanoTime();
+    // A handler that waits is not idle. A read or write that stalls still times out.
+    request.addIdleTimeoutListener(_ -> false);
+    var call = new HttpCall(request, response);
+    String pattern = "none";
+    try {
+      try {
+        if (credentials.isEmpty()) {
+          hosts.check(request);
+        }
+        Route route = router.route(request, call);
+        pattern = route.method() + " " + route.pattern();
+        serve(request, route, call);
+      } catch (IOException | InterruptedException | RuntimeException | Error e) {
+        Vitals.requireRecoverable(e);
+        if (response.isCommitted()) {
+          throw new IOException("the answer broke off", e);
+        }
+        call.fail(problem(pattern, e));
+      }
+      callback.succeeded();
+    } catch (IOException e) {
+      LOG.debug("{} was not answered", pattern, e);
+      callback.failed(new Request.Handler.AbortException(e));
+    }
+    metrics
+        .timer("cutcheck.http.requests", "route", pattern, "status", "" + response.getStatus())
+        .record(Duration.ofNanos(System.nanoTime() - start));
+    return true;
+  }
+
+  private void serve(Request request, Route route, HttpCall call)
+      throws IOException, InterruptedException {
+    if (route.role() == null) {
+      // These answers are tiny, or the same bytes for everybody.
+      route.handler().handle(call);
+      return;
+    }
+    Role role = authorize(route, call);
+    if (role == Role.PEER) {
+      GuardedConnector.trust(request);
+    }
+    try (CallerMemory.Share share = memoryOf(role).share()) {
+      call.chargeTo(share);
+      if (!isClientCall(route)) {
+        // Nothing counts these calls, so the connection of any but a peer stays a stranger's.
+        route.handler().handle(call);
+      } else if (role == Role.READ) {
+        runForReader(request, route, call);
+      } else {
+        run(request, route, call);
+      }
+    } finally {
+      call.chargeTo(null);
+    }
+  }
+
+  private CallerMemory memoryOf(Role role) {
+    return switch (role) {
+      case READ -> readers;
+      case WRITE, ADMIN -> writers;
+      case PEER -> peers;
+    };
+  }
+
+  /** The caller's role. Without credentials, it is whatever the route takes. */
+  private Role authorize(Route route, HttpCall call) {
+    if (credentials.isEmpty()) {
+      return route.role();
+    }
+    String[] words = call.requestHeader("Authorization").orElse("").split(" +", 2);
+    Role role =
+        Optional.of(words)
+            .filter(_ -> words.length == 2 && words[0].equalsIgnoreCase("Bearer"))
+            .flatMap(_ -> credentials.get().roleOf(words[1].strip()))
+            .orElseThrow(() -> new HttpProblem(401, "send a token: Authorization: Bearer TOKEN"));
+    if (!role.includes(route.role())) {
+      throw new HttpProblem(
+          403, "this token does not allow that; it takes " + Credentials.tokenName(route.role()));
+    }
+    return role;
+  }
+
+  private static boolean isClientCall(Route route) {
+    return route.pattern().startsWith("/v1/");
+  }
+
+  private void runForReader(Request request, Route route, HttpCall call)
+      throws IOException, InterruptedException {
+    if (!readersCalls.tryAcquire()) {
+      throw new Unavailable("this node has too many calls open that only read");
+    }
+    try {
+      SuiteLoans.during(() -> run(request, route, call));
+    } finally {
+      readersCalls.release();
+    }
+  }
+
+  private void run(Request request, Route route, HttpCall call)
+      throws IOException, InterruptedException {
+    if (!clientCalls.tryAcquire()) {
+      throw new Unavailable("this node has too many calls open");
+    }
+    try (var _ = GuardedConnector.trustForCall(request, call)) {
+      readiness.require(WAIT_FOR_CATCH_UP);
+      if ("GET".equals(route.method())) {
+        call.answerOnlyIn(readiness.sameSession());
+      }
+      route.handler().handle(call);
+    } catch (HttpProblem problem) {
+      if (problem.status() == 404) {
+        readiness.require(Duration.ZERO); // The call may have waited its way into another catalog.
+      }
+      throw problem;
+    } finally {
+      clientCalls.release();
+    }
+  }
+
+  private static HttpProblem problem(String pattern, Throwable failure) {
+    return switch (failure) {
+      case HttpProblem problem -> problem;
+      case Unavailable e -> new HttpProblem(503, e.getMessage());
+      case InterruptedException _ -> new HttpProblem(503, "this node is stopping");
+      case IOException _, OutOfMemoryError _ -> {
+        LOG.warn("{} failed: {}", pattern, failure.toString());
+        yield new HttpProblem(503, "this node can't do that now: " + failure.getMessage());
+      }
+      default -> {
+        LOG.error("{} failed", pattern, failure);
+        yield new HttpProblem(500, "an internal error; the node's log has the details");
+      }
+    };
+  }
+}

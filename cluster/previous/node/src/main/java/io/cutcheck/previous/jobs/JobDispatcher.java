@@ -1,0 +1,385 @@
+package io.cutcheck.previous.jobs;
+
+import io.cutcheck.previous.catalog.Catalog;
+import io.cutcheck.previous.catalog.CheckEntry;
+import io.cutcheck.previous.catalog.CheckId;
+import io.cutcheck.previous.catalog.JobClaim;
+import io.cutcheck.previous.catalog.JobOrigin;
+import io.cutcheck.previous.catalog.RunEntry;
+import io.cutcheck.previous.catalog.RunRecord;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.previous.scheduling.Permit;
+import io.cutcheck.previous.scheduling.Scheduler;
+import io.cutcheck.previous.scheduling.StageTimes;
+import io.cutcheck.previous.scheduling.StageTimes.Stage;
+import io.cutcheck.previous.scheduling.WorkClass;
+import io.cutcheck.query.Suite;
+import io.cutcheck.trace.Trace;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Starts the jobs in this node's queue, each when the scheduler admits it. */
+public final class JobDispatcher {
+  private static final Duration RELIST_EVERY = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration REREAD_WHILE_SET_ASIDE = Duration.ofSeconds(3);
+  private static final List<WorkClass> JOB_CLASSES =
+      List.of(WorkClass.UPLOAD, WorkClass.AD_HOC, WorkClass.RECHECK, WorkClass.LONG);
+
+  /**
+   * Waiting jobs may keep traces in one part in so many of the memory, besides what is admitted.
+   */
+  private static final int KEPT_TRACES_DIVISOR = 3;
+
+  /**
+   * A job that an upload is about to record. It is held, so that it does not start before it has
+   * the upload's trace. Closing it puts it in line, where it is dropped if it was never recorded.
+   */
+  public final class Reservation implements AutoCloseable {
+    private QueuedJob job;
+
+    private Reservation(CheckId id) {
+      job = new QueuedJob(id, JobOrigin.UPLOAD, clock.nanoTime());
+    }
+
+    public void recorded(RunRecord run, Trace trace) {
+      long kept = queue.keptBytes();
+      boolean fits =
+          kept == 0 || kept + run.memoryBytes() <= scheduler.memoryBytes() / KEPT_TRACES_DIVISOR;
+      job =
+          QueuedJob.uploaded(
+              job.id(),
+              run,
+              Optional.of(trace).filter(_ -> fits),
+              scheduler.cost(run.memoryBytes()),
+              clock.nanoTime());
+    }
+
+    @Override
+    public void close() {
+      queue.enqueue(job, WorkClass.UPLOAD);
+    }
+  }
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final Scheduler scheduler;
+  private final TraceLoader loader;
+  private final SuiteCache suites;
+  private final JobExecutor executor;
+  private final StageTimes stages;
+  private final BackgroundTasks tasks;
+  private final Clock clock;
+  private final JobQueue queue = new JobQueue();
+  private final Semaphore relist = new Semaphore(1);
+
+  private final Map<CheckId, Permit> underWay = new ConcurrentHashMap<>();
+
+  private volatile boolean started;
+  private volatile boolean stopped;
+
+  public JobDispatcher(
+      Catalog catalog,
+      Peers peers,
+      Scheduler scheduler,
+      TraceLoader loader,
+      SuiteCache suites,
+      JobExecutor executor,
+      StageTimes stages,
+      BackgroundTasks tasks) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.scheduler = scheduler;
+    this.loader = loader;
+    this.suites = suites;
+    this.executor = executor;
+    this.stages = stages;
+    this.tasks = tasks;
+    this.clock = tasks.clock();
+  }
+
+  /** Starts on this node's queue. Closing the result ends the watch on it. */
+  public Closeable start() {
+    started = true;
+    for (WorkClass workClass : JOB_CLASSES) {
+      tasks.repeat("starting jobs", Duration.ZERO, () -> dispatchNext(workClass));
+    }
+    tasks.repeat(
+        "listing jobs",
+        POLL,
+        () -> {
+          clock.await(RELIST_EVERY, relist::tryAcquire);
+          catalog.queues().of(peers.self().id()).forEach(job -> offer(job.id(), job.origin()));
+        });
+    return catalog
+        .queues()
+        .watch(peers.self().id(), job -> offer(job.id(), job.origin()), this::relistSoon);
+  }
+
+  public boolean hasStarted() {
+    return started;
+  }
+
+  /** Starts no more jobs. */
+  public synchronized void stop() {
+    stopped = true;
+  }
+
+  /** Whether an attempt at it has been admitted, and has not yet published what it found. */
+  public boolean isUnderWay(CheckId id) {
+    return underWay.containsKey(id);
+  }
+
+  public boolean hasAnyUnderWay() {
+    return !underWay.isEmpty();
+  }
+
+  /** Whether a first check is under way that has not proved long. */
+  public boolean isAtFirstCheck() {
+    return underWay.values().stream().anyMatch(permit -> permit.workClass() == WorkClass.UPLOAD);
+  }
+
+  /** How many jobs this node has, waiting or running. */
+  public int jobs() {
+    return queue.size();
+  }
+
+  /** Reserves the job that an upload is about to record. Empty if this node holds it already. */
+  public Optional<Reservation> reserve(CheckId id) {
+    return queue.hold(id) ? Optional.of(new Reservation(id)) : Optional.empty();
+  }
+
+  /**
+   * The first checks that wait here and that the scheduler does not know of yet, in its unit of
+   * cost.
+   */
+  public long waitingCost() {
+    return queue.waitingCost();
+  }
+
+  /**
+   * Drops the jobs that were cancelled or taken away, without waiting for the next look at them.
+   */
+  public void review() throws Unavailable {
+    catalog.catchUp();
+    executor.reviewAll();
+    for (QueuedJob job : queue.waitingUploads()) {
+      if (job.cost() > 0 && executor.ownJob(job.id()).isEmpty() && queue.withdraw(job)) {
+        release(job);
+      }
+    }
+    queue.markAllChanged();
+  }
+
+  private void offer(CheckId id, JobOrigin origin) {
+    if (queue.hold(id)) {
+      var job = new QueuedJob(id, origin, clock.nanoTime());
+      queue.enqueue(job, job.usualClass());
+    }
+  }
+
+  private void relistSoon() {
+    relist.drainPermits();
+    relist.release();
+  }
+
+  private void dispatchNext(WorkClass workClass) throws IOException, InterruptedException {
+    QueuedJob job = queue.take(workClass);
+    try {
+      dispatch(job, workClass, queue.changes(workClass));
+    } catch (IOException | RuntimeException | Error e) {
+      requeue(job, workClass, Duration.ofSeconds(e instanceof IOException ? 1 : 60));
+      throw e;
+    } finally {
+      queue.passedOn(workClass);
+    }
+  }
+
+  private void dispatch(QueuedJob job, WorkClass workClass, long changesSeen)
+      throws IOException, InterruptedException {
+    RunEntry run = catalog.runs().read(job.id().run());
+    Optional<CheckEntry> check = executor.ownJob(job.id());
+    if (check.isEmpty() || !run.exists()) {
+      release(job);
+      return;
+    }
+    if (stopped) {
+      return;
+    }
+    JobClaim claim = check.get().record().claim();
+    job.learnFrom(claim);
+    if (RetryPolicy.isSetAside(claim) && !job.hasBackedOff()) {
+      tasks.once("a job that is set aside", () -> backOff(job, workClass, claim));
+      return;
+    }
+    Suite suite = suites.of(check.get());
+    boolean alone = RetryPolicy.runsAlone(claim) && workClass != WorkClass.LONG;
+    long memory =
+        alone ? Permit.ALL_MEMORY : memoryFor(job, run.record(), suite) + suites.heapOf(job.id());
+    long cost = scheduler.cost(run.record().memoryBytes());
+    Permit permit = scheduler.request(workClass, job.history(), memory, cost);
+    if (claim.moved()) {
+      permit.markLate();
+    }
+    queue.passedOn(workClass);
+    if (!awaitAdmission(job, workClass, permit, changesSeen)) {
+      queue.enqueue(job, workClass);
+      return;
+    }
+    job.setBackedOff(false);
+    if (begin(job, permit)) {
+      tasks.once("a job", () -> run(job, workClass, suite, permit));
+    } else {
+      permit.close();
+    }
+  }
+
+  private synchronized boolean begin(QueuedJob job, Permit permit) {
+    if (!stopped) {
+      underWay.put(job.id(), permit);
+    }
+    return !stopped;
+  }
+
+  /** The pause is for this job alone, and not for a later one that has its name. */
+  private void backOff(QueuedJob job, WorkClass workClass, JobClaim claim)
+      throws InterruptedException {
+    for (long start = clock.nanoTime(); !clock.hasElapsed(RetryPolicy.pause(claim), start); ) {
+      clock.sleep(REREAD_WHILE_SET_ASIDE);
+      if (hasChanged(job.id(), claim)) {
+        release(job);
+        return;
+      }
+    }
+    job.setBackedOff(true);
+    queue.enqueue(job, workClass);
+  }
+
+  private boolean hasChanged(CheckId id, JobClaim claim) {
+    try {
+      return executor.ownJob(id).filter(check -> claim.equals(check.record().claim())).isEmpty();
+    } catch (Unavailable notKnownYet) {
+      return false;
+    }
+  }
+
+  /** False, with the permit closed, once this may no longer be the right job to start. */
+  private boolean awaitAdmission(
+      QueuedJob job, WorkClass workClass, Permit permit, long changesSeen)
+      throws Unavailable, InterruptedException {
+    boolean admitted = false;
+    try {
+      for (long seen = changesSeen; !permit.awaitAdmission(POLL); ) {
+        long changes = queue.changes(workClass);
+        if (stopped
+            || changes != seen
+                && (!queue.tookLongestWaiting(workClass) || executor.ownJob(job.id()).isEmpty())) {
+          return false;
+        }
+        seen = changes;
+      }
+      admitted = true;
+      return true;
+    } finally {
+      if (!admitted) {
+        permit.close();
+      }
+    }
+  }
+
+  /** Anybody may ask ad-hoc queries, and many at once, so each is taken at its worst. */
+  private static long memoryFor(QueuedJob job, RunRecord run, Suite suite) {
+    long asked =
+        job.id().isAdHoc() ? QuestionMemory.of(suite.questions().getFirst(), run.processes()) : 0;
+    return TraceLoader.memoryToCheck(run, suite) + asked;
+  }
+
+  private void run(QueuedJob job, WorkClass workClass, Suite suite, Permit permit)
+      throws IOException, InterruptedException {
+    JobAttempt attempt = null;
+    boolean computed = false;
+    try (permit) {
+      attempt = executor.begin(job, suite, permit).orElse(null);
+      if (attempt != null && stopped) {
+        executor.withdraw(attempt); // Nothing is computed yet, so it moves with those that wait.
+        attempt = null;
+      }
+      computed = attempt != null && compute(job, attempt);
+    } finally {
+      if (attempt == null) {
+        underWay.remove(job.id());
+        requeue(job, workClass, Duration.ofSeconds(1));
+      } else {
+        conclude(job, attempt, computed);
+      }
+    }
+  }
+
+  private boolean compute(QueuedJob job, JobAttempt attempt) throws InterruptedException {
+    RunEntry run = attempt.runEntry();
+    var beganAt = new AtomicLong(endStage(job, Stage.WAITING_TO_CHECK, job.queuedAtNanos()));
+    boolean computed =
+        executor.compute(
+            attempt,
+            () -> {
+              if (job.takeTrace(run.record()).orElse(null) instanceof Trace kept) {
+                return kept;
+              }
+              Trace trace = loader.load(run, job.id().isAdHoc());
+              beganAt.set(endStage(job, Stage.RELOADING, beganAt.get()));
+              return trace;
+            });
+    endStage(job, Stage.CHECKING, beganAt.get());
+    return computed;
+  }
+
+  /** Publishes what was computed, and puts what is left of the job back in line. */
+  private void conclude(QueuedJob job, JobAttempt attempt, boolean computed)
+      throws InterruptedException {
+    long beganAt = stages.now();
+    try {
+      executor.conclude(attempt, computed);
+      endStage(job, Stage.PUBLISHING, beganAt);
+    } finally {
+      underWay.remove(job.id());
+      attempt.continuesAs().ifPresentOrElse(next -> queue.enqueue(job, next), () -> release(job));
+    }
+  }
+
+  /** Other jobs are meant to wait, and would hide how long uploads do. */
+  private long endStage(QueuedJob job, Stage stage, long beganAt) {
+    return job.usualClass() == WorkClass.UPLOAD ? stages.end(stage, beganAt) : beganAt;
+  }
+
+  /**
+   * Looks at the catalog afterwards, since what was announced while the job was held is ignored.
+   */
+  private void release(QueuedJob job) {
+    queue.release(job.id());
+    tasks.once(
+        "a job",
+        () ->
+            executor
+                .ownJob(job.id())
+                .ifPresent(check -> offer(job.id(), check.record().claim().origin())));
+  }
+
+  private void requeue(QueuedJob job, WorkClass workClass, Duration pause) {
+    tasks.once(
+        "a job",
+        () -> {
+          clock.sleep(pause);
+          queue.enqueue(job, workClass);
+        });
+  }
+}

@@ -1,0 +1,318 @@
+package io.cutcheck.previous.jobs;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.previous.catalog.Catalog;
+import io.cutcheck.previous.catalog.CheckEntry;
+import io.cutcheck.previous.catalog.CheckId;
+import io.cutcheck.previous.catalog.CheckRecord;
+import io.cutcheck.previous.catalog.JobClaim;
+import io.cutcheck.previous.catalog.RunEntry;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.previous.scheduling.Permit;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.Suite;
+import io.cutcheck.trace.Trace;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs attempts at jobs, and tells the catalog as each begins, makes progress and ends. */
+public final class JobExecutor {
+  private static final Logger LOG = LoggerFactory.getLogger(JobExecutor.class);
+  private static final Duration KEEP_RESULT = Duration.ofSeconds(30);
+  private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
+  private static final Duration REVIEW_EVERY = Duration.ofSeconds(2);
+
+  private static final BiFunction<RunEntry, String, String> STAYS = (_, owner) -> owner;
+
+  /** What a node is doing about one of its jobs. */
+  public enum Activity {
+    /** No attempt is under way. */
+    IN_LINE,
+    /** It is at a long question, and other long ones have all the cores first. */
+    PAUSED,
+    COMPUTING
+  }
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final VerdictPublisher publisher;
+  private final Function<QuestionContext, CheckOptions> options;
+  private final OwnerSelector owners;
+  private final MeterRegistry metrics;
+  private final Counter failures;
+  private final BackgroundTasks tasks;
+  private final Clock clock;
+  private final Map<CheckId, JobAttempt> running = new ConcurrentHashMap<>();
+  private volatile boolean stopping;
+
+  /**
+   * @param options how to check a question. They may change where its search runs and how soon the
+   *     verdict comes, and nothing in it
+   */
+  public JobExecutor(
+      Catalog catalog,
+      Peers peers,
+      VerdictPublisher publisher,
+      Function<QuestionContext, CheckOptions> options,
+      OwnerSelector owners,
+      MeterRegistry metrics,
+      BackgroundTasks tasks) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.publisher = publisher;
+    this.options = options;
+    this.owners = owners;
+    this.metrics = metrics;
+    failures = metrics.counter("cutcheck.job.failures"); // An alert must see it rise from 0.
+    this.tasks = tasks;
+    this.clock = tasks.clock();
+  }
+
+  /** What this node is doing about the check, if it is running it. */
+  public Optional<JobProgress> progress(CheckId id) {
+    return Optional.ofNullable(running.get(id)).map(JobAttempt::progress);
+  }
+
+  /** For a node that has a core to spare, and would take one of these jobs. */
+  public List<Activity> activities(List<CheckId> ids) {
+    return ids.stream()
+        .map(running::get)
+        .map(
+            attempt ->
+                attempt == null
+                    ? Activity.IN_LINE
+                    : attempt.isOutranked() ? Activity.PAUSED : Activity.COMPUTING)
+        .toList();
+  }
+
+  /** The checks that are at a long question here. */
+  public List<String> longJobs() {
+    return running.values().stream()
+        .filter(JobAttempt::isLong)
+        .map(j -> j.id().toString())
+        .toList();
+  }
+
+  /** Stops every attempt, also a later one. Each publishes what it has, and does not count. */
+  public void stopAll() {
+    stopping = true;
+    running.values().forEach(JobAttempt::cancel);
+  }
+
+  /** The check's record, if it is an open job of this node's. */
+  Optional<CheckEntry> ownJob(CheckId id) throws Unavailable {
+    return catalog
+        .checks()
+        .read(id)
+        .filter(
+            check -> !check.record().finished() && peers.isSelf(check.record().claim().owner()));
+  }
+
+  /** Counts the attempt first: a job that takes the node down has no chance to do so after. */
+  Optional<JobAttempt> begin(QueuedJob job, Suite suite, Permit permit) throws IOException {
+    RunEntry run = catalog.runs().read(job.id().run());
+    CheckEntry check = ownJob(job.id()).orElse(null);
+    if (check == null || !run.exists()) {
+      return Optional.empty();
+    }
+    var attempt = new JobAttempt(job, run, suite, permit, clock);
+    attempt.resume(check.record(), publisher.stored(run, check));
+    CheckRecord counted = check.record().with(RetryPolicy.started(check.record().claim()));
+    return catalog.change(run).update(check, counted).commit()
+        ? Optional.of(attempt)
+        : Optional.empty();
+  }
+
+  /** Takes back an attempt that has only been counted. */
+  void withdraw(JobAttempt attempt) {
+    amendClaim(attempt, STAYS, RetryPolicy::excused);
+  }
+
+  /** Computes verdicts under the attempt's permit. False if this node can't read the run now. */
+  boolean compute(JobAttempt attempt, Callable<Trace> load) throws InterruptedException {
+    running.put(attempt.id(), attempt);
+    if (stopping) {
+      attempt.cancel();
+    }
+    tasks.once("watching a job", () -> watch(attempt));
+    try {
+      attempt.run(load, options);
+      CrashPoint.VERDICT_DECIDED.reach();
+      return true;
+    } catch (IOException e) {
+      LOG.warn("{} can't be run here now: {}", attempt.id(), e.getMessage());
+      return false;
+    }
+  }
+
+  /** Publishes what {@link #compute} found, which needs no permit, or else passes the job on. */
+  void conclude(JobAttempt attempt, boolean computed) throws InterruptedException {
+    try {
+      if (attempt.wasTakenAway()) {
+        passOnLoss(attempt);
+      }
+      if (!computed || !publishResult(attempt)) {
+        clock.sleep(stopping ? Duration.ZERO : PAUSE.multipliedBy(4));
+        amendClaim(attempt, computed ? owners::ableToStore : owners::next, RetryPolicy::excused);
+      }
+    } finally {
+      running.remove(attempt.id());
+    }
+  }
+
+  private boolean publishResult(JobAttempt attempt) throws InterruptedException {
+    Optional<Report> report = attempt.report(false);
+    try {
+      if (report.isPresent()) {
+        publish(attempt, report.get());
+      }
+    } catch (IOException e) {
+      LOG.warn("{} can't be finished here now: {}", attempt.id(), e.getMessage());
+      return false;
+    }
+    if (attempt.failure() != null) {
+      failures.increment();
+      amendClaim(
+          attempt, owners::next, claim -> claim.withAttempts(claim.attempts(), attempt.failure()));
+    } else if (attempt.continuesAs().isPresent()) {
+      metrics.counter("cutcheck.job.preemptions").increment();
+      amendClaim(attempt, STAYS, RetryPolicy::excused);
+    } else if (report.filter(Report::isFinal).isPresent()) {
+      metrics.timer("cutcheck.jobs").record(attempt.elapsed());
+      LOG.info("checked {} in {} ms", attempt.id(), attempt.elapsed().toMillis());
+    } else if (stopping) {
+      amendClaim(attempt, STAYS, RetryPolicy::excused);
+    }
+    return true;
+  }
+
+  /**
+   * Stops the attempts whose jobs were cancelled, deleted or finished. One that was moved to
+   * another node goes on unless it is long, since it is likely to end first.
+   */
+  void reviewAll() throws Unavailable {
+    for (JobAttempt attempt : running.values()) {
+      review(attempt);
+    }
+  }
+
+  private void review(JobAttempt attempt) throws Unavailable {
+    boolean sameRun = isOf(attempt, catalog.runs().read(attempt.id().run()));
+    CheckRecord check = catalog.checks().read(attempt.id()).map(CheckEntry::record).orElse(null);
+    if (!sameRun || check == null || check.finished() || attempt.isCancelledBy(check)) {
+      attempt.cancel();
+    } else if (peers.isSelf(check.claim().owner())) {
+      attempt.job().learnFrom(check.claim());
+    } else if (attempt.isLong()) {
+      attempt.takeAway();
+    }
+  }
+
+  /** Tells the job's new owner what the move has cost, so that the bound on that goes with it. */
+  private void passOnLoss(JobAttempt attempt) {
+    try {
+      for (int tries = 0; tries < Catalog.ATTEMPTS; tries++) {
+        RunEntry run = catalog.runs().read(attempt.id().run());
+        CheckEntry check = catalog.checks().read(attempt.id()).orElse(null);
+        if (!isOf(attempt, run) || check == null || check.record().finished()) {
+          return;
+        }
+        JobClaim claim = withLoss(check.record().claim(), attempt);
+        if (catalog.change(run).update(check, check.record().with(claim)).commit()) {
+          return;
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("can't record what {} has lost", attempt.id(), e);
+    }
+  }
+
+  private static JobClaim withLoss(JobClaim claim, JobAttempt attempt) {
+    return claim.havingLost(attempt.job().history().lost().toSeconds());
+  }
+
+  /**
+   * While an attempt is slow: publishes the verdicts that it has, and asks if it is still wanted.
+   */
+  private void watch(JobAttempt attempt) throws InterruptedException {
+    long savedAt = clock.nanoTime();
+    long reviewedAt = savedAt;
+    for (clock.sleep(PAUSE); running.get(attempt.id()) == attempt; clock.sleep(PAUSE)) {
+      if (attempt.isLong() || clock.hasElapsed(SAVE_EVERY, savedAt)) {
+        savedAt = clock.nanoTime();
+        attempt
+            .report(true)
+            .filter(report -> !report.isFinal())
+            .ifPresent(news -> tasks.once("saving verdicts", () -> publish(attempt, news)));
+      }
+      if (clock.hasElapsed(REVIEW_EVERY, reviewedAt)) {
+        reviewedAt = clock.nanoTime();
+        tasks.once("reviewing a job", () -> review(attempt));
+      }
+    }
+  }
+
+  private Optional<CheckEntry> recordOf(JobAttempt attempt, RunEntry run) throws Unavailable {
+    return isOf(attempt, run) ? ownJob(attempt.id()) : Optional.empty();
+  }
+
+  private static boolean isOf(JobAttempt attempt, RunEntry run) {
+    return run.exists() && run.record().trace().equals(attempt.runEntry().record().trace());
+  }
+
+  /**
+   * If this is lost, the attempt counts as failed and the job stays here, which costs only time.
+   */
+  private void amendClaim(
+      JobAttempt attempt,
+      BiFunction<RunEntry, String, String> successor,
+      UnaryOperator<JobClaim> amendment) {
+    try {
+      RunEntry run = catalog.runs().read(attempt.id().run());
+      Optional<CheckEntry> check = recordOf(attempt, run);
+      if (check.isPresent()) {
+        JobClaim claim = withLoss(amendment.apply(check.get().record().claim()), attempt);
+        String owner = successor.apply(run, claim.owner());
+        catalog
+            .change(run)
+            .update(check.get(), check.get().record().with(claim.movedTo(owner)))
+            .commit();
+      }
+    } catch (IOException e) {
+      LOG.debug("can't amend the claim of {}", attempt.id(), e);
+    }
+  }
+
+  /** Keeps trying for a while, since a result is worth keeping through a ZooKeeper election. */
+  private void publish(JobAttempt attempt, Report report) throws IOException, InterruptedException {
+    long start = clock.nanoTime();
+    while (true) {
+      try {
+        publisher.publish(attempt.id(), attempt.runEntry().record().trace(), report);
+        return;
+      } catch (IOException e) {
+        if (clock.hasElapsed(KEEP_RESULT, start)) {
+          throw e;
+        }
+        clock.sleep(PAUSE);
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.cutcheck.previous.jobs;
+
+import io.cutcheck.previous.catalog.CheckId;
+import io.cutcheck.previous.scheduling.ServiceHistory;
+import io.cutcheck.previous.scheduling.WorkClass;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+
+/**
+ * This node's jobs in memory, with a line for each class of work. It mirrors the node's queue in
+ * the catalog. A job is <em>held</em> from when it is first heard of until it is released, so it
+ * never runs twice at once on this node.
+ */
+final class JobQueue {
+  /** The same jobs in two orders. A job's history does not change while it waits. */
+  private static final class WaitingLine {
+    final NavigableSet<QueuedJob> preferred;
+    final NavigableSet<QueuedJob> longestWaiting = sortedBy(ServiceHistory.SENIOR);
+    long taken;
+    long changes;
+    long costBeingStarted;
+
+    WaitingLine(WorkClass workClass) {
+      preferred =
+          sortedBy(workClass == WorkClass.UPLOAD ? ServiceHistory.OLDEST : ServiceHistory.FAVOURED);
+    }
+  }
+
+  private final Set<CheckId> held = new HashSet<>();
+  private final Map<WorkClass, WaitingLine> lines = new EnumMap<>(WorkClass.class);
+  private final Map<WorkClass, Semaphore> lengths = new EnumMap<>(WorkClass.class);
+
+  private long waitingCost;
+  private long keptBytes;
+
+  JobQueue() {
+    for (WorkClass workClass : WorkClass.values()) {
+      lines.put(workClass, new WaitingLine(workClass));
+      lengths.put(workClass, new Semaphore(0));
+    }
+  }
+
+  /** False if it is held already. */
+  synchronized boolean hold(CheckId id) {
+    return held.add(id);
+  }
+
+  synchronized void release(CheckId id) {
+    held.remove(id);
+  }
+
+  synchronized int size() {
+    return held.size();
+  }
+
+  /** Puts a held job in line. */
+  synchronized void enqueue(QueuedJob job, WorkClass workClass) {
+    WaitingLine line = lines.get(workClass);
+    line.preferred.add(job);
+    line.longestWaiting.add(job);
+    line.changes++;
+    waitingCost += job.cost();
+    keptBytes += job.keptBytes();
+    lengths.get(workClass).release();
+  }
+
+  QueuedJob take(WorkClass workClass) throws InterruptedException {
+    lengths.get(workClass).acquire();
+    synchronized (this) {
+      WaitingLine line = lines.get(workClass);
+      QueuedJob job =
+          (ServiceHistory.isRoundRobin(line.taken++) ? line.longestWaiting : line.preferred)
+              .getFirst();
+      remove(line, job);
+      line.costBeingStarted = job.cost();
+      return job;
+    }
+  }
+
+  /**
+   * Whether the job that was last taken is the one that has waited longest, in its turn. It gives
+   * way to no newcomer, or steady arrivals would keep it out for ever.
+   */
+  synchronized boolean tookLongestWaiting(WorkClass workClass) {
+    return ServiceHistory.isRoundRobin(lines.get(workClass).taken - 1);
+  }
+
+  /** The first checks that are in line. */
+  synchronized List<QueuedJob> waitingUploads() {
+    return List.copyOf(lines.get(WorkClass.UPLOAD).preferred);
+  }
+
+  /** Takes one of those out of line. False if it is being started. It stays held. */
+  synchronized boolean withdraw(QueuedJob job) {
+    WaitingLine line = lines.get(WorkClass.UPLOAD);
+    boolean waiting = line.preferred.contains(job) && lengths.get(WorkClass.UPLOAD).tryAcquire();
+    if (waiting) {
+      remove(line, line.preferred.ceiling(job));
+    }
+    return waiting;
+  }
+
+  /** The job that was last taken is known to the scheduler now, or has been put off. */
+  synchronized void passedOn(WorkClass workClass) {
+    lines.get(workClass).costBeingStarted = 0;
+  }
+
+  synchronized long waitingCost() {
+    return waitingCost + lines.get(WorkClass.UPLOAD).costBeingStarted;
+  }
+
+  /** The size of the traces that the waiting jobs hold. */
+  synchronized long keptBytes() {
+    return keptBytes;
+  }
+
+  private void remove(WaitingLine line, QueuedJob job) {
+    line.preferred.remove(job);
+    line.longestWaiting.remove(job);
+    waitingCost -= job.cost();
+    keptBytes -= job.keptBytes();
+  }
+
+  /** Rises whenever the job that was last taken may no longer be the right one to start. */
+  synchronized long changes(WorkClass workClass) {
+    return lines.get(workClass).changes;
+  }
+
+  synchronized void markAllChanged() {
+    lines.values().forEach(line -> line.changes++);
+  }
+
+  private static NavigableSet<QueuedJob> sortedBy(Comparator<ServiceHistory> order) {
+    return new TreeSet<>(
+        Comparator.comparing(QueuedJob::history, order)
+            .thenComparing(job -> job.id().run())
+            .thenComparing(job -> job.id().name()));
+  }
+}

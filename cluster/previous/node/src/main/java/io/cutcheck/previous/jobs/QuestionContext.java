@@ -1,0 +1,23 @@
+package io.cutcheck.previous.jobs;
+
+import io.cutcheck.previous.catalog.CheckId;
+import io.cutcheck.previous.catalog.RunEntry;
+import io.cutcheck.previous.scheduling.Permit;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.meter.SafePoint;
+import java.util.function.Consumer;
+
+/**
+ * One question that a job on this node is about to decide.
+ *
+ * @param permit the job's claim on a core
+ * @param safePoint for every thread that works on the question to call
+ * @param progress takes the words that a {@code running} verdict shows
+ */
+public record QuestionContext(
+    CheckId job,
+    RunEntry run,
+    Question question,
+    Permit permit,
+    SafePoint safePoint,
+    Consumer<String> progress) {}

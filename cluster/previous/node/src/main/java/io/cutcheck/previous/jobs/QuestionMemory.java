@@ -1,0 +1,45 @@
+package io.cutcheck.previous.jobs;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Question;
+
+/**
+ * The heap that a question may take beyond what its run does. A query over the triples of a wide
+ * run is written out to the engine's limit, however few events the run has.
+ */
+public final class QuestionMemory {
+  private static final long BYTES_A_CASE = 128;
+  private static final long MOST_BYTES = Long.BYTES * EngineLimits.FORMULA_WORDS;
+
+  /** The index of a search of schedules, and as much for its units. */
+  private static final long FRONTIER_BYTES = 2 * EngineLimits.FRONTIER_INDEX_BYTES;
+
+  private QuestionMemory() {}
+
+  public static long of(Question question, int processes) {
+    // The default budget does not pay for a frontier of that size.
+    boolean mayBeWide =
+        question.query().modality() == Modality.DEFINITELY
+            && question.budget().orElse(0) > CheckOptions.DEFAULT_BUDGET;
+    return (mayBeWide ? FRONTIER_BYTES : 0)
+        + (long)
+            Math.min(MOST_BYTES, BYTES_A_CASE * cases(question.query().predicate(), processes));
+  }
+
+  /** How many ways there are to bind its names of processes. */
+  private static double cases(Expr expr, int processes) {
+    double cases = expr.children().stream().mapToDouble(child -> cases(child, processes)).sum();
+    if (expr instanceof Expr.Aggregate aggregate) {
+      for (Expr.Clause clause : aggregate.clauses()) {
+        if (clause.domain() instanceof Expr.Domain.Processes
+            || clause.domain() instanceof Expr.Domain.ProcessPairs) {
+          cases = Math.max(1, cases) * Math.pow(processes, clause.domain().names().size());
+        }
+      }
+    }
+    return cases;
+  }
+}

@@ -1,0 +1,140 @@
+package io.cutcheck.previous.jobs;
+
+import io.cutcheck.previous.catalog.CheckId;
+import io.cutcheck.previous.catalog.JobClaim;
+import io.cutcheck.previous.catalog.JobOrigin;
+import io.cutcheck.previous.catalog.RunRecord;
+import io.cutcheck.previous.scheduling.ServiceHistory;
+import io.cutcheck.previous.scheduling.WorkClass;
+import io.cutcheck.trace.Trace;
+import java.lang.ref.SoftReference;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** What this node remembers of a job between its attempts. For one thread at a time. */
+final class QueuedJob {
+  /** A first check that comes from another node, or from before a restart, has waited already. */
+  private static final long HEAD_START_NANOS = Duration.ofHours(1).toNanos();
+
+  /**
+   * A first check whose trace was not kept lets those that have theirs pass for so long. In strict
+   * order, most runs of an overloaded night would be parsed twice. It is short, since the run waits
+   * that much longer whenever its node is kept busy.
+   */
+  private static final long SETBACK_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final CheckId id;
+  private final long queuedAtNanos;
+  private final WorkClass usualClass;
+  private final ServiceHistory history;
+
+  /** The questions that have proved long, with the number of turns that each has had. */
+  private final Map<Integer, Integer> turnsOfLongQuestions = new HashMap<>();
+
+  private boolean backedOff;
+
+  /** What an upload on this node has handed over, until the first attempt. */
+  private RunRecord uploaded;
+
+  private SoftReference<Trace> trace;
+  private long cost;
+
+  QueuedJob(CheckId id, JobOrigin origin, long nowNanos) {
+    this(id, origin, nowNanos, origin == JobOrigin.UPLOAD ? nowNanos - HEAD_START_NANOS : nowNanos);
+  }
+
+  private QueuedJob(CheckId id, JobOrigin origin, long nowNanos, long rankNanos) {
+    this.id = id;
+    this.queuedAtNanos = nowNanos;
+    this.usualClass = classFor(origin);
+    this.history = new ServiceHistory(rankNanos);
+  }
+
+  static WorkClass classFor(JobOrigin origin) {
+    return switch (origin) {
+      case AD_HOC -> WorkClass.AD_HOC;
+      case UPLOAD -> WorkClass.UPLOAD;
+      case BACKGROUND -> WorkClass.RECHECK;
+    };
+  }
+
+  /**
+   * The first check of a run that this node has just recorded. Its trace gives way if the heap is
+   * short.
+   */
+  static QueuedJob uploaded(
+      CheckId id, RunRecord run, Optional<Trace> trace, long cost, long nowNanos) {
+    var job =
+        new QueuedJob(
+            id,
+            JobOrigin.UPLOAD,
+            nowNanos,
+            trace.isPresent() ? nowNanos : nowNanos + SETBACK_NANOS);
+    job.uploaded = run;
+    job.cost = cost;
+    job.trace = trace.map(SoftReference::new).orElse(null);
+    return job;
+  }
+
+  /** The trace that the upload has handed over, once, if it is still here and still that run's. */
+  Optional<Trace> takeTrace(RunRecord run) {
+    Trace kept = trace != null && uploaded.trace().equals(run.trace()) ? trace.get() : null;
+    trace = null;
+    uploaded = null;
+    return Optional.ofNullable(kept);
+  }
+
+  long keptBytes() {
+    return trace == null ? 0 : uploaded.memoryBytes();
+  }
+
+  /** What it adds to the backlog while it waits. That of a job from elsewhere is not known yet. */
+  long cost() {
+    return uploaded == null ? 0 : cost;
+  }
+
+  long queuedAtNanos() {
+    return queuedAtNanos;
+  }
+
+  CheckId id() {
+    return id;
+  }
+
+  ServiceHistory history() {
+    return history;
+  }
+
+  /** Takes in what the job has lost on other nodes. */
+  void learnFrom(JobClaim claim) {
+    history.hasLostAtLeast(Duration.ofSeconds(claim.lostSeconds()));
+  }
+
+  WorkClass usualClass() {
+    return usualClass;
+  }
+
+  WorkClass classOf(int question) {
+    return turnsOfLongQuestions.containsKey(question) ? WorkClass.LONG : usualClass;
+  }
+
+  /** -1 for a question that has not proved long. */
+  int turnsOf(int question) {
+    return turnsOfLongQuestions.getOrDefault(question, -1);
+  }
+
+  void markLong(int question, boolean hadItsTurn) {
+    turnsOfLongQuestions.merge(question, hadItsTurn ? 1 : 0, Integer::sum);
+  }
+
+  /** Whether it has sat out the {@link RetryPolicy}'s pause since its last attempt. */
+  boolean hasBackedOff() {
+    return backedOff;
+  }
+
+  void setBackedOff(boolean value) {
+    backedOff = value;
+  }
+}

@@ -1,0 +1,104 @@
+package io.cutcheck.previous.jobs;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cutcheck.previous.catalog.RunEntry;
+import io.cutcheck.previous.catalog.RunRecord;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.previous.scheduling.WorkerThread;
+import io.cutcheck.previous.store.RunStore;
+import io.cutcheck.query.Suite;
+import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Reads stored runs into memory, and caches those that ad-hoc queries and the page have asked
+ * about.
+ */
+public final class TraceLoader {
+  /** A stored run was within the limits once, and stays readable if they are lowered. */
+  public static final Limits ADMITTED =
+      new Limits(1 << 30, Character.MAX_VALUE, 1 << 30, Long.MAX_VALUE, 32L << 30);
+
+  private static final long BASE_BYTES = 24 << 20;
+  private static final long CHECKING_BYTES_AN_EVENT = 200;
+  private static final int INDEXES_A_TRACE = 2;
+  private static final int QUESTIONS_THAT_INDEX_ALL = 30;
+
+  /** Makes something of a run's logs. */
+  public interface LogsReader<T> {
+    T read(RunSource logs) throws IOException, RejectedRun;
+  }
+
+  private final RunStore store;
+  private final Cache<Blob, Trace> cache;
+
+  public TraceLoader(RunStore store, long cacheBytes) {
+    this.store = store;
+    this.cache =
+        Caffeine.newBuilder()
+            .softValues()
+            .maximumWeight(cacheBytes >> 10)
+            .<Blob, Trace>weigher((_, trace) -> (int) (trace.memoryBytes() >> 10) + 1)
+            .expireAfterAccess(Duration.ofMinutes(10))
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /** The heap that it takes to hold a run's trace and ask it one question. */
+  public static long memoryToCheck(RunRecord run) {
+    return memoryToCheck(run.memoryBytes(), run.events(), 1);
+  }
+
+  public static long memoryToCheck(RunRecord run, Suite suite) {
+    return memoryToCheck(run.memoryBytes(), run.events(), suite.questions().size());
+  }
+
+  /**
+   * The indexes that questions build are kept for the next, so a long suite comes to need several
+   * times its trace. bench/CheckMemory.java holds this against the live heap.
+   */
+  public static long memoryToCheck(long traceBytes, long events, int questions) {
+    double indexed = Math.min(1, (questions - 1.0) / QUESTIONS_THAT_INDEX_ALL);
+    return BASE_BYTES
+        + traceBytes
+        + CHECKING_BYTES_AN_EVENT * events
+        + (long) (indexed * INDEXES_A_TRACE * traceBytes);
+  }
+
+  /** For a caller that has a permit for the memory. Only what it asks to {@code keep} is cached. */
+  public Trace load(RunEntry run, boolean keep) throws IOException {
+    Trace trace = cache.getIfPresent(run.record().trace());
+    if (trace == null) {
+      trace = read(run, source -> Traces.read(source, ADMITTED));
+      if (keep) {
+        cache.put(run.record().trace(), trace);
+      }
+    }
+    return trace;
+  }
+
+  /** The logs in this file. Reading them passes the safe point of the worker that does it. */
+  public static RunSource logs(String run, Path tar) {
+    return RunSource.of(run, tar).withProgressHook(WorkerThread.SAFE_POINT::reach);
+  }
+
+  public <T> T read(RunEntry run, LogsReader<T> reader) throws IOException {
+    return store.read(
+        run,
+        run.record().trace(),
+        file -> {
+          try {
+            return reader.read(logs(run.name(), file));
+          } catch (RejectedRun e) {
+            throw new IOException("the stored run " + run.name() + " can't be read", e);
+          }
+        });
+  }
+}

@@ -1,0 +1,175 @@
+package io.cutcheck.previous.jobs;
+
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
+import io.cutcheck.previous.catalog.Catalog;
+import io.cutcheck.previous.catalog.CheckEntry;
+import io.cutcheck.previous.catalog.QueueTable.Queued;
+import io.cutcheck.previous.catalog.RunEntry;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.previous.scheduling.Permit;
+import io.cutcheck.previous.scheduling.Scheduler;
+import io.cutcheck.previous.scheduling.TimeLimits;
+import io.cutcheck.previous.scheduling.WorkClass;
+import io.cutcheck.previous.scheduling.WorkerThread;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Suite;
+import io.cutcheck.trace.Trace;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the JVM compile the engine before anybody waits for it. A new process needs some three times
+ * as long for its first check. So a node that joins a working cluster first rehearses a job that a
+ * peer is doing, and throws the result away. Until then it takes uploads only from an overloaded
+ * cluster.
+ *
+ * <p>A real job is used because generated runs exercise other code than the night's questions do.
+ * If the cluster has no large job, nobody is waiting, and the node counts as warm at once.
+ */
+public final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final int SAMPLED_QUEUES = 16;
+  private static final int JOBS_A_QUEUE = 2;
+
+  /** A run that is smaller in both ways is checked quickly even by a cold node. */
+  private static final int LEAST_EVENTS = 200_000;
+
+  private static final int LEAST_COST = 20;
+
+  /** After one, the next check still took nearly twice as long as a warm one. */
+  private static final int PASSES = 2;
+
+  private static final int MOST_TRIES = 4;
+  private static final Duration LONGEST_FOR_MEMORY = Duration.ofSeconds(2);
+  private static final Duration LONGEST = Duration.ofSeconds(60);
+  private static final Duration LONGEST_QUESTION = Duration.ofSeconds(6);
+
+  private record Rehearsal(RunEntry run, Suite suite) {}
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final Scheduler scheduler;
+  private final TraceLoader loader;
+  private final SuiteCache suites;
+  private final CheckOptions options;
+  private volatile boolean done;
+
+  public WarmUp(
+      Catalog catalog,
+      Peers peers,
+      Scheduler scheduler,
+      TraceLoader loader,
+      SuiteCache suites,
+      CheckOptions options) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.scheduler = scheduler;
+    this.loader = loader;
+    this.suites = suites;
+    this.options = options;
+  }
+
+  public boolean isDone() {
+    return done;
+  }
+
+  /** Chooses a job now, and rehearses it in the background. */
+  public void start(BackgroundTasks tasks) throws Unavailable {
+    Optional<Rehearsal> found = choose();
+    done = found.isEmpty();
+    found.ifPresent(job -> tasks.once("warming up", () -> warmUp(job, tasks.clock())));
+  }
+
+  private Optional<Rehearsal> choose() throws Unavailable {
+    for (Member peer : peers.sample(SAMPLED_QUEUES)) {
+      List<Queued> jobs =
+          catalog.queues().of(peer.id()).stream()
+              .filter(job -> job.id().isSuite())
+              .limit(JOBS_A_QUEUE)
+              .toList();
+      for (Queued job : jobs) {
+        RunEntry run = catalog.runs().read(job.id().run());
+        Optional<CheckEntry> check = catalog.checks().read(job.id()).filter(WarmUp::isHarmless);
+        if (run.exists() && isLarge(run) && check.isPresent()) {
+          return Optional.of(new Rehearsal(run, suites.of(check.get())));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Many events may take little memory, and few events with large maps much. */
+  private boolean isLarge(RunEntry run) {
+    return run.record().events() >= LEAST_EVENTS
+        || scheduler.cost(run.record().memoryBytes()) >= LEAST_COST;
+  }
+
+  /** A job that has been started more than once may be what took its nodes down. */
+  private static boolean isHarmless(CheckEntry check) {
+    return check.record().finished() || check.record().claim().attempts() <= 1;
+  }
+
+  private void warmUp(Rehearsal first, Clock clock) throws IOException, InterruptedException {
+    long start = clock.nanoTime();
+    BooleanSupplier timeIsUp = () -> clock.hasElapsed(LONGEST, start);
+    try {
+      // The run may be deleted meanwhile, so each pass looks for a job anew.
+      Optional<Rehearsal> job = Optional.of(first);
+      for (int passes = 0, tries = 0;
+          passes < PASSES && tries < MOST_TRIES && !timeIsUp.getAsBoolean();
+          tries++) {
+        passes += rehearse(job.orElse(first), timeIsUp) ? 1 : 0;
+        job = choose();
+      }
+    } finally {
+      done = true;
+      LOG.info("warmed up on {} in {} s", first.run().name(), clock.since(start).toSeconds());
+    }
+  }
+
+  /** False if it was cut short. */
+  private boolean rehearse(Rehearsal job, BooleanSupplier timeIsUp) throws InterruptedException {
+    long memory = TraceLoader.memoryToCheck(job.run().record(), job.suite());
+    try (Permit permit = scheduler.request(WorkClass.SPARE, memory, 0)) {
+      permit.requireAdmission(LONGEST_FOR_MEMORY);
+      WorkerThread.call(permit, timeIsUp, () -> askAll(job, permit));
+      return true;
+    } catch (IOException | CancellationException e) {
+      LOG.debug("a rehearsal was cut short", e);
+      return false;
+    }
+  }
+
+  private Void askAll(Rehearsal job, Permit permit) throws IOException {
+    Trace trace = loader.load(job.run(), false);
+    var checker = new Checker(trace);
+    for (Question question : job.suite().questions()) {
+      permit.beginQuestion(WorkClass.SPARE, TimeLimits.NONE);
+      permit.reach();
+      try {
+        checker.check(question, options.withSafePoint(() -> stopIfSlow(permit)));
+      } catch (CancellationException stopped) {
+        checker = new Checker(trace); // What it has cached may be half made.
+      }
+    }
+    return null;
+  }
+
+  private static void stopIfSlow(Permit permit) {
+    WorkerThread.SAFE_POINT.reach();
+    if (permit.questionTime().compareTo(LONGEST_QUESTION) > 0) {
+      throw new CancellationException("the next question's turn");
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.cutcheck.previous.scheduling;
+
+import io.cutcheck.query.meter.SafePoint;
+
+/** What a node's heavy work runs on. Tests replace it with one that spends virtual time. */
+public interface Processor {
+  Processor SYSTEM = new SystemProcessor();
+
+  /**
+   * Runs the work on a new thread.
+   *
+   * @param niceness how much lower its priority is than that of the node's other threads
+   */
+  Thread start(Runnable work, int niceness);
+
+  /** The safe point of one thread that works under this permit. */
+  SafePoint safePoint(Permit permit);
+
+  /** How much work a trace of this size is, in the unit of backlogs: about 200 for a full run. */
+  long cost(long traceBytes);
+}

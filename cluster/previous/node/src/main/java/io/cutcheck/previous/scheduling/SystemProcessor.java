@@ -1,0 +1,76 @@
+package io.cutcheck.previous.scheduling;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.cutcheck.query.meter.SafePoint;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs work on threads of the operating system. On Linux each lowers its own priority, which Java's
+ * thread priorities don't do, so that on a single core ZooKeeper and the HTTP server still run at
+ * once.
+ */
+final class SystemProcessor implements Processor {
+  private static final long STACK_BYTES = 16 << 20;
+  private static final MethodHandle GETTID = function("gettid", FunctionDescriptor.of(JAVA_INT));
+  private static final MethodHandle SETPRIORITY =
+      function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+
+  private final HeapBrake brake = new HeapBrake();
+
+  @Override
+  public Thread start(Runnable work, int niceness) {
+    return Thread.ofPlatform()
+        .name("worker")
+        .daemon()
+        .stackSize(STACK_BYTES)
+        .start(
+            () -> {
+              lowerPriority(niceness);
+              work.run();
+            });
+  }
+
+  @Override
+  public SafePoint safePoint(Permit permit) {
+    // An upload's reader has a reserve of its own, and knows what to make of its loss.
+    return permit.acknowledges
+        ? permit
+        : () -> {
+          permit.reach();
+          brake.requireRoom();
+        };
+  }
+
+  /** Its MiB. */
+  @Override
+  public long cost(long traceBytes) {
+    return 1 + (traceBytes >> 20);
+  }
+
+  private static void lowerPriority(int niceness) {
+    if (GETTID != null && SETPRIORITY != null) {
+      try {
+        SETPRIORITY.invokeWithArguments(0, GETTID.invokeWithArguments(), niceness);
+      } catch (Throwable e) {
+        LoggerFactory.getLogger(SystemProcessor.class).debug("can't set a thread's priority", e);
+      }
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle function(String name, FunctionDescriptor signature) {
+    if (!System.getProperty("os.name").equals("Linux")) {
+      return null;
+    }
+    Linker linker = Linker.nativeLinker();
+    return linker
+        .defaultLookup()
+        .find(name)
+        .map(f -> linker.downcallHandle(f, signature))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,61 @@
+package io.cutcheck.previous.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.previous.jobs.QuestionContext;
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Report;
+import io.cutcheck.query.UnsetType;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A request to help with a search, with all that the helper needs to set up the same search. The
+ * budget is no part of it.
+ *
+ * @param fingerprint of the owner's task: a helper that rebuilds another, say because it runs
+ *     another build, declines
+ */
+public record SearchInvitation(
+    String engine,
+    String run,
+    Blob trace,
+    String query,
+    Map<String, UnsetType> unset,
+    String skew,
+    long fingerprint) {
+  public SearchInvitation {
+    NameRule.require(run);
+  }
+
+  /**
+   * @param cores how many units the helper can run at once; 0 while it gets ready, or declines
+   */
+  public record Answer(boolean accepted, int cores) {}
+
+  static SearchInvitation to(QuestionContext context, long fingerprint) {
+    Question question = context.question();
+    return new SearchInvitation(
+        Report.ENGINE,
+        context.run().name(),
+        context.run().record().trace(),
+        question.query().text(),
+        question.unset(),
+        question.skew().toString(),
+        fingerprint);
+  }
+
+  /** Names the search, in calls and in the store. */
+  String key() {
+    String text = String.join("\n", engine, trace.hash(), query, skew, "" + new TreeMap<>(unset));
+    return Sha256.of((text + fingerprint).getBytes(UTF_8)).hash();
+  }
+
+  Question question() {
+    return Question.adHoc(query).withUnset(unset).withSkew(ClockSkew.parse(skew));
+  }
+}

@@ -1,0 +1,68 @@
+package io.cutcheck.previous.services;
+
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node does when it is told to stop, so that nobody waits for it afterwards. It begins no
+ * more uploads or jobs, and gives its waiting jobs to others. The uploads and first checks that it
+ * has begun it finishes, since that is quicker than beginning them again. Other jobs publish the
+ * verdicts that they have, and move then, or if nobody waits for them, when the node leaves.
+ */
+public record Handover(NodeServices node, Clock clock) {
+  private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+
+  /** Both together are within the 30 s that service managers commonly allow. */
+  private static final Duration TO_FINISH = Duration.ofSeconds(22);
+
+  private static final Duration TO_PUBLISH = Duration.ofSeconds(3);
+
+  /** A peer needs about half of it for a full-size run, unless that has to wait there. */
+  private static final Duration FOR_PEERS = Duration.ofSeconds(10);
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  public void run() throws InterruptedException {
+    long start = clock.nanoTime();
+    node.dispatcher().stop();
+    node.uploads().admission().stop();
+    boolean inTouch = giveAwayWaitingJobs();
+    while (inTouch && hasWorkToFinish(start) && !clock.hasElapsed(TO_FINISH, start)) {
+      clock.sleep(POLL);
+      inTouch = giveAwayWaitingJobs();
+    }
+    node.uploads().forwarder().leave();
+    node.executor().stopAll();
+    for (long stoppedAt = clock.nanoTime();
+        (node.dispatcher().hasAnyUnderWay() || node.uploads().forwarder().open() > 0)
+            && !clock.hasElapsed(TO_PUBLISH, stoppedAt); ) {
+      clock.sleep(POLL);
+    }
+    if (inTouch) {
+      giveAwayWaitingJobs();
+    }
+    LOG.info("handed over in {} ms", clock.since(start).toMillis());
+  }
+
+  private boolean hasWorkToFinish(long start) {
+    return node.uploads().hasOwnUploads()
+        || node.dispatcher().isAtFirstCheck()
+        || node.uploads().hasOpenUploads() && !clock.hasElapsed(FOR_PEERS, start);
+  }
+
+  /** False if the catalog is out of reach. Then nothing could be finished either. */
+  private boolean giveAwayWaitingJobs() throws InterruptedException {
+    try {
+      if (node.dispatcher().jobs() > 0) {
+        node.takeover().giveAwayWaitingJobs(node.dispatcher()::isUnderWay);
+      }
+      return true;
+    } catch (Unavailable e) {
+      LOG.warn("can't hand over: {}", e.getMessage());
+      return false;
+    }
+  }
+}

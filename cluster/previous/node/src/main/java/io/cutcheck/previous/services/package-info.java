@@ -1,0 +1,2 @@
+/** Puts scheduling, uploads, jobs, searches and reports together for one node. */
+package io.cutcheck.previous.services;

@@ -1,0 +1,39 @@
+package io.cutcheck.previous.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.previous.catalog.CheckId;
+import io.cutcheck.previous.catalog.RunRecord;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.previous.scheduling.WorkClass;
+import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.trace.Trace;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class JobQueueTest {
+  private static final RunRecord RUN =
+      new RunRecord(Sha256.of(new byte[0]), List.of(), List.of(), 1, 1, 1, true, "", 0, 0);
+
+  @Test
+  void newerRunsPassAFirstCheckWhoseTraceWasDroppedForHalfAMinuteAtMost() throws Exception {
+    Optional<Trace> kept = Optional.of(RandomRuns.of(1, 2, 4).trace());
+    var queue = new JobQueue();
+    enqueue(queue, "dropped", Optional.empty(), 0);
+    for (int second = 9; second < 400; second += 9) {
+      enqueue(queue, "newer-" + second, kept, second);
+    }
+    int passedBy = 0;
+    while (!queue.take(WorkClass.UPLOAD).id().run().equals("dropped")) {
+      passedBy++;
+    }
+    assertThat(passedBy).isEqualTo(3);
+  }
+
+  private static void enqueue(JobQueue queue, String run, Optional<Trace> trace, int second) {
+    long now = Duration.ofSeconds(second).toNanos();
+    queue.enqueue(QueuedJob.uploaded(new CheckId(run, "s"), RUN, trace, 1, now), WorkClass.UPLOAD);
+  }
+}

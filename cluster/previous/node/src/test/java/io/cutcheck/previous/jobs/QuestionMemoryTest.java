@@ -1,0 +1,20 @@
+package io.cutcheck.previous.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.query.Question;
+import org.junit.jupiter.api.Test;
+
+class QuestionMemoryTest {
+  private static final Question TRIPLES =
+      Question.adHoc(
+          "possibly sum(abs(p.x - q.x - r.x) for p, q in pairs(procs) for r in procs) == 7");
+
+  @Test
+  void onlyAQuestionOverManyCasesNeedsMuch() {
+    assertThat(QuestionMemory.of(TRIPLES, 512)).isEqualTo(256 << 20);
+    assertThat(QuestionMemory.of(TRIPLES, 8)).isLessThan(1 << 20);
+    assertThat(QuestionMemory.of(Question.adHoc("possibly sum(p.x for p in procs) == 7"), 512))
+        .isLessThan(1 << 20);
+  }
+}

@@ -1,0 +1,70 @@
+package io.cutcheck.previous.services;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.previous.catalog.Catalog;
+import io.cutcheck.previous.catalog.CheckId;
+import io.cutcheck.previous.catalog.CheckRecord;
+import io.cutcheck.previous.catalog.JobClaim;
+import io.cutcheck.previous.catalog.JobOrigin;
+import io.cutcheck.previous.services.SimulatedProcessor.Times;
+import io.cutcheck.previous.simulation.SimulatedCluster;
+import io.cutcheck.previous.simulation.SimulatedNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults have left many long jobs on one node, and the others have nothing to do. */
+@Isolated
+class LongJobsTest {
+  private static final int NODES = 5;
+  private static final int JOBS = 9;
+  private static final Times A_LONG_QUESTION =
+      new Times(Duration.ofMillis(100), Duration.ofSeconds(25));
+
+  /**
+   * Three jobs in a row, on the slowest core. If their node must do all those that it has begun, or
+   * that were begun elsewhere, it takes from four to nine.
+   */
+  private static final Duration LONGEST = Duration.ofSeconds(3 * 35);
+
+  /** The parameter is how many crashes each job has met. From three on, it is run alone. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void idleNodesTakeThoseThatHaveNoCore(int crashes) {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          try (var night = new SimulatedNight(cluster, NODES, A_LONG_QUESTION, 1)) {
+            night.store(JOBS);
+            cluster.nodes().stream().skip(1).forEach(SimulatedNode::pause);
+            List<CheckId> jobs = giveJobsToFirstNode(night.catalog(), crashes);
+            cluster.clock().sleep(Duration.ofSeconds(5));
+            cluster.nodes().forEach(SimulatedNode::resume);
+
+            cluster.clock().sleep(LONGEST);
+            night.catalog().catchUp();
+            assertThat(night.catalog().checks().readAll(jobs))
+                .extracting(job -> job.orElseThrow().record().claim())
+                .as("the claims of unfinished jobs")
+                .containsOnlyNulls();
+          }
+        });
+  }
+
+  private static List<CheckId> giveJobsToFirstNode(Catalog catalog, int crashes)
+      throws IOException {
+    var job = CheckRecord.pending(null, new JobClaim("n0", JobOrigin.BACKGROUND, crashes, null));
+    var ids = new ArrayList<CheckId>();
+    catalog.catchUp();
+    for (String run : catalog.runs().names()) {
+      ids.add(new CheckId(run, SimulatedNight.SUITE));
+      catalog.change(catalog.runs().read(run)).add(ids.getLast(), job).commit();
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,269 @@
+package io.cutcheck.previous.services;
+
+import static io.cutcheck.previous.catalog.JobOrigin.UPLOAD;
+import static io.cutcheck.previous.services.SimulatedNight.PAYMENTS;
+import static io.cutcheck.previous.services.SimulatedNight.PAYMENTS_QUESTIONS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.cutcheck.previous.catalog.CheckId;
+import io.cutcheck.previous.catalog.JobClaim;
+import io.cutcheck.previous.catalog.QueueTable.Queued;
+import io.cutcheck.previous.jobs.JobExecutor;
+import io.cutcheck.previous.scheduling.WorkClass;
+import io.cutcheck.previous.services.SimulatedProcessor.Times;
+import io.cutcheck.previous.services.SimulatedWorker.Machine;
+import io.cutcheck.previous.simulation.Replays;
+import io.cutcheck.previous.simulation.SimulatedCluster;
+import io.cutcheck.previous.upload.UploadReceipt.Kind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which of four simulated nodes does what, as they stop, start and lead. */
+@Isolated
+class SchedulingRulesTest {
+  private static final int NODES = 4;
+  private static final Duration AT_HALF_LOAD = Duration.ofSeconds(7);
+  private static final Duration AT_OVERLOAD = Duration.ofSeconds(2);
+
+  /** With reading the run again, on the slowest core. */
+  private static final Duration LONGEST_CHECK = Duration.ofSeconds(14);
+
+  private interface Scenario {
+    void play(SimulatedCluster cluster, SimulatedNight night) throws Exception;
+  }
+
+  @Test
+  void aStoppingNodeFinishesTheChecksThatItHasBegunAndGivesTheOthersAway() {
+    play(40, SchedulingRulesTest::stopABusyNode);
+  }
+
+  /** In these the nodes that stay are all slow, and have little time to spare. */
+  @ParameterizedTest
+  @ValueSource(longs = {113, 268})
+  void aRunWhoseValidationAStopHasEndedWaitsNoLongerThanOthers(long seed) {
+    SimulatedCluster.play(seed, new StopOfABusyNode());
+  }
+
+  /** Expected to fail. */
+  @Test
+  void theSlowestNodesAlsoDecideABurstInTimeAfterAStop() {
+    double most = SimulatedNight.MOST_SLOWNESS;
+    var slowest = Map.of("n0", most, "n1", most, "n2", most, "n3", most);
+    try {
+      SimulatedCluster.playMany(
+          3,
+          cluster -> {
+            try (var night =
+                new SimulatedNight(
+                    cluster, NODES, Machine.USUAL, PAYMENTS, PAYMENTS_QUESTIONS, slowest)) {
+              stopABusyNode(cluster, night);
+            }
+          });
+    } catch (AssertionError shown) {
+      abort("an open bug: journal/bugs/slowest-nodes-miss-a-stops-limit.md: " + shown);
+    }
+  }
+
+  @Test
+  void aCheckThatWasOnlyJustAdmittedKeepsNoStoppingNode() {
+    play(
+        (cluster, night) -> {
+          night.store(1);
+          NodeServices node = night.worker("n0").services();
+          var id = new CheckId("stored-0", SimulatedNight.SUITE);
+          var claim = new JobClaim("n0", UPLOAD, 0, null);
+          cluster.clients().submit(() -> night.assign(id.run(), claim));
+          while (!node.dispatcher().isUnderWay(id)) {
+            cluster.clock().sleep(Duration.ofNanos(20_000));
+          }
+          assertThat(node.executor().progress(id)).isEmpty();
+
+          long start = cluster.clock().nanoTime();
+          night.worker("n0").stop();
+          assertThat(cluster.clock().since(start)).isLessThan(Duration.ofSeconds(2));
+          night.catalog().catchUp();
+          assertThat(night.catalog().queues().of("n0")).isEmpty();
+          assertThat(night.endWithin(Duration.ofMinutes(1), List.of(id))).isTrue();
+        });
+  }
+
+  @Test
+  void aStoppingNodeLetsTheClientOfASlowPeerGoAndWaitsForAQuickOne() {
+    for (int secondsToRead : new int[] {2, 30}) {
+      var times = new Times(Duration.ofSeconds(secondsToRead), Duration.ofMillis(600));
+      SimulatedCluster.playMany(
+          5,
+          cluster -> {
+            try (var night = new SimulatedNight(cluster, NODES, times, 1)) {
+              night.worker("n0").services().uploads().admission().stop(); // So it passes on.
+              Future<Void> upload = night.storeOn("n0", "run");
+              cluster.clock().sleep(Duration.ofSeconds(1));
+              long start = cluster.clock().nanoTime();
+              night.worker("n0").stop();
+              assertThat(cluster.clock().since(start)).isLessThan(LONGEST_CHECK);
+              if (secondsToRead == 2) {
+                assertThat(upload.state()).isEqualTo(Future.State.SUCCESS);
+              } else {
+                assertThat(upload.exceptionNow()).hasMessageContaining("stopping");
+              }
+              assertThat(night.answerOf("n1", "run").kind()).isIn(Kind.CREATED, Kind.SAME);
+            }
+          });
+    }
+  }
+
+  @Test
+  void aSeedGivesTheSameNightInAnotherJvm(@TempDir Path folder) throws Exception {
+    assertThat(Replays.inAnotherJvm(StopOfABusyNode.class, 2, folder))
+        .isEqualTo(Replays.here(StopOfABusyNode.class, 2));
+  }
+
+  private static final class StopOfABusyNode implements SimulatedCluster.Scenario {
+    @Override
+    public void play(SimulatedCluster cluster) throws Exception {
+      try (var night = new SimulatedNight(cluster, NODES, PAYMENTS, PAYMENTS_QUESTIONS)) {
+        stopABusyNode(cluster, night);
+      }
+    }
+  }
+
+  private static void stopABusyNode(SimulatedCluster cluster, SimulatedNight night)
+      throws Exception {
+    for (int i = 0; i < 5 * NODES; i++) {
+      night.upload();
+    }
+    cluster.clock().sleep(Duration.ofSeconds(30));
+    SimulatedWorker stopping = night.worker("n0");
+    List<Queued> jobs = night.catalog().queues().of("n0");
+    while (jobs.size() < 2) { // Rarely the others have got nearly all the work.
+      for (int i = 0; i < NODES; i++) {
+        night.upload();
+      }
+      cluster.clock().sleep(Duration.ofSeconds(5));
+      jobs = night.catalog().queues().of("n0");
+    }
+    JobExecutor executor = stopping.services().executor();
+    long begun = jobs.stream().filter(job -> executor.progress(job.id()).isPresent()).count();
+    assertThat(begun).isBetween(1L, jobs.size() - 1L);
+
+    long start = cluster.clock().nanoTime();
+    stopping.stop();
+    assertThat(cluster.clock().since(start)).isLessThan(LONGEST_CHECK.multipliedBy(begun));
+    night.catalog().catchUp();
+    assertThat(night.catalog().queues().of("n0")).isEmpty();
+    assertThat(night.longestWait(0, start)).isLessThan(Duration.ofMinutes(2));
+  }
+
+  @Test
+  void aStoppingNodeLeavesNoJobBehindThatItHadNotBegun() {
+    SimulatedCluster.playMany(
+        40,
+        cluster -> {
+          try (var night = new SimulatedNight(cluster, NODES, PAYMENTS, PAYMENTS_QUESTIONS)) {
+            for (int i = 0; i < 5 * NODES; i++) {
+              night.upload();
+            }
+            cluster.clock().sleep(Duration.ofSeconds(30));
+            NodeServices node = night.worker("n0").services();
+            JobExecutor executor = node.executor();
+            List<Queued> begun =
+                night.catalog().queues().of("n0").stream()
+                    .filter(job -> node.dispatcher().isUnderWay(job.id()))
+                    .toList();
+
+            Future<Void> stopped = cluster.clients().submit(() -> stop(night.worker("n0")));
+            for (int run = 0; !stopped.isDone(); run = (run + 1) % (5 * NODES)) {
+              var job = new Queued(new CheckId("run-" + run, SimulatedNight.SUITE), UPLOAD);
+              assertThat(executor.progress(job.id()).isEmpty() || begun.contains(job))
+                  .as("%s is not begun after the signal", job)
+                  .isTrue();
+              cluster.clock().sleep(Duration.ofMillis(50));
+            }
+            stopped.get();
+            night.catalog().catchUp();
+            assertThat(night.catalog().queues().of("n0")).isSubsetOf(begun);
+          }
+        });
+  }
+
+  @Test
+  void aNodeThatStartsInANightTakesNoRunUntilItIsWarm() {
+    play(
+        (cluster, night) -> {
+          night.uploadEvery(AT_HALF_LOAD);
+          night.worker("n0").stop();
+          do {
+            cluster.clock().sleep(Duration.ofSeconds(1));
+          } while (night.catalog().queues().of("n1").isEmpty());
+          NodeServices fresh = night.start("n0").services();
+
+          long start = cluster.clock().nanoTime();
+          while (!fresh.warmUp().isDone()) {
+            assertThat(fresh.scheduler().timeUsedBy(WorkClass.UPLOAD)).isZero();
+            cluster.clock().sleep(Duration.ofSeconds(1));
+          }
+          assertThat(cluster.clock().since(start))
+              .isBetween(Duration.ofSeconds(20), Duration.ofSeconds(62));
+          for (int i = 0; i < NODES; i++) {
+            night.upload();
+          }
+          cluster.clock().sleep(Duration.ofSeconds(5));
+          assertThat(fresh.scheduler().timeUsedBy(WorkClass.UPLOAD)).isPositive();
+        });
+  }
+
+  @Test
+  void aNodeThatStartsInAnIdleClusterIsWarmAtOnce() {
+    play(
+        (_, night) -> {
+          night.worker("n0").stop();
+          assertThat(night.start("n0").services().warmUp().isDone()).isTrue();
+        });
+  }
+
+  @Test
+  void theLeaderChecksOnlyWhatTheOthersHaveNoTimeFor() {
+    play(
+        (cluster, night) -> {
+          cluster.zooKeeper().elect("n0", Duration.ZERO);
+          var leader = night.worker("n0").services().scheduler();
+          var load = night.uploadEvery(AT_HALF_LOAD);
+          cluster.clock().sleep(Duration.ofMinutes(2));
+          assertThat(leader.timeUsedBy(WorkClass.UPLOAD)).isZero();
+
+          load.cancel(true);
+          night.uploadEvery(AT_OVERLOAD);
+          cluster.clock().sleep(Duration.ofSeconds(100));
+          assertThat(leader.timeUsedBy(WorkClass.UPLOAD)).isGreaterThan(Duration.ofSeconds(85));
+        });
+  }
+
+  private static Void stop(SimulatedWorker worker) throws IOException, InterruptedException {
+    worker.stop();
+    return null;
+  }
+
+  private static void play(Scenario scenario) {
+    play(5, scenario);
+  }
+
+  private static void play(int histories, Scenario scenario) {
+    SimulatedCluster.playMany(
+        histories,
+        cluster -> {
+          try (var night = new SimulatedNight(cluster, NODES, PAYMENTS, PAYMENTS_QUESTIONS)) {
+            scenario.play(cluster, night);
+          }
+        });
+  }
+}

@@ -1,0 +1,128 @@
+package io.cutcheck.previous.services;
+
+import static io.cutcheck.previous.catalog.JobOrigin.BACKGROUND;
+import static io.cutcheck.previous.catalog.JobOrigin.UPLOAD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.previous.catalog.Catalog;
+import io.cutcheck.previous.catalog.CheckId;
+import io.cutcheck.previous.catalog.JobClaim;
+import io.cutcheck.previous.scheduling.Permit;
+import io.cutcheck.previous.scheduling.WorkClass;
+import io.cutcheck.previous.services.SimulatedProcessor.Times;
+import io.cutcheck.previous.simulation.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** No job waits on a node that can't do it, or for a reason that is gone. */
+@Isolated
+class StrandedJobsTest {
+  private static final Times QUICK = new Times(Duration.ofMillis(100), Duration.ofMillis(100));
+  private static final Duration SOON = Duration.ofSeconds(30);
+
+  private interface Scenario {
+    void play(SimulatedCluster cluster, SimulatedNight night) throws Exception;
+  }
+
+  /** No thief would take these: each has failed once, and was sent there to be tried again. */
+  @Test
+  void membersThatNeverBecomeReadyPassTheirJobsOn() {
+    play(
+        3,
+        QUICK,
+        (_, night) -> {
+          night.startUnready("u0");
+          night.startUnready("u1");
+          List<CheckId> jobs =
+              List.of(
+                  night.assign("stored-0", new JobClaim("u0", BACKGROUND, 1, "a bug")),
+                  night.assign("stored-1", new JobClaim("u1", UPLOAD, 1, "a bug")));
+          assertThat(night.endWithin(SOON, jobs)).isTrue();
+        });
+  }
+
+  @Test
+  void aNodesOnlyJobIsTakenIfItWaitsForMemory() {
+    play(
+        3,
+        QUICK,
+        (_, night) -> {
+          var scheduler = night.worker("n0").services().scheduler();
+          try (Permit _ = scheduler.request(WorkClass.READ, scheduler.memoryBytes(), 0)) {
+            CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+            assertThat(night.endWithin(SOON, List.of(job))).isTrue();
+          }
+        });
+  }
+
+  @Test
+  void anOutsiderFinishesTheJobOfReplicasThatCannotReachEachOther() {
+    play(
+        5,
+        QUICK,
+        (cluster, night) -> {
+          cluster.clock().sleep(Duration.ofSeconds(5));
+          List<String> replicas = night.catalog().runs().read("stored-0").record().replicas();
+          for (String from : replicas) {
+            replicas.stream()
+                .filter(to -> !to.equals(from))
+                .forEach(to -> cluster.network().cut(from, to));
+          }
+          CheckId job =
+              night.assign("stored-0", new JobClaim(replicas.getFirst(), BACKGROUND, 0, null));
+          assertThat(night.endWithin(Duration.ofSeconds(90), List.of(job))).isTrue();
+        });
+  }
+
+  @Test
+  void aNewJobDoesNotSitOutThePauseOfOneThatHadItsName() {
+    play(
+        3,
+        QUICK,
+        (cluster, night) -> {
+          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 12, null));
+          assertThat(night.endWithin(SOON, List.of(job))).isFalse();
+
+          Catalog catalog = night.catalog();
+          cluster.nodes().stream()
+              .skip(1)
+              .forEach(node -> night.worker(node.id()).services().uploads().admission().stop());
+          var check = catalog.checks().read(job).orElseThrow();
+          catalog
+              .change(catalog.runs().read(job.run()))
+              .update(check, check.record().with(new JobClaim("n0", BACKGROUND, 0, null)))
+              .commit();
+          assertThat(night.endWithin(SOON, List.of(job))).isTrue();
+        });
+  }
+
+  @Test
+  void anOrderlyStopDoesNotCountAgainstAJob() {
+    play(
+        3,
+        new Times(Duration.ofMillis(100), Duration.ofMinutes(5)),
+        (cluster, night) -> {
+          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+          for (int restarts = 0; restarts < 6; restarts++) {
+            cluster.clock().sleep(Duration.ofSeconds(10));
+            JobClaim claim = night.catalog().checks().read(job).orElseThrow().record().claim();
+            assertThat(claim.attempts()).isOne();
+            night.restart(claim.owner());
+          }
+        });
+  }
+
+  private static void play(int nodes, Times times, Scenario scenario) {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          try (var night = new SimulatedNight(cluster, nodes, times, 1)) {
+            night.store(2);
+            night.catalog().catchUp();
+            scenario.play(cluster, night);
+          }
+        });
+  }
+}

@@ -1,0 +1,98 @@
+package io.cutcheck.previous.upload;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.previous.scheduling.Processor;
+import io.cutcheck.previous.scheduling.Scheduler;
+import io.cutcheck.previous.scheduling.StageTimes;
+import io.cutcheck.previous.store.HashedFile;
+import io.cutcheck.previous.store.ScratchFolder;
+import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.RejectedRun;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The node's disk changes an upload after it has arrived and been hashed. */
+class DamagedUploadTest {
+  private static final String EVENT = "{\"set\":{\"x\":1}}\n";
+
+  private final Scheduler scheduler = new Scheduler(1, 1 << 30, Processor.SYSTEM, Clock.SYSTEM);
+  private ScratchFolder scratch;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    scratch = new ScratchFolder(folder, 0);
+  }
+
+  @Test
+  void theClientIsNotBlamedForIt() throws Exception {
+    HashedFile sound = tarOf(EVENT);
+    replace(sound, "\"x\":1", "\"x\"!1");
+
+    assertThatExceptionOfType(Unavailable.class).isThrownBy(() -> create(sound));
+    assertThatExceptionOfType(RejectedRun.class).isThrownBy(() -> create(tarOf("{\"x\"!1}\n")));
+  }
+
+  @Test
+  void compressionDoesNotGiveChangedLogsAHashOfTheirOwn() throws Exception {
+    var compressor = new UploadCompressor(scratch, scheduler);
+    HashedFile plain = tarOf(EVENT.repeat(300_000));
+    assertThat(compressor.storedForm(plain).blob().bytes()).isLessThan(plain.blob().bytes() / 10);
+
+    replace(plain, "\"x\":1", "\"x\":3");
+
+    assertThatExceptionOfType(Unavailable.class).isThrownBy(() -> compressor.storedForm(plain));
+  }
+
+  @Test
+  void aFileIsHashedAsItIsWrittenAndNotAsTheDiskReturnsIt() throws IOException {
+    HashedFile written =
+        scratch.write(
+            out -> {
+              out.write(new byte[100]);
+              try (var files = Files.list(scratch.folder())) {
+                Files.write(files.findFirst().orElseThrow(), new byte[] {1});
+              }
+            });
+
+    assertThat(written.isSound()).isFalse();
+  }
+
+  /** Neither upload gets as far as the parts that are left out. */
+  private void create(HashedFile tar) throws Exception {
+    var stages = new StageTimes(new SimpleMeterRegistry(), Clock.SYSTEM);
+    var validator = new UploadValidator(scheduler, null, Limits.DEFAULT, stages);
+    new UploadPipeline(validator, null, null, null, stages)
+        .create(new UploadRequest("run", null, null, Map.of(), 1, null, null), tar, 1000, () -> {});
+  }
+
+  private HashedFile tarOf(String log) throws IOException {
+    return scratch.write(
+        out -> {
+          var tar = new TarArchiveOutputStream(out);
+          var entry = new TarArchiveEntry("a.jsonl");
+          entry.setSize(log.length());
+          tar.putArchiveEntry(entry);
+          tar.write(log.getBytes(ISO_8859_1));
+          tar.closeArchiveEntry();
+          tar.finish();
+        });
+  }
+
+  private static void replace(HashedFile tar, String text, String damaged) throws IOException {
+    String content = Files.readString(tar.file(), ISO_8859_1);
+    Files.writeString(tar.file(), content.replaceFirst(text, damaged), ISO_8859_1);
+  }
+}

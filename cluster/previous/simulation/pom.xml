@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cutcheck</groupId>
+    <artifactId>cutcheck-cluster</artifactId>
+    <relativePath>../../pom.xml</relativePath>
+    <version>2.1</version>
+  </parent>
+  <artifactId>cutcheck-previous-simulation</artifactId>
+  <description>For tests: a cluster in one thread, with virtual time and seeded faults.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-previous-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-peer</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,46 @@
+package io.cutcheck.previous.store;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/**
+ * Computes a 64-bit checksum of what is read through it: two CRCs with different polynomials, which
+ * processors compute some ten times as fast as SHA-256. It detects accidental damage, and is never
+ * used as a name.
+ */
+final class ChecksumInputStream extends InputStream {
+  private final CRC32C high = new CRC32C();
+  private final CRC32 low = new CRC32();
+  private final InputStream in;
+  private long bytes;
+
+  ChecksumInputStream(InputStream in) {
+    this.in = new CheckedInputStream(new CheckedInputStream(in, high), low);
+  }
+
+  @Override
+  public int read() throws IOException {
+    var one = new byte[1];
+    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+  }
+
+  @Override
+  public int read(byte[] buffer, int from, int length) throws IOException {
+    int count = in.read(buffer, from, length);
+    bytes += Math.max(0, count);
+    return count;
+  }
+
+  long checksum() {
+    return high.getValue() << 32 | low.getValue();
+  }
+
+  void require(long wantedBytes, long wantedChecksum) throws IOException {
+    if (bytes != wantedBytes || checksum() != wantedChecksum) {
+      throw new IOException("the upload was damaged after it had arrived");
+    }
+  }
+}

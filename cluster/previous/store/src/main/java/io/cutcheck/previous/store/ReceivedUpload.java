@@ -1,0 +1,31 @@
+package io.cutcheck.previous.store;
+
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A client's tar in the scratch folder, not hashed yet: that is left to the node which keeps it.
+ * Until then a checksum, taken as the bytes came in, guards them. Closing it removes the file.
+ */
+public record ReceivedUpload(Path file, long bytes, long checksum) implements Closeable {
+  /** The same file, with its hash. */
+  public HashedFile hashed() throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      var checked = new ChecksumInputStream(in);
+      Blob blob = Sha256.copy(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
+      checked.require(bytes, checksum);
+      return new HashedFile(file, blob);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    Files.deleteIfExists(file);
+  }
+}

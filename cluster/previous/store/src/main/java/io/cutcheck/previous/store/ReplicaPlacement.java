@@ -1,0 +1,59 @@
+package io.cutcheck.previous.store;
+
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses further replicas for a run: in zones and on machines that have none yet, if there are
+ * such, and otherwise in an order that depends only on the run's name, so that two nodes choose
+ * alike.
+ */
+final class ReplicaPlacement {
+  private static final int MOST = 6;
+
+  private ReplicaPlacement() {}
+
+  /** The best of the ranked nodes to join those chosen, the best first. */
+  static List<Member> candidates(List<Member> chosen, List<Member> ranked) {
+    Set<String> ids =
+        chosen.stream().map(Member::id).collect(Collectors.toCollection(HashSet::new));
+    var rest = new ArrayList<>(ranked.stream().filter(member -> ids.add(member.id())).toList());
+    var all = new ArrayList<>(chosen);
+    while (!rest.isEmpty() && all.size() < chosen.size() + MOST) {
+      Member next = Spread.farthest(all, rest);
+      rest.remove(next);
+      all.add(next);
+    }
+    return List.copyOf(all.subList(chosen.size(), all.size()));
+  }
+
+  /** The same, but one that is to be spared comes up only if no other will do, or for its zone. */
+  static List<Member> candidates(List<Member> chosen, List<Member> ranked, Set<String> spared) {
+    Comparator<Member> sparedLast = Comparator.comparing(member -> spared.contains(member.id()));
+    return candidates(chosen, ranked.stream().sorted(sparedLast).toList());
+  }
+
+  /** The workers that should each take over one of these copies, which lie too close together. */
+  static List<Member> fartherApart(Peers peers, String run, List<Member> copies, int wanted) {
+    return Spread.fallsShort(copies, peers.workers(), wanted)
+        ? candidates(peers, run, copies).stream()
+            .filter(node -> Spread.displacedBy(node, copies, wanted).isPresent())
+            .toList()
+        : List.of();
+  }
+
+  static List<Member> candidates(Peers peers, String run, List<Member> chosen) {
+    return candidates(peers, run, chosen, Set.of());
+  }
+
+  /** Those that have just failed a call come last. */
+  static List<Member> candidates(Peers peers, String run, List<Member> chosen, Set<String> spared) {
+    return peers.trustedFirst(candidates(chosen, Peers.rank(run, peers.workers()), spared));
+  }
+}
