@@ -14,6 +14,7 @@
     <module>security</module>
     <module>zookeeper</module>
     <module>peer</module>
+    <module>simulation</module>
     <module>previous/catalog</module>
     <module>previous/coordination</module>
     <module>previous/simulation</module>

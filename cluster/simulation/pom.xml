@@ -12,10 +12,6 @@
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-catalog</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-peer</artifactId>
     </dependency>
   </dependencies>

@@ -37,7 +37,7 @@ public final class SimulatedCluster {
   private SimulatedCluster(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
     scheduler = new VirtualTimeScheduler(random);
-    zooKeeper = new SimulatedZooKeeper(scheduler);
+    zooKeeper = new SimulatedZooKeeper();
     firstBug = new AtomicReference<>();
     clientThreads =
         new OrderedThreads(
@@ -50,7 +50,7 @@ public final class SimulatedCluster {
   private SimulatedCluster(SimulatedCluster sameHistory) {
     random = sameHistory.random;
     scheduler = sameHistory.scheduler;
-    zooKeeper = new SimulatedZooKeeper(scheduler);
+    zooKeeper = new SimulatedZooKeeper();
     firstBug = sameHistory.firstBug;
     clientThreads = sameHistory.clientThreads;
     clients = sameHistory.clients;

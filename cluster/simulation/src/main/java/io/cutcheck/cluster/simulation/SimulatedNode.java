@@ -1,10 +1,9 @@
 package io.cutcheck.cluster.simulation;
 
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.ZnodeTree;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Membership;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
@@ -18,6 +17,8 @@ import java.util.concurrent.ThreadFactory;
 
 /** One process of a simulated node, from its start until it is killed. A restart is a new one. */
 public final class SimulatedNode {
+  public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(6);
+
   private final String id;
   private final VirtualTimeScheduler scheduler;
   private final ThreadFactory threads;
@@ -25,7 +26,6 @@ public final class SimulatedNode {
   private final BackgroundTasks tasks;
   private final SimulatedSession session;
   private final Peers peers;
-  private final Catalog catalog;
   private final List<Runnable> heldSteps = new ArrayList<>();
   private final List<PeerEndpoint> endpoints = new ArrayList<>();
   private boolean paused;
@@ -48,7 +48,6 @@ public final class SimulatedNode {
         new SimulatedSession(
             new Member(id, 0, url, zone, false, kernel, slash < 0 ? "" : host), this, cluster);
     peers = new Peers(session, cluster.network().transportOf(this), tasks);
-    catalog = new Catalog(session, scheduler, cluster.random());
     endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));
     session.renew();
   }
@@ -70,12 +69,7 @@ public final class SimulatedNode {
     return peers;
   }
 
-  public Catalog catalog() {
-    return catalog;
-  }
-
-  /** To make the catalog look like an older version's. */
-  public ZnodeTree tree() {
+  public Membership membership() {
     return session;
   }
 
