@@ -15,6 +15,7 @@
     <module>zookeeper</module>
     <module>peer</module>
     <module>simulation</module>
+    <module>coordination</module>
     <module>previous/catalog</module>
     <module>previous/coordination</module>
     <module>previous/simulation</module>

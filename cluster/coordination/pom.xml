@@ -7,13 +7,9 @@
     <version>2.1</version>
   </parent>
   <artifactId>cutcheck-coordination</artifactId>
-  <description>A node's ZooKeeper session: the list of members, and the catalog's znodes.</description>
+  <description>A node's ZooKeeper session, and the list of members.</description>
 
   <dependencies>
-    <dependency>
-      <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-catalog</artifactId>
-    </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-peer</artifactId>

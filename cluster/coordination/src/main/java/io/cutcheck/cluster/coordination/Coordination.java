@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.coordination;
 
-import io.cutcheck.cluster.catalog.ZnodeTree;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Membership;
 import io.cutcheck.cluster.zookeeper.EmbeddedServer;
@@ -14,11 +13,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.ExponentialBackoffRetry;
+import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.client.ZKClientConfig;
 
@@ -34,11 +34,6 @@ public final class Coordination implements Membership, AutoCloseable {
 
   private static final Duration LEAVING_POLL = Duration.ofMillis(10);
   private static final int LEAVING_POLLS = 100;
-  private static final int HEADER_BYTES = 1024;
-
-  /** ZooKeeper's default, unless the operator has set it for this process as for the servers. */
-  private static final int EXTERNAL_PACKET_BYTES =
-      Integer.getInteger(ZKClientConfig.JUTE_MAXBUFFER, 1 << 20);
 
   /** ZooKeeper can't list children by the page. Servers don't limit an answer; only clients do. */
   private static final int LISTING_BYTES = 128 << 20;
@@ -46,34 +41,19 @@ public final class Coordination implements Membership, AutoCloseable {
   private final Optional<EmbeddedServer> server;
   private final CuratorFramework curator;
   private final MemberList members = new MemberList();
-  private final AtomicLong connections = new AtomicLong();
   private final MembershipWatcher watcher;
   private final Optional<Thread> reconfiguring;
-  private final String ensemble;
-  private final boolean external;
+  private final CoordinationOptions options;
   private final boolean expectsSeveralServers;
 
   private Coordination(CoordinationOptions options, Optional<EmbeddedServer> server) {
     this.server = server;
-    ensemble = options.ensemble();
-    external = options.externalEnsemble();
-    expectsSeveralServers = !external && options.ensemble().contains(",");
-    curator =
-        client(options)
-            .zookeeperFactory(
-                (ensemble, timeout, watcher, _) ->
-                    new PersistentSession(
-                        ensemble, timeout, watcher, clientConfig(options), this::crowd, external))
-            .namespace(NAMESPACE)
-            .defaultData(new byte[0])
-            .dontUseContainerParents()
-            .build();
+    this.options = options;
+    expectsSeveralServers = !options.externalEnsemble() && options.ensemble().contains(",");
+    curator = session(options, options.sessionTimeout(), this::crowd).build();
     Member self = OwnMachine.member(options, server.isPresent());
     watcher = new MembershipWatcher(curator, members, self, () -> serverAddress().isPresent());
     server.ifPresent(embedded -> embedded.onRoleChange(watcher::refresh));
-    curator
-        .getConnectionStateListenable()
-        .addListener((_, state) -> connections.addAndGet(state.isConnected() ? 1 : 0));
     curator.start();
     reconfiguring =
         options
@@ -137,7 +117,7 @@ public final class Coordination implements Membership, AutoCloseable {
   public String whyNotReady() {
     return watcher.isRootless()
         ? "the chroot of --zookeeper %s does not exist. Create that znode, or correct the flag"
-            .formatted(ensemble)
+            .formatted(options.ensemble())
         : "this node can't reach a majority of the ZooKeeper servers, or its own has not caught up";
   }
 
@@ -146,9 +126,7 @@ public final class Coordination implements Membership, AutoCloseable {
     return watcher.isPresent();
   }
 
-  /**
-   * Whether the session of this {@link Member#incarnation} goes on, and so has the same catalog.
-   */
+  /** Whether the session of this {@link Member#incarnation} goes on. */
   public boolean isInSession(long incarnation) {
     return watcher.isInSession(incarnation);
   }
@@ -191,23 +169,20 @@ public final class Coordination implements Membership, AutoCloseable {
     members.onChange(listener);
   }
 
-  /** The catalog's znodes, through this node's session. */
-  public ZnodeTree tree() {
-    return new ZooKeeperTree(
-        curator,
-        (external ? EXTERNAL_PACKET_BYTES : EmbeddedServer.MAX_PACKET_BYTES) - HEADER_BYTES,
-        connections,
-        external);
+  /**
+   * A further session with the same servers, which the caller starts and closes. It shares no fate
+   * with the node's membership, and no call on it is retried. Paths are within the cluster's own
+   * namespace.
+   *
+   * @param timeout how long it outlives its last sign of life, if the servers allow that
+   */
+  public CuratorFramework newSession(Duration timeout) {
+    return session(options, timeout, () -> 1).retryPolicy(new RetryNTimes(0, 0)).build();
   }
 
-  /** About how much of this node's heap its ZooKeeper server's znodes take. */
-  public long catalogBytes() {
-    return server.map(EmbeddedServer::heapBytes).orElse(0L);
-  }
-
-  /** See {@link EmbeddedServer#dataBytesUnder}. */
-  long dataBytesUnder(String pattern) {
-    return server.map(own -> own.dataBytesUnder("/" + NAMESPACE + pattern)).orElse(0L);
+  /** The servers, whether they are the operator's own, and how they are reached. */
+  public CoordinationOptions options() {
+    return options;
   }
 
   /** The address of this node's ZooKeeper server, unless it has none or that has been replaced. */
@@ -217,7 +192,7 @@ public final class Coordination implements Membership, AutoCloseable {
 
   /** The embedded servers that ZooKeeper's configuration lists, whether or not they are up. */
   public List<ServerAddress> configuredServers() {
-    if (external) {
+    if (options.externalEnsemble()) {
       return List.of();
     }
     return Stream.ofNullable(curator.getCurrentConfig())
@@ -250,6 +225,25 @@ public final class Coordination implements Membership, AutoCloseable {
       admin.start();
       reconfiguration.carryOut(admin);
     }
+  }
+
+  private static CuratorFrameworkFactory.Builder session(
+      CoordinationOptions options, Duration timeout, IntSupplier crowd) {
+    return client(options)
+        .sessionTimeoutMs((int) timeout.toMillis())
+        .connectionTimeoutMs((int) Math.min(timeout.toMillis(), CONNECTION_WAIT.toMillis()))
+        .zookeeperFactory(
+            (ensemble, millis, watcher, _) ->
+                new PersistentSession(
+                    ensemble,
+                    millis,
+                    watcher,
+                    clientConfig(options),
+                    crowd,
+                    options.externalEnsemble()))
+        .namespace(NAMESPACE)
+        .defaultData(new byte[0])
+        .dontUseContainerParents();
   }
 
   private static CuratorFrameworkFactory.Builder client(CoordinationOptions options) {

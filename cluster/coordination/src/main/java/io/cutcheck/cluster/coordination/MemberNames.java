@@ -2,6 +2,7 @@ package io.cutcheck.cluster.coordination;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.peer.Member;
 import java.net.URI;
 import java.net.URLDecoder;
@@ -20,14 +21,16 @@ final class MemberNames {
             member.url().getAuthority(),
             URLEncoder.encode(member.zone(), UTF_8),
             member.runsZooKeeper() ? "k" : "n")
-        + machineOf(member);
+        + optionalParts(member);
   }
 
-  /** Older versions leave it out, and ignore it. */
-  private static String machineOf(Member member) {
-    return member.kernel().isEmpty()
-        ? ""
-        : "," + member.kernel() + "," + URLEncoder.encode(member.address(), UTF_8);
+  /** An older node's name ends early, and must come out the same for its successor to delete it. */
+  private static String optionalParts(Member member) {
+    String machine = "," + member.kernel() + "," + URLEncoder.encode(member.address(), UTF_8);
+    if (member.formatLevel() != FormatLevel.NONE) {
+      return machine + "," + member.formatLevel();
+    }
+    return member.kernel().isEmpty() ? "" : machine;
   }
 
   static Member decode(String name) {
@@ -39,6 +42,7 @@ final class MemberNames {
         URLDecoder.decode(parts[4], UTF_8),
         parts[5].equals("k"),
         parts.length > 6 ? parts[6] : "",
-        parts.length > 7 ? URLDecoder.decode(parts[7], UTF_8) : "");
+        parts.length > 7 ? URLDecoder.decode(parts[7], UTF_8) : "",
+        parts.length > 8 ? Integer.parseInt(parts[8]) : FormatLevel.NONE);
   }
 }

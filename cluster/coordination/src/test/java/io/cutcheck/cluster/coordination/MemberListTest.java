@@ -1,5 +1,8 @@
 package io.cutcheck.cluster.coordination;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.testkit.Eventually;
 import java.net.URI;
@@ -9,6 +12,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class MemberListTest {
+  @Test
+  void aNodeOfAnOlderVersionAnnouncesNoFormatLevel() {
+    Member own = new Member("a", 1, URI.create("http://127.0.0.1:1"), "", false);
+
+    assertThat(MemberNames.decode(MemberNames.encode(own))).isEqualTo(own);
+    assertThat(own.formatLevel()).isEqualTo(FormatLevel.NEWEST);
+    for (String older : List.of("a,1,http,h:1,,n", "a,1,http,h:1,,k,5e,10.0.0.1")) {
+      assertThat(MemberNames.decode(older).formatLevel()).isEqualTo(FormatLevel.NONE);
+    }
+  }
+
   @Test
   void thoseWhoComeAndGoWithinOneBurstAreHeardOf() {
     Member noticed = new Member("a", 1, URI.create("http://127.0.0.1:1"), "z", false);

@@ -87,7 +87,7 @@ class SessionEndTest {
       servers.start(0, 1);
       try (var node = Coordination.start(flags.resolve(folder, 2))) {
         Eventually.holds("it to join", node::ready);
-        long session = node.tree().session();
+        long session = node.self().incarnation();
         servers.kill(0, 1);
         List<Path> copies = List.of(servers.get(0).copyDisk(), servers.get(1).copyDisk());
         servers.start(0, 1);
@@ -97,37 +97,12 @@ class SessionEndTest {
         servers.get(1).restoreDisk(copies.get(1));
         servers.start(0, 1);
 
-        Eventually.holds("a read", () -> !node.tree().children("/members").isEmpty());
+        Eventually.holds(
+            "a read", () -> !node.curator().getChildren().forPath("/members").isEmpty());
         assertThat(node.isInSession(session)).isFalse();
         Eventually.holds(
             "it to be the only member again",
             () -> node.ready() && node.members().list().equals(List.of(node.self())));
-      }
-    }
-  }
-
-  /** What a call keeps under it was read in the next session, and must not outlive that. */
-  @Test
-  void eachTimeWithoutASessionHasAnIdOfItsOwn() throws Exception {
-    try (TestEnsemble servers = TestEnsemble.stock(folder, 2)) {
-      var flags =
-          CoordinationFlags.parse(
-              "--zookeeper", servers.connectString(0, 1), "--session-timeout", "10");
-      servers.start(0, 1);
-      try (var node = Coordination.start(flags.resolve(folder, 2))) {
-        var ids = new ArrayList<Long>();
-        long before = 0;
-        for (int round = 0; round < 2; round++) {
-          long connections = before;
-          Eventually.holds(
-              "it to join", () -> node.ready() && node.tree().connection() > connections);
-          before = node.tree().connection();
-          servers.kill(0, 1);
-          Eventually.holds("it to have no session", () -> node.isInSession(0));
-          ids.add(node.tree().session());
-          servers.start(0, 1);
-        }
-        assertThat(ids).doesNotHaveDuplicates();
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.peer;
 
+import io.cutcheck.cluster.common.FormatLevel;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.function.Function;
  * @param kernel the same for all that runs on one machine, in containers too, until it reboots.
  *     Empty if the node can't tell, or is of an older version
  * @param address what the host in its URL means to the node itself; empty if the kernel is
+ * @param formatLevel the newest {@link FormatLevel} that it reads
  */
 public record Member(
     String id,
@@ -26,9 +28,22 @@ public record Member(
     String zone,
     boolean runsZooKeeper,
     String kernel,
-    String address) {
+    String address,
+    int formatLevel) {
   /** What its own name means to every machine that runs Debian or Ubuntu. */
   private static final String OWN_NAME = "127.0.1.1";
+
+  /** A node of this program's version. */
+  public Member(
+      String id,
+      long incarnation,
+      URI url,
+      String zone,
+      boolean runsZooKeeper,
+      String kernel,
+      String address) {
+    this(id, incarnation, url, zone, runsZooKeeper, kernel, address, FormatLevel.NEWEST);
+  }
 
   public Member(String id, long incarnation, URI url, String zone, boolean runsZooKeeper) {
     this(id, incarnation, url, zone, runsZooKeeper, "", "");
@@ -109,6 +124,6 @@ public record Member(
   }
 
   public Member inSession(long session, boolean withServer) {
-    return new Member(id, session, url, zone, withServer, kernel, address);
+    return new Member(id, session, url, zone, withServer, kernel, address, formatLevel);
   }
 }

@@ -1,0 +1,15 @@
+package io.cutcheck.cluster.common;
+
+/**
+ * The formats of the catalog. Each member announces the newest level that it reads, and reads all
+ * before it. Nothing of a level is written until every member has announced it.
+ */
+public final class FormatLevel {
+  /** What a node from before 3.0 stands for, since it announces nothing. */
+  public static final int NONE = 0;
+
+  /** The newest that this program reads. */
+  public static final int NEWEST = 1;
+
+  private FormatLevel() {}
+}
