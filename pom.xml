@@ -28,6 +28,7 @@
     <module>view</module>
     <module>cluster</module>
     <module>cli</module>
+    <module>system-tests</module>
     <module>lint</module>
   </modules>
 
@@ -191,7 +192,7 @@
             <skip>true</skip>
           </configuration>
         </plugin>
-        <!-- For lint and cli. -->
+        <!-- For lint, cli and the cluster's modules. -->
         <plugin>
           <artifactId>maven-pmd-plugin</artifactId>
           <version>3.28.0</version>

@@ -9,7 +9,6 @@
   <artifactId>cutcheck-cli</artifactId>
 
   <properties>
-    <test.classes>${test.classes.with.nodes}</test.classes>
     <test.methods>same_thread</test.methods>
   </properties>
 
@@ -45,21 +44,9 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.webjars.npm</groupId>
-      <artifactId>axe-core</artifactId>
-      <version>4.6.3</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -70,15 +57,15 @@
         <artifactId>maven-pmd-plugin</artifactId>
       </plugin>
       <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The S3 server's made-up keys, which the nodes of a test inherit. -->
-          <environmentVariables>
-            <AWS_ACCESS_KEY_ID>test</AWS_ACCESS_KEY_ID>
-            <AWS_SECRET_ACCESS_KEY>test-secret</AWS_SECRET_ACCESS_KEY>
-            <AWS_SESSION_TOKEN></AWS_SESSION_TOKEN>
-          </environmentVariables>
-        </configuration>
+        <!-- The system tests use two of the helpers here. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <!-- The whole program as one jar. The launcher asks for it; "mvn verify" has no need. -->

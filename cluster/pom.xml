@@ -155,6 +155,9 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-pmd-plugin</artifactId>
+      </plugin>
+      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- The simulation gives virtual threads a scheduler of its own. -->

@@ -7,30 +7,22 @@
     <version>2.1</version>
   </parent>
   <artifactId>cutcheck-lint</artifactId>
-  <description>No code: runs PMD once over all modules but cli, beside cli's tests, so that no module waits for it.</description>
+  <description>No code: runs PMD once over the checker's modules, so that none waits for it. Those of the cluster, and cli, run their own.</description>
 
   <properties>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>
     <maven.install.skip>true</maven.install.skip>
   </properties>
 
-  <!-- PMD needs the types that the sources use. These bring all the other modules. -->
+  <!-- PMD needs the types that the sources use. These bring the rest. -->
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-previous-node</artifactId>
+      <artifactId>cutcheck-view</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-night</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-local</artifactId>
+      <artifactId>cutcheck-generate</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
@@ -39,11 +31,6 @@
     <dependency>
       <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-testkit</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-previous-simulation</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
@@ -67,7 +54,6 @@
           </compileSourceRoots>
           <includes>
             <include>*/src/main/java/**/*.java</include>
-            <include>cluster/*/src/main/java/**/*.java</include>
           </includes>
           <excludes>
             <exclude>cli/**</exclude>

@@ -35,11 +35,12 @@ class ArchitectureTest {
   void modulesKnowOnlyThoseBeforeThem() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        "trace query detect verify generate importer log testkit check view cluster cli"
-            .split(" ")) {
+        "trace query detect verify generate importer log testkit check view cli".split(" ")) {
       modules = modules.layer(module).definedBy("io.cutcheck." + module + "..");
     }
     modules
+        .layer("cluster")
+        .definedBy("io.cutcheck.cluster..", "io.cutcheck.previous..")
         .whereLayer("trace")
         .mayNotAccessAnyLayer()
         .whereLayer("log")
@@ -90,7 +91,7 @@ class ArchitectureTest {
   void everyVerdictComesThroughTheChecker() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.cutcheck.cluster..", "io.cutcheck.cli..")
+        .resideInAnyPackage("io.cutcheck.cluster..", "io.cutcheck.previous..", "io.cutcheck.cli..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching("io\\.cutcheck\\.detect\\.(Detector|Decision).*")
@@ -117,7 +118,14 @@ class ArchitectureTest {
   void theClustersRulesTakeTimeAndThreadsFromTheirSeams() {
     noClasses()
         .that()
-        .resideInAnyPackage("..cluster.catalog..", "..cluster.peer..", "..cluster.store..")
+        .resideInAnyPackage(
+            "..cluster.archive..",
+            "..cluster.catalog..",
+            "..cluster.keeper..",
+            "..cluster.peer..",
+            "..cluster.store..",
+            "..previous.catalog..",
+            "..previous.store..")
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()
@@ -133,7 +141,12 @@ class ArchitectureTest {
   void zooKeeperStaysBehindItsModules() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("..cluster.zookeeper..", "..cluster.coordination..")
+        .resideOutsideOfPackages(
+            "..cluster.zookeeper..",
+            "..cluster.coordination..",
+            "..cluster.keeper..",
+            "..cluster.migration..",
+            "..previous.coordination..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("org.apache.zookeeper..", "org.apache.curator..")
@@ -199,7 +212,7 @@ class ArchitectureTest {
   }
 
   private static List<Path> sourceRoots() throws IOException {
-    try (Stream<Path> folders = Files.walk(Ran.REPOSITORY, 2)) {
+    try (Stream<Path> folders = Files.walk(Ran.REPOSITORY, 3)) {
       return folders.map(folder -> folder.resolve("src/main/java")).toList();
     }
   }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * A real S3 server, S3Proxy, with the buckets "store" and "logs". Each object is a file under
- * {@link #folder}. The build of {@code s3} fetches the server, and a module's pom sets its keys.
+ * {@link #folder}. This module's build fetches the server, and a module's pom sets its keys.
  */
 public record TestS3(Machine server, URI endpoint, Path folder) implements AutoCloseable {
   public static TestS3 start(Path repository, Path home, int port) throws IOException {
@@ -36,10 +36,7 @@ public record TestS3(Machine server, URI endpoint, Path folder) implements AutoC
             "-Xmx256m",
             "-XX:TieredStopAtLevel=1",
             "-jar",
-            repository
-                .resolve("cluster/s3/target/dependency/s3proxy.jar")
-                .toAbsolutePath()
-                .toString(),
+            repository.resolve("testkit/target/dependency/s3proxy.jar").toAbsolutePath().toString(),
             "--properties",
             settings.toString());
     var s3 =

@@ -39,7 +39,7 @@ class S3BucketTest {
 
   @BeforeAll
   static void start() throws IOException {
-    server = TestS3.start(Path.of("../.."), home, FreePorts.freeBlock(1));
+    server = TestS3.start(Path.of("../../.."), home, FreePorts.freeBlock(1));
     service = new S3Service(Optional.of(server.endpoint()));
   }
 
