@@ -14,6 +14,7 @@
     <module>security</module>
     <module>zookeeper</module>
     <module>peer</module>
+    <module>catalog</module>
     <module>simulation</module>
     <module>coordination</module>
     <module>previous/catalog</module>

@@ -7,7 +7,7 @@
     <version>2.1</version>
   </parent>
   <artifactId>cutcheck-catalog</artifactId>
-  <description>The records of runs, checks, suites and batches, and transactions on them.</description>
+  <description>The rows of runs, checks, suites and batches, and the commands and queries on them.</description>
 
   <dependencies>
     <dependency>
@@ -17,6 +17,14 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.datatype</groupId>
+      <artifactId>jackson-datatype-jdk8</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.datatype</groupId>
+      <artifactId>jackson-datatype-jsr310</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,46 @@
+package io.cutcheck.cluster.catalog.call;
+
+import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.Transaction;
+
+/**
+ * A client's writing call. It may not change what a client has set after its position.
+ *
+ * @param sentAt the position that the client knew when it sent the call
+ * @param actor the name of its token, or empty
+ */
+public record Call(long sentAt, String actor) {
+  public static Call at(long sentAt) {
+    return new Call(sentAt, "");
+  }
+
+  /**
+   * The rule. Whatever a client sets goes through here.
+   *
+   * @param lastSet the block that last set the thing, or zero
+   * @param changes whether this call gives it another value
+   * @param what names the thing for the client
+   * @return the block that the thing now carries
+   */
+  public long set(Transaction tx, long lastSet, boolean changes, String what) {
+    if (sentAt >= tx.position()) {
+      throw late("the catalog has not reached this call's position");
+    }
+    if (sentAt < Absences.horizon(tx)) {
+      throw late("this call's position is too old");
+    }
+    if (changes && isBefore(lastSet)) {
+      throw late("a later call has set " + what);
+    }
+    return tx.position();
+  }
+
+  /** Whether that block came after the call was sent. */
+  public boolean isBefore(long block) {
+    return sentAt < block;
+  }
+
+  private static Refusal late(String why) {
+    return new Refusal(Refusal.Kind.LATE, why + "; repeat the call if you still mean it");
+  }
+}

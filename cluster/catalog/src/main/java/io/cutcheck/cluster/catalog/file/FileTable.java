@@ -1,0 +1,125 @@
+package io.cutcheck.cluster.catalog.file;
+
+import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.common.Blob;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * The files. One has a row exactly while something uses it. When its last use ends, or a replica is
+ * replaced, the copies that may go get removal rows.
+ */
+public final class FileTable {
+  /** Stands for the bucket, among the holders of removal rows. */
+  public static final String BUCKET = "";
+
+  /**
+   * A copy that may be removed, once it is unnamed and its stamp is below the fence.
+   *
+   * @param position the block that said so
+   */
+  public record Removal(String file, Blob blob, long position) {}
+
+  /** By name. */
+  public static final Table<FileRow> FILES = new Table<>("file", FileRow.class);
+
+  /** Sizes, by node and name. */
+  public static final Table<Long> BY_REPLICA = new Table<>("file-replica", Long.class);
+
+  /** By name, run's id, kind and the use's name. */
+  public static final Table<FileUse> USES = new Table<>("file-use", FileUse.class);
+
+  /** By node, or {@link #BUCKET}, and name. */
+  public static final Table<Removal> REMOVALS = new Table<>("removal", Removal.class);
+
+  private FileTable() {}
+
+  /**
+   * Does work that may {@link #use} the file. If nothing uses it afterwards, its copies may go.
+   *
+   * @param file null if the command brings none
+   */
+  public static <R> R offering(Transaction tx, StoredFile file, Supplier<R> work) {
+    if (file == null || FILES.has(tx, file.name())) {
+      return work.get();
+    }
+    requireFresh(tx, file.stamp());
+    put(tx, file.row());
+    R result = work.get();
+    dropIfUnused(tx, file.name());
+    return result;
+  }
+
+  public static void requireFresh(Rows rows, long stamp) {
+    if (stamp < ClusterState.fence(rows)) {
+      throw new Refusal(Refusal.Kind.STALE_FILE, "clean-up has overtaken a file; store it again");
+    }
+  }
+
+  /** Adds a file, which the same command must use, or gives one other replicas. */
+  public static void put(Transaction tx, FileRow file) {
+    for (String node : FILES.get(tx, file.name()).map(FileRow::replicas).orElse(List.of())) {
+      if (!file.replicas().contains(node)) {
+        release(tx, file, node);
+      }
+    }
+    FILES.put(tx, file, file.name());
+    for (String node : holders(file)) {
+      if (REMOVALS.has(tx, node, file.name())) {
+        REMOVALS.delete(tx, node, file.name());
+      }
+    }
+    file.replicas().forEach(node -> BY_REPLICA.put(tx, file.blob().bytes(), node, file.name()));
+  }
+
+  /**
+   * Moves a use from one slice to another.
+   *
+   * @param old null if it had none
+   * @param slice null to end the use
+   */
+  public static void use(Transaction tx, FileUse use, FileSlice old, FileSlice slice) {
+    if (Objects.equals(old, slice)) {
+      return;
+    }
+    if (old != null) {
+      USES.delete(tx, old.file(), use.runId(), use.kind().name(), use.name());
+    }
+    if (slice != null) {
+      FileRow file = FILES.get(tx, slice.file()).orElseThrow();
+      Objects.checkFromIndexSize(slice.offset(), slice.blob().bytes(), file.blob().bytes());
+      USES.put(tx, use, slice.file(), use.runId(), use.kind().name(), use.name());
+    }
+    if (old != null) {
+      dropIfUnused(tx, old.file());
+    }
+  }
+
+  /** Null for null. */
+  public static LocatedSlice locate(Rows rows, FileSlice slice) {
+    return slice == null
+        ? null
+        : new LocatedSlice(FILES.get(rows, slice.file()).orElseThrow(), slice);
+  }
+
+  private static void dropIfUnused(Transaction tx, String name) {
+    if (!USES.hasAny(tx, name) && FILES.get(tx, name).orElse(null) instanceof FileRow file) {
+      FILES.delete(tx, name);
+      holders(file).forEach(node -> release(tx, file, node));
+    }
+  }
+
+  private static void release(Transaction tx, FileRow file, String node) {
+    BY_REPLICA.delete(tx, node, file.name());
+    REMOVALS.put(tx, new Removal(file.name(), file.blob(), tx.position()), node, file.name());
+  }
+
+  private static List<String> holders(FileRow file) {
+    return file.replicas().isEmpty() ? List.of(BUCKET) : file.replicas();
+  }
+}

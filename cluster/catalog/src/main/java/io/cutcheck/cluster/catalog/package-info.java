@@ -1,0 +1,6 @@
+/**
+ * The catalog as a state machine: sorted {@link Rows}, {@link Command}s that change them and {@link
+ * Query}s that read them. Nothing here does I/O, reads a clock or draws a random number. The
+ * packages below have the tables, each with the only code that writes it.
+ */
+package io.cutcheck.cluster.catalog;
