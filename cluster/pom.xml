@@ -23,6 +23,7 @@
     <module>previous/store</module>
     <module>previous/s3</module>
     <module>previous/node</module>
+    <module>gate</module>
     <module>client</module>
     <module>night</module>
     <module>local</module>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-jobs</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-gate</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
