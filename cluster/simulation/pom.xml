@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-peer</artifactId>
     </dependency>
   </dependencies>

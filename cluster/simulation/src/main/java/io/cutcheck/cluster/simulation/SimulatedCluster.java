@@ -28,6 +28,7 @@ public final class SimulatedCluster {
   private final Random random;
   private final VirtualTimeScheduler scheduler;
   private final SimulatedZooKeeper zooKeeper;
+  private final SimulatedKeepers keepers = new SimulatedKeepers();
   private final SimulatedNetwork network = new SimulatedNetwork(this);
   private final SortedMap<String, SimulatedNode> nodes = new TreeMap<>();
   private final OrderedThreads clientThreads;
@@ -113,8 +114,8 @@ public final class SimulatedCluster {
   }
 
   /**
-   * A second cluster in the same history, with a ZooKeeper and a network of its own. The scenario
-   * kills its nodes.
+   * A second cluster in the same history, with a ZooKeeper, a catalog and a network of its own. The
+   * scenario kills its nodes.
    */
   public SimulatedCluster another() {
     return new SimulatedCluster(this);
@@ -162,6 +163,10 @@ public final class SimulatedCluster {
 
   public SimulatedZooKeeper zooKeeper() {
     return zooKeeper;
+  }
+
+  public SimulatedKeepers keepers() {
+    return keepers;
   }
 
   VirtualTimeScheduler scheduler() {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.simulation;
 
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
@@ -26,6 +27,7 @@ public final class SimulatedNode {
   private final BackgroundTasks tasks;
   private final SimulatedSession session;
   private final Peers peers;
+  private final Catalog catalog;
   private final List<Runnable> heldSteps = new ArrayList<>();
   private final List<PeerEndpoint> endpoints = new ArrayList<>();
   private boolean paused;
@@ -48,6 +50,7 @@ public final class SimulatedNode {
         new SimulatedSession(
             new Member(id, 0, url, zone, false, kernel, slash < 0 ? "" : host), this, cluster);
     peers = new Peers(session, cluster.network().transportOf(this), tasks);
+    catalog = new SimulatedCatalog(this, cluster);
     endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));
     session.renew();
   }
@@ -67,6 +70,11 @@ public final class SimulatedNode {
 
   public Peers peers() {
     return peers;
+  }
+
+  /** Its link to {@link SimulatedCluster#keepers}. */
+  public Catalog catalog() {
+    return catalog;
   }
 
   public Membership membership() {

@@ -3,7 +3,11 @@ package io.cutcheck.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.Tick;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import java.time.Duration;
@@ -67,6 +71,25 @@ class SimulatedClusterTest {
           cluster.clock().sleep(Duration.ofSeconds(1));
         };
     assertThatThrownBy(() -> SimulatedCluster.play(7, planted)).hasMessageContaining("-Dseed=7");
+  }
+
+  @Test
+  void aLateCommandFailsAndIsCarriedOutAndHeardOfLater() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          SimulatedNode a = cluster.start("a", "");
+          SimulatedNode b = cluster.start("b", "");
+          var heardAt = new ArrayList<Long>();
+          b.catalog().watch(Key.EMPTY, () -> heardAt.add(b.catalog().position()));
+          cluster.keepers().delayCommands(1);
+          assertThatThrownBy(() -> a.call(() -> a.catalog().execute(new Tick(7))))
+              .isInstanceOf(Unavailable.class);
+          assertThat(cluster.keepers().catalog().inspect(ClusterState::clock)).isZero();
+          cluster.clock().sleep(Duration.ofSeconds(31));
+          assertThat(cluster.keepers().catalog().inspect(ClusterState::clock)).isEqualTo(7);
+          assertThat(heardAt).contains(cluster.keepers().catalog().position());
+        });
   }
 
   /** Three nodes call each other, and note who was served when. */
