@@ -1,6 +1,5 @@
-package io.cutcheck.cluster.store.bucket;
+package io.cutcheck.cluster.common;
 
-import io.cutcheck.cluster.common.Blob;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What the store needs of an object store. A put that has returned is durable, and shows in every
+ * What the cluster needs of an object store. A put that has returned is durable, and shows in every
  * later listing and read. Keys are relative to the store's own prefix.
  */
 public interface Bucket {
@@ -29,6 +28,15 @@ public interface Bucket {
   void put(String key, Path file, Blob content) throws IOException;
 
   void put(String key, byte[] bytes) throws IOException;
+
+  /**
+   * A put with {@code If-None-Match: *}. Many services ignore the condition, some only in a race,
+   * so nothing safe may rest on it.
+   *
+   * @return false if the service refused it because the key exists, perhaps from an earlier attempt
+   *     of this very call
+   */
+  boolean putIfAbsent(String key, byte[] bytes) throws IOException;
 
   /** Empty if there is no such object, or if the reader returns null. */
   <T> Optional<T> get(String key, ObjectReader<T> reader) throws IOException;

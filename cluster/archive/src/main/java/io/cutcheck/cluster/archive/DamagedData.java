@@ -1,0 +1,10 @@
+package io.cutcheck.cluster.archive;
+
+import java.io.IOException;
+
+/** Bytes that are not what was written. */
+public final class DamagedData extends IOException {
+  DamagedData(String message) {
+    super(message);
+  }
+}

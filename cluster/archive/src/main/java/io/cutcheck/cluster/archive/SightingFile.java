@@ -1,0 +1,85 @@
+package io.cutcheck.cluster.archive;
+
+import io.cutcheck.cluster.common.BackgroundTasks;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the newest {@link Sighting} of this node, and syncs it every 5 s if it has changed. */
+public final class SightingFile {
+  private static final Logger LOG = LoggerFactory.getLogger(SightingFile.class);
+  private static final Duration SYNC_EVERY = Duration.ofSeconds(5);
+  private static final int FIELD_BYTES = 3 * Long.BYTES;
+
+  private final Path file;
+  private final AtomicReference<Sighting> newest;
+  private Sighting synced;
+
+  private SightingFile(Path file, Sighting found) {
+    this.file = file;
+    this.newest = new AtomicReference<>(found);
+    this.synced = found;
+  }
+
+  /** A damaged file counts as none, like that of a node with a new disk. */
+  public static SightingFile open(Path file, BackgroundTasks tasks) throws IOException {
+    var sightings = new SightingFile(file, Files.exists(file) ? read(file) : null);
+    tasks.repeat("syncing the newest position", SYNC_EVERY, sightings::sync);
+    return sightings;
+  }
+
+  public Optional<Sighting> newest() {
+    return Optional.ofNullable(newest.get());
+  }
+
+  /**
+   * Does no I/O. Call it only once a leader has accepted {@link #newest}, or the evidence of a
+   * history that went back is overwritten.
+   */
+  public void hear(Sighting heard) {
+    newest.updateAndGet(
+        known ->
+            known != null
+                    && known.cluster() == heard.cluster()
+                    && known.position() >= heard.position()
+                ? known
+                : heard);
+  }
+
+  private void sync() throws IOException {
+    Sighting now = newest.get();
+    if (now != null && !now.equals(synced)) {
+      var bytes = ByteBuffer.allocate(FIELD_BYTES + Integer.BYTES);
+      bytes.putLong(now.cluster()).putLong(now.position()).putLong(now.open());
+      bytes.putInt(checksum(bytes.array()));
+      DurableFiles.createFolder(file.toAbsolutePath().getParent());
+      Path written = file.resolveSibling(file.getFileName() + ".new");
+      DurableFiles.publish(Files.write(written, bytes.array()), file);
+      synced = now;
+    }
+  }
+
+  private static Sighting read(Path file) throws IOException {
+    if (Files.size(file) == FIELD_BYTES + Integer.BYTES) {
+      var bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+      if (bytes.getInt(FIELD_BYTES) == checksum(bytes.array())) {
+        return new Sighting(bytes.getLong(), bytes.getLong(), bytes.getLong());
+      }
+    }
+    LOG.warn("{} is damaged, and will be written anew", file);
+    return null;
+  }
+
+  private static int checksum(byte[] bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes, 0, FIELD_BYTES);
+    return (int) crc.getValue();
+  }
+}
