@@ -27,7 +27,8 @@ import org.apache.zookeeper.client.ZKClientConfig;
  * the background, and joins again after any outage.
  */
 public final class Coordination implements Membership, AutoCloseable {
-  private static final String NAMESPACE = "cutcheck";
+  /** Versions before 3.0 have {@code /cutcheck}, and must not take this node for one of theirs. */
+  private static final String NAMESPACE = "cutcheck-log";
 
   /** An operation waits this long for a connection, on each of its three attempts. */
   private static final Duration CONNECTION_WAIT = Duration.ofSeconds(2);

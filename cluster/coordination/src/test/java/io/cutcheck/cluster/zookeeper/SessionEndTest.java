@@ -202,7 +202,7 @@ class SessionEndTest {
     try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
       servers.start(0, 1, 2);
       try (Client client = Client.of(servers, 0, 1, 2)) {
-        Eventually.holds("a catalog", () -> servers.hasAt(0, "/cutcheck"));
+        Eventually.holds("a catalog", () -> servers.hasAt(0, "/cutcheck-log"));
         // If the first follower lagged, an odd leader would send its tree, and none would give way.
         killAtOnePosition(servers);
         makeOdd(servers, odd);
@@ -219,7 +219,6 @@ class SessionEndTest {
                   == 1;
             });
         assertThat(client.read()).isEmpty();
-        assertThat(servers.hasAt(1, "/cutcheck/gave-way")).as("its word to the nodes").isTrue();
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.zookeeper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +20,12 @@ import org.slf4j.LoggerFactory;
 public record Reconfiguration(ServerAddress newcomer, Optional<ServerAddress> replaced) {
   private static final Logger LOG = LoggerFactory.getLogger(Reconfiguration.class);
   private static final Duration RETRY = Duration.ofSeconds(2);
+
+  /** ZooKeeper lets only its superuser do this. The password is no secret. */
+  private static final String SUPERUSER = "node:reconfiguration";
+
+  /** The user's name, and the SHA-1 of the above. */
+  static final String SUPERUSER_DIGEST = "node:K3xA3zWGNV/O1sIafk4uHnm29i4=";
 
   /** Tries until it is done or the thread is interrupted. Doing it again changes nothing. */
   public void carryOut(CuratorFramework curator) {
@@ -47,6 +55,7 @@ public record Reconfiguration(ServerAddress newcomer, Optional<ServerAddress> re
         return true;
       }
       long id = Collections.max(now.servers().keySet()) + 1;
+      curator.getZookeeperClient().getZooKeeper().addAuthInfo("digest", SUPERUSER.getBytes(UTF_8));
       curator
           .reconfig()
           .joining(List.of(Ensemble.line(id, newcomer)))

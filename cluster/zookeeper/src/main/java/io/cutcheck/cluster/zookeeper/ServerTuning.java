@@ -29,7 +29,8 @@ final class ServerTuning {
           Map.entry("admin.enableServer", "false"),
           Map.entry("4lw.commands.whitelist", ""),
           // Whoever may connect at all is a node, and a node may replace a server.
-          Map.entry("skipACL", "yes"),
+          // ACLs only keep older programs from writing to their tree.
+          Map.entry("DigestAuthenticationProvider.superDigest", Reconfiguration.SUPERUSER_DIGEST),
           // A server that was away for a minute catches up without a snapshot.
           Map.entry("commitLogCount", "20000"),
           Map.entry("preAllocSize", "4096"),
