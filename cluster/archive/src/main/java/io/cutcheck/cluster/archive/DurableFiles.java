@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.archive;
 
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -34,7 +33,7 @@ final class DurableFiles {
   }
 
   static void sync(Path file) throws IOException {
-    try (var channel = FileChannel.open(file, WRITE)) {
+    try (var channel = FileChannel.open(file, READ)) {
       channel.force(false);
     }
   }

@@ -35,6 +35,7 @@ public final class LogBlock {
 
   private final BlockId id;
   private final BlockId previous;
+  private final boolean first;
   private final int level;
   private final BlockHome home;
   private final List<Snapshot> snapshots;
@@ -48,6 +49,7 @@ public final class LogBlock {
       throw new DamagedData("a block has a layout that this version does not know");
     }
     previous = BlockId.read(in);
+    first = in.readBoolean();
     level = in.readInt();
     home = BlockHome.read(in);
     var named = new ArrayList<Snapshot>();
@@ -85,18 +87,18 @@ public final class LogBlock {
     if (base.isPresent() && !base.get().at().equals(after)) {
       throw new IllegalArgumentException(base.get() + " is not at " + after);
     }
-    return encode(after, level, home, base.stream().toList(), 0, payload);
+    return encode(after, true, level, home, base.stream().toList(), 0, payload);
   }
 
   /** The successor. It names the stored snapshot if that is {@linkplain #lacks new}. */
   LogBlock next(Optional<Snapshot> stored, BlockHome nextHome, int nextLevel, byte[] payload) {
     if (stored.filter(this::lacks).isEmpty()) {
       return encode(
-          id, nextLevel, nextHome, snapshots, bytesSinceSnapshot + encoded.length, payload);
+          id, false, nextLevel, nextHome, snapshots, bytesSinceSnapshot + encoded.length, payload);
     }
     List<Snapshot> named =
         snapshots.isEmpty() ? List.of(stored.get()) : List.of(stored.get(), snapshots.getFirst());
-    return encode(id, nextLevel, nextHome, named, 0, payload);
+    return encode(id, false, nextLevel, nextHome, named, 0, payload);
   }
 
   /** Whether the snapshot is later than any that this block names, and not later than the block. */
@@ -109,6 +111,7 @@ public final class LogBlock {
 
   private static LogBlock encode(
       BlockId previous,
+      boolean first,
       int level,
       BlockHome home,
       List<Snapshot> snapshots,
@@ -121,6 +124,7 @@ public final class LogBlock {
     try (var out = new DataOutputStream(bytes)) {
       out.writeInt(MAGIC);
       previous.write(out);
+      out.writeBoolean(first);
       out.writeInt(level);
       BlockHome.write(home, out);
       out.writeByte(snapshots.size());
@@ -146,6 +150,11 @@ public final class LogBlock {
 
   public BlockId previous() {
     return previous;
+  }
+
+  /** Whether a founding or a rebuild made it, so that its home need have no earlier block. */
+  boolean isFirst() {
+    return first;
   }
 
   /** The format of the payload. */

@@ -1,0 +1,193 @@
+package io.cutcheck.cluster.archive;
+
+import io.cutcheck.cluster.archive.BlockHome.Generation;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/** The archive in a bucket. {@link BucketKeys} has its layout. */
+public final class BucketArchive implements LogArchive {
+  private final Bucket bucket;
+  private final BackgroundTasks tasks;
+  private final BucketLog log;
+  private final BucketWriter writer;
+  private final BucketSnapshots snapshots;
+  private final BucketSurvey survey;
+  private volatile BlockId trimmedTo;
+
+  /** The folder holds snapshots on their way. Nothing is asked of the bucket yet. */
+  public BucketArchive(Bucket bucket, Path scratch, BackgroundTasks tasks) throws IOException {
+    this.bucket = bucket;
+    this.tasks = tasks;
+    log = new BucketLog(bucket, tasks);
+    writer = new BucketWriter(log);
+    snapshots = new BucketSnapshots(bucket, scratch);
+    survey = new BucketSurvey(log, snapshots);
+    snapshots.clearScratch();
+  }
+
+  /** Whether this very block is in the bucket, which shows that the bucket is the cluster's. */
+  public boolean has(BlockHome home, BlockId id) throws IOException {
+    return home instanceof Generation generation
+        && log.block(generation.number(), id.position())
+            .filter(block -> block.id().equals(id))
+            .isPresent();
+  }
+
+  public boolean has(LogBlock block) throws IOException {
+    return has(block.home(), block.id());
+  }
+
+  @Override
+  public boolean isBlank() throws IOException {
+    return !log.exists(BucketKeys.generation(1));
+  }
+
+  @Override
+  public LogBlock found(long cluster, Optional<Snapshot> base, int level, byte[] payload) {
+    var home = new Generation(1, tasks.random().nextLong(), 1);
+    return LogBlock.first(BlockId.origin(cluster), base, home, level, payload);
+  }
+
+  @Override
+  public LogBlock next(LogBlock previous, Optional<Snapshot> stored, int level, byte[] payload) {
+    BlockHome home = previous.home();
+    if (home instanceof Generation(long number, long name, long pointers)
+        && stored.filter(previous::lacks).isPresent()) {
+      home = new Generation(number, name, pointers + 1);
+    }
+    return previous.next(stored, home, level, payload);
+  }
+
+  @Override
+  public void confirm(LogBlock block) throws IOException, InterruptedException {
+    writer.confirm(block);
+  }
+
+  @Override
+  public void requireNothingAfter(LogBlock head, Collection<String> members, Duration patience)
+      throws IOException, InterruptedException {
+    writer.requireNothingAfter(head);
+  }
+
+  @Override
+  public void replay(BlockId after, LogBlock head, BlockVisitor visitor)
+      throws IOException, InterruptedException {
+    BlockId target = head.previous();
+    if (after.equals(target) || after.equals(head.id())) {
+      return;
+    }
+    long generation = BucketWriter.generationOf(head).number();
+    Optional<LogBlock> last =
+        has(head.home(), target)
+            ? log.walk(generation, after, target.position(), visitor)
+            : Optional.empty();
+    if (last.isEmpty() || !last.get().id().equals(target)) {
+      throw new MissingBlocks(bucket.location() + " has no way from " + after + " to " + head);
+    }
+    visitor.visit(last.get());
+  }
+
+  @Override
+  public Snapshot store(
+      BlockId at, int level, Optional<BlockHome> home, SnapshotFile.ContentWriter rows)
+      throws IOException, InterruptedException {
+    return snapshots.store(at, level, rows);
+  }
+
+  @Override
+  public void read(Snapshot snapshot, SnapshotFile.ContentReader rows)
+      throws IOException, InterruptedException {
+    snapshots.read(snapshot, rows);
+  }
+
+  /** Each key is judged by itself, so a wrong listing only leaves objects for the next time. */
+  @Override
+  public void trim(LogBlock confirmed) throws IOException, InterruptedException {
+    BlockId base = confirmed.base();
+    if (confirmed.snapshots().size() < 2 || base.equals(trimmedTo)) {
+      return;
+    }
+    long generation = BucketWriter.generationOf(confirmed).number();
+    deleteAll(
+        BucketKeys.LOG,
+        key ->
+            BucketKeys.slotOf(key)
+                .filter(slot -> slot.generation() <= generation)
+                .filter(slot -> slot.position() <= base.position())
+                .isPresent());
+    deleteAll(BucketKeys.rows(base.cluster()), key -> BucketKeys.isRowsBefore(key, base));
+    trimmedTo = base;
+  }
+
+  private void deleteAll(String prefix, Predicate<String> obsolete)
+      throws IOException, InterruptedException {
+    try (var deletes = new Prefetcher<Void>(tasks)) {
+      bucket.list(
+          prefix,
+          object -> {
+            if (obsolete.test(object.key())) {
+              makeRoom(deletes);
+              deletes.start(
+                  () -> {
+                    bucket.delete(object.key());
+                    return null;
+                  });
+            }
+          });
+      while (!deletes.isEmpty()) {
+        deletes.take();
+      }
+    }
+  }
+
+  private static void makeRoom(Prefetcher<Void> deletes) throws IOException {
+    try {
+      if (!deletes.hasRoom()) {
+        deletes.take();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("trimming was interrupted", e);
+    }
+  }
+
+  @Override
+  public LongestChain survey(OptionalLong cluster) throws IOException, InterruptedException {
+    return survey.run(cluster);
+  }
+
+  /** The look after the mark is the one that counts. The one before it spares a living cluster. */
+  @Override
+  public LogBlock restart(LongestChain chain, Snapshot base, int level, byte[] payload)
+      throws IOException {
+    var home = new Generation(log.last(BucketKeys.GENERATIONS) + 1, tasks.random().nextLong(), 1);
+    survey.requireUnchanged(chain);
+    writer.mark(base.at().cluster(), home);
+    survey.requireUnchanged(chain);
+    return LogBlock.first(base.at(), Optional.of(base), home, level, payload);
+  }
+
+  @Override
+  public boolean isUnderReplicated(LogBlock confirmed) {
+    return false;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return false;
+  }
+
+  @Override
+  public List<PeerEndpoint> endpoints() {
+    return List.of();
+  }
+}

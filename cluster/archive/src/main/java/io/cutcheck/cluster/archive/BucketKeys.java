@@ -1,0 +1,75 @@
+package io.cutcheck.cluster.archive;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Where the archive's objects are in a bucket.
+ *
+ * <pre>
+ * generations/G                  the cluster and the random name; it ends generation G - 1
+ * snapshots/G/N                  the generation's Nth pointer
+ * log/G/POSITION                 a block
+ * rows/CLUSTER/POSITION-SHA256   a snapshot
+ * </pre>
+ *
+ * The first two count from 1 and are never deleted, so gets alone find the newest. Numbers are
+ * padded, so that a listing is in their order.
+ */
+final class BucketKeys {
+  static final String GENERATIONS = "generations/";
+  static final String LOG = "log/";
+
+  private static final Pattern BLOCK = Pattern.compile("log/([0-9]{6,18})/([0-9]{18})");
+  private static final Pattern ROWS = Pattern.compile("([0-9]{18})-[0-9a-f]{64}");
+
+  /** The place of a block. */
+  record Slot(long generation, long position) {}
+
+  private BucketKeys() {}
+
+  static String numbered(String prefix, long number) {
+    return prefix + String.format(Locale.ROOT, "%06d", number);
+  }
+
+  static String generation(long number) {
+    return numbered(GENERATIONS, number);
+  }
+
+  static String pointers(long generation) {
+    return numbered("snapshots/", generation) + "/";
+  }
+
+  static String pointer(long generation, long number) {
+    return numbered(pointers(generation), number);
+  }
+
+  static String block(long generation, long position) {
+    return numbered(LOG, generation) + String.format(Locale.ROOT, "/%018d", position);
+  }
+
+  static Optional<Slot> slotOf(String key) {
+    Matcher parts = BLOCK.matcher(key);
+    return parts.matches()
+        ? Optional.of(new Slot(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2))))
+        : Optional.empty();
+  }
+
+  static String rows(long cluster) {
+    return String.format(Locale.ROOT, "rows/%016x/", cluster);
+  }
+
+  static String rows(Snapshot snapshot) {
+    return rows(snapshot.at().cluster())
+        + String.format(Locale.ROOT, "%018d-%s", snapshot.at().position(), snapshot.file().hash());
+  }
+
+  /** Whether the key is that of an earlier snapshot of the same cluster. */
+  static boolean isRowsBefore(String key, BlockId id) {
+    String prefix = rows(id.cluster());
+    Matcher parts = ROWS.matcher(key.startsWith(prefix) ? key.substring(prefix.length()) : "");
+    return parts.matches() && Long.parseLong(parts.group(1)) < id.position();
+  }
+}

@@ -1,0 +1,151 @@
+package io.cutcheck.cluster.archive;
+
+import io.cutcheck.cluster.archive.BlockHome.Generation;
+import io.cutcheck.cluster.archive.BucketKeys.Slot;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Finds the longest chain in a bucket. Gets find it. A listing only raises doubts, about objects
+ * that lie beyond a lost one, and a get checks each.
+ */
+final class BucketSurvey {
+  /** Four of a living cluster's ticks. */
+  static final Duration SILENCE = Duration.ofSeconds(20);
+
+  private final BucketLog log;
+  private final BucketSnapshots snapshots;
+
+  BucketSurvey(BucketLog log, BucketSnapshots snapshots) {
+    this.log = log;
+    this.snapshots = snapshots;
+  }
+
+  LongestChain run(OptionalLong cluster) throws IOException, InterruptedException {
+    long generation = lastBegun();
+    LongestChain chain = walk(generation);
+    Optional<Slot> stray = beyond(generation, chain.highest());
+    if (generation > 0) {
+      log.tasks().clock().sleep(SILENCE);
+      requireUnchanged(chain);
+      if (lastBegun() != generation || !beyond(generation, chain.highest()).equals(stray)) {
+        throw stillWritten();
+      }
+    }
+    var doubts = new ArrayList<>(chain.doubts());
+    stray.ifPresent(
+        slot ->
+            doubts.add(
+                "%s lies beyond a lost or damaged object"
+                    .formatted(BucketKeys.block(slot.generation(), slot.position()))));
+    if (cluster.isPresent()
+        && chain.last().filter(last -> last.id().cluster() != cluster.getAsLong()).isPresent()) {
+      doubts.add(log.bucket().location() + " holds the catalog of another cluster");
+    }
+    long highest = Math.max(chain.highest(), stray.map(Slot::position).orElse(0L));
+    return new LongestChain(chain.snapshot(), chain.last(), highest, List.copyOf(doubts), Set.of());
+  }
+
+  /** The pointers are read last, since a block may be missing only because it was trimmed. */
+  void requireUnchanged(LongestChain chain) throws IOException {
+    if (chain.last().isPresent()) {
+      LogBlock last = chain.last().get();
+      Generation generation = BucketWriter.generationOf(last);
+      Optional<LogBlock> next = log.block(generation.number(), last.position() + 1);
+      String pointer = BucketKeys.pointer(generation.number(), generation.pointers() + 1);
+      if (next.filter(block -> block.previous().equals(last.id())).isPresent()
+          || chain.doubts().isEmpty() && (next.isPresent() || log.exists(pointer))
+          || lastBegun() != generation.number()) {
+        throw stillWritten();
+      }
+    }
+  }
+
+  private Diverged stillWritten() {
+    return new Diverged("a cluster is still writing to " + log.bucket().location());
+  }
+
+  /** A rebuild that was cut short leaves a generation with no pointer, which confirmed nothing. */
+  private long lastBegun() throws IOException {
+    long generation = log.last(BucketKeys.GENERATIONS);
+    while (generation > 0 && !log.exists(BucketKeys.pointer(generation, 1))) {
+      generation--;
+    }
+    return generation;
+  }
+
+  private LongestChain walk(long generation) throws IOException, InterruptedException {
+    long pointers = generation == 0 ? 0 : log.last(BucketKeys.pointers(generation));
+    for (long number = pointers; number > Math.max(0, pointers - 2); number--) {
+      Optional<SnapshotPointer> pointer =
+          log.bytes(BucketKeys.pointer(generation, number)).flatMap(SnapshotPointer::decode);
+      if (pointer.isEmpty()) {
+        continue;
+      }
+      Optional<Snapshot> start = firstSound(pointer.get().snapshots());
+      BlockId after = start.map(Snapshot::at).orElse(BlockId.origin(pointer.get().cluster()));
+      Optional<LogBlock> last = log.walk(generation, after, Long.MAX_VALUE, _ -> {});
+      if (last.isPresent() && (start.isPresent() || startsEmpty(generation))) {
+        long end = last.get().position();
+        boolean broken =
+            BucketWriter.generationOf(last.get()).pointers() < pointers
+                || isBreak(generation, last.get());
+        List<String> doubts = broken ? List.of("the log breaks after " + last.get()) : List.of();
+        return new LongestChain(start, last, end, doubts, Set.of());
+      }
+    }
+    String doubt = log.bucket().location() + " has no snapshot and blocks that can be replayed";
+    return new LongestChain(Optional.empty(), Optional.empty(), 0, List.of(doubt), Set.of());
+  }
+
+  /** Whether the next slot is damaged, or it is empty and the one after it is not. */
+  private boolean isBreak(long generation, LogBlock last) throws IOException {
+    return log.exists(BucketKeys.block(generation, last.position() + 1))
+        || log.exists(BucketKeys.block(generation, last.position() + 2));
+  }
+
+  /** After a migration, block 1 follows rows. */
+  private boolean startsEmpty(long generation) throws IOException {
+    return log.block(generation, 1).filter(first -> first.snapshots().isEmpty()).isPresent();
+  }
+
+  private Optional<Snapshot> firstSound(List<Snapshot> candidates) throws IOException {
+    for (Snapshot snapshot : candidates) {
+      if (snapshots.copyIfSound(snapshot, OutputStream::nullOutputStream)) {
+        return Optional.of(snapshot);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The last block past the end. A later generation's first block alone was never confirmed. */
+  private Optional<Slot> beyond(long generation, long end) throws IOException {
+    var firsts = new TreeMap<Long, Long>();
+    var lasts = new TreeMap<Long, Long>();
+    log.bucket()
+        .list(
+            BucketKeys.LOG,
+            object ->
+                BucketKeys.slotOf(object.key())
+                    .ifPresent(
+                        slot -> {
+                          firsts.merge(slot.generation(), slot.position(), Math::min);
+                          lasts.merge(slot.generation(), slot.position(), Math::max);
+                        }));
+    for (var last : lasts.tailMap(generation, true).reversed().entrySet()) {
+      long harmless = last.getKey() == generation ? end : firsts.get(last.getKey());
+      if (last.getValue() > harmless
+          && log.exists(BucketKeys.block(last.getKey(), last.getValue()))) {
+        return Optional.of(new Slot(last.getKey(), last.getValue()));
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,176 @@
+package io.cutcheck.cluster.archive;
+
+import io.cutcheck.cluster.archive.BlockHome.Generation;
+import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * Confirms blocks in a bucket. A put counts only if, afterwards, its generation is still the last
+ * and has no later pointer. Safety does not need {@code If-None-Match}: within a generation
+ * ZooKeeper has chosen every block and pointer, and a late put can't reach another generation. The
+ * model is {@code journal/trials/archive/generations.pml}.
+ */
+final class BucketWriter {
+  /** Some services refuse more writes to one key. */
+  private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
+
+  private final BucketLog log;
+  private final Bucket bucket;
+  private final Clock clock;
+
+  /** The block that this node has just confirmed; none once an attempt has failed. */
+  private volatile LogBlock confirmed;
+
+  private volatile Long failedAtNanos;
+
+  BucketWriter(BucketLog log) {
+    this.log = log;
+    this.bucket = log.bucket();
+    this.clock = log.tasks().clock();
+  }
+
+  static Generation generationOf(LogBlock block) throws Unavailable {
+    if (block.home() instanceof Generation generation) {
+      return generation;
+    }
+    throw new Unavailable("the cluster keeps its catalog on disks, but this node has a --store");
+  }
+
+  /** Ends all earlier generations. */
+  void mark(long cluster, Generation generation) throws IOException {
+    bucket.putIfAbsent(BucketKeys.generation(generation.number()), markOf(cluster, generation));
+  }
+
+  void confirm(LogBlock block) throws IOException, InterruptedException {
+    Generation generation = generationOf(block);
+    LogBlock before = confirmed;
+    confirmed = null;
+    Long failed = failedAtNanos;
+    if (failed != null && !clock.hasElapsed(BETWEEN_WRITES, failed)) {
+      clock.sleep(BETWEEN_WRITES.minus(clock.since(failed)));
+    }
+    try {
+      if (before != null
+          && before.id().equals(block.previous())
+          && before.home().equals(generation)) {
+        putNext(block, generation);
+      } else {
+        lookAndPut(block, generation);
+      }
+      requireCurrent(block, generation);
+    } catch (IOException | InterruptedException e) {
+      failedAtNanos = clock.nanoTime();
+      throw e;
+    }
+    confirmed = block;
+  }
+
+  private void putNext(LogBlock block, Generation generation) throws IOException {
+    if (!bucket.putIfAbsent(keyOf(block, generation), block.encoded())) {
+      putUnlessThere(block, generation);
+    }
+  }
+
+  /** The pointer comes last, so that a generation with a pointer has the block that names it. */
+  private void lookAndPut(LogBlock block, Generation generation)
+      throws IOException, InterruptedException {
+    if (block.position() == 1 && !log.exists(BucketKeys.generation(generation.number()))) {
+      mark(block.id().cluster(), generation);
+    }
+    requirePredecessor(block, generation);
+    putUnlessThere(block, generation);
+    String key = BucketKeys.pointer(generation.number(), generation.pointers());
+    byte[] pointer = SnapshotPointer.of(block).encode();
+    if (!Arrays.equals(pointer, log.bytes(key).orElse(null))) {
+      bucket.put(key, pointer);
+    }
+  }
+
+  private void putUnlessThere(LogBlock block, Generation generation) throws IOException {
+    String key = keyOf(block, generation);
+    Optional<byte[]> there = log.bytes(key);
+    if (there.isEmpty()) {
+      if (!bucket.putIfAbsent(key, block.encoded()) && !isSame(block, log.bytes(key))) {
+        throw new Unavailable(where(key) + " was refused, but does not hold " + block);
+      }
+    } else if (!isSame(block, there)) {
+      bucket.put(key, block.encoded());
+    }
+  }
+
+  /** False for a slot that is empty or damaged. */
+  private boolean isSame(LogBlock block, Optional<byte[]> there) throws Diverged {
+    Optional<LogBlock> found = there.flatMap(BucketLog::sound);
+    if (found.isPresent() && !found.get().equals(block)) {
+      throw new Diverged(bucket.location() + " has " + found.get() + " instead of " + block);
+    }
+    return found.isPresent();
+  }
+
+  /** The pointers are read last, since a block may be missing only because it was trimmed. */
+  void requireNothingAfter(LogBlock head) throws IOException, InterruptedException {
+    Generation generation = generationOf(head);
+    Optional<byte[]> slot = log.bytes(keyOf(head, generation));
+    String next = BucketKeys.block(generation.number(), head.position() + 1);
+    boolean followed = log.exists(next);
+    if (head.position() > 1 || log.exists(BucketKeys.generation(generation.number()))) {
+      requirePredecessor(head, generation);
+    }
+    isSame(head, slot);
+    if (followed) {
+      throw new Diverged(where(next) + " follows " + head);
+    }
+  }
+
+  /** Refuses another cluster's bucket, and an old copy of the right one. */
+  private void requirePredecessor(LogBlock block, Generation generation)
+      throws IOException, InterruptedException {
+    String key = BucketKeys.block(generation.number(), block.position() - 1);
+    boolean lacking = !block.isFirst() && !log.exists(key);
+    requireCurrent(block, generation);
+    if (lacking) {
+      throw new Unavailable(where(key) + " is missing; is this an old copy of the bucket?");
+    }
+  }
+
+  private void requireCurrent(LogBlock block, Generation generation)
+      throws IOException, InterruptedException {
+    String own = BucketKeys.generation(generation.number());
+    String later = BucketKeys.generation(generation.number() + 1);
+    String pointer = BucketKeys.pointer(generation.number(), generation.pointers() + 1);
+    try (var gets = new Prefetcher<Optional<byte[]>>(log.tasks())) {
+      gets.start(() -> log.bytes(own));
+      gets.start(() -> log.bytes(later));
+      gets.start(() -> log.bytes(pointer));
+      byte[] mark = gets.take().orElse(new byte[0]);
+      long cluster = block.id().cluster();
+      if (mark.length < Long.BYTES || ByteBuffer.wrap(mark).getLong() != cluster) {
+        throw new Unavailable(where(own) + " is missing or another cluster's; check --store");
+      }
+      if (!Arrays.equals(mark, markOf(cluster, generation)) || gets.take().isPresent()) {
+        throw new Diverged("a rebuild has ended the generation " + where(own));
+      }
+      if (gets.take().isPresent()) {
+        throw new Diverged(where(pointer) + " names a snapshot that " + block + " does not");
+      }
+    }
+  }
+
+  private static byte[] markOf(long cluster, Generation generation) {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(cluster).putLong(generation.name()).array();
+  }
+
+  private static String keyOf(LogBlock block, Generation generation) {
+    return BucketKeys.block(generation.number(), block.position());
+  }
+
+  private String where(String key) {
+    return bucket.location() + "/" + key;
+  }
+}
