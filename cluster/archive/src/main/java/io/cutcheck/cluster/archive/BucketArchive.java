@@ -97,6 +97,11 @@ public final class BucketArchive implements LogArchive {
   }
 
   @Override
+  public boolean wantsSnapshot(LogBlock confirmed) {
+    return confirmed.wantsSnapshot();
+  }
+
+  @Override
   public Snapshot store(
       BlockId at, int level, Optional<BlockHome> home, SnapshotFile.ContentWriter rows)
       throws IOException, InterruptedException {

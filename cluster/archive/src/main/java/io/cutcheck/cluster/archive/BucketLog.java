@@ -17,15 +17,7 @@ record BucketLog(Bucket bucket, BackgroundTasks tasks) {
 
   /** Empty if it is missing or damaged. */
   Optional<LogBlock> block(long generation, long position) throws IOException {
-    return bytes(BucketKeys.block(generation, position)).flatMap(BucketLog::sound);
-  }
-
-  static Optional<LogBlock> sound(byte[] encoded) {
-    try {
-      return Optional.of(LogBlock.decode(encoded));
-    } catch (DamagedData e) {
-      return Optional.empty();
-    }
+    return bytes(BucketKeys.block(generation, position)).flatMap(LogBlock::ifSound);
   }
 
   /** The last of the keys that count from 1 under the prefix, or 0. Takes about 2 log N gets. */

@@ -106,7 +106,7 @@ final class BucketWriter {
 
   /** False for a slot that is empty or damaged. */
   private boolean isSame(LogBlock block, Optional<byte[]> there) throws Diverged {
-    Optional<LogBlock> found = there.flatMap(BucketLog::sound);
+    Optional<LogBlock> found = there.flatMap(LogBlock::ifSound);
     if (found.isPresent() && !found.get().equals(block)) {
       throw new Diverged(bucket.location() + " has " + found.get() + " instead of " + block);
     }

@@ -68,6 +68,12 @@ public interface LogArchive {
       throws IOException, InterruptedException;
 
   /**
+   * On the leader: whether the log has outgrown the newest snapshot, or has a hole that only newer
+   * snapshots can put behind it.
+   */
+  boolean wantsSnapshot(LogBlock confirmed);
+
+  /**
    * Stores rows durably, and reads them back. They count once a block names them.
    *
    * @param home that of the newest block; empty before block 1 and in a rebuild

@@ -81,6 +81,14 @@ public final class LogBlock {
     }
   }
 
+  static Optional<LogBlock> ifSound(byte[] encoded) {
+    try {
+      return Optional.of(decode(encoded));
+    } catch (DamagedData e) {
+      return Optional.empty();
+    }
+  }
+
   /** The block that follows the origin or a snapshot. */
   static LogBlock first(
       BlockId after, Optional<Snapshot> base, BlockHome home, int level, byte[] payload) {

@@ -2,7 +2,7 @@ package io.cutcheck.cluster.archive;
 
 import java.io.IOException;
 
-/** No blocks that can be had just now lead from the given position to the head. */
+/** No source that answers has the blocks, or the snapshot, that would lead to the head. */
 public final class MissingBlocks extends IOException {
   MissingBlocks(String message) {
     super(message);

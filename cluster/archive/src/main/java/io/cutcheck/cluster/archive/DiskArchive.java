@@ -1,0 +1,237 @@
+package io.cutcheck.cluster.archive;
+
+import io.cutcheck.cluster.archive.BlockHome.Holders;
+import io.cutcheck.cluster.archive.Holder.Inventory;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The archive on the disks of three nodes, the holders, which each block lists. */
+public final class DiskArchive implements LogArchive {
+  private static final Duration BETWEEN_CATCH_UPS = Duration.ofMillis(50);
+  private static final Duration SCRUB_EVERY = Duration.ofHours(1);
+  private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(100);
+
+  private final Clock clock;
+  private final HolderDirectory holders;
+  private final SnapshotShelf shelf;
+  private final SnapshotFetcher snapshots;
+  private final LocalHolder own;
+  private final HolderChoice choice;
+  private final BlockSender sender;
+
+  /** What each node has been told to trim to, in its present session. */
+  private final Map<String, List<Snapshot>> trimmed = new ConcurrentHashMap<>();
+
+  private DiskArchive(Path folder, int copies, Peers peers, BackgroundTasks tasks)
+      throws IOException {
+    clock = tasks.clock();
+    holders = new HolderDirectory(peers, tasks, this::own);
+    shelf = SnapshotShelf.open(folder.resolve("snapshots"));
+    snapshots = new SnapshotFetcher(holders, shelf);
+    var log = new HolderLog(folder.resolve("log"), tasks.random());
+    own = new LocalHolder(log, shelf, snapshots, holders);
+    choice = new HolderChoice(holders, copies == 1);
+    sender = new BlockSender(holders, choice);
+    peers.onChange(trimmed::remove, trimmed::remove);
+  }
+
+  /**
+   * Reads the folder's log through, and needs no other node for that.
+   *
+   * @param copies of each run. With 1, a block too is confirmed by one node if no other can take it
+   */
+  public static DiskArchive open(Path folder, int copies, Peers peers, BackgroundTasks tasks)
+      throws IOException {
+    var archive = new DiskArchive(folder, copies, peers, tasks);
+    tasks.repeat("fetching the archive", BETWEEN_CATCH_UPS, archive.own::catchUp);
+    tasks.repeat("scrubbing the archive", SCRUB_EVERY, archive.own::scrub);
+    return archive;
+  }
+
+  private Holder own() {
+    return own;
+  }
+
+  @Override
+  public boolean isBlank() throws IOException, InterruptedException {
+    List<Member> members = holders.all();
+    Map<Member, Inventory> answers = holders.poll(members, Holder::inventory).all();
+    boolean blank = answers.values().stream().allMatch(disk -> disk.ranges().isEmpty());
+    List<String> silent =
+        members.stream().filter(node -> !answers.containsKey(node)).map(Member::id).toList();
+    if (blank && !silent.isEmpty()) {
+      throw new Unavailable(silent + " have not said whether they hold a catalog");
+    }
+    return blank;
+  }
+
+  @Override
+  public LogBlock found(long cluster, Optional<Snapshot> base, int level, byte[] payload) {
+    return LogBlock.first(BlockId.origin(cluster), base, firstHome(List.of()), level, payload);
+  }
+
+  private Holders firstHome(List<String> earlier) {
+    return new Holders(choice.next(earlier, _ -> true));
+  }
+
+  @Override
+  public LogBlock next(LogBlock previous, Optional<Snapshot> stored, int level, byte[] payload) {
+    List<String> listed =
+        choice.next(previous.home().holders(), node -> sender.lastReceipt(node).isPresent());
+    return previous.next(stored, new Holders(listed), level, payload);
+  }
+
+  @Override
+  public void confirm(LogBlock block) throws IOException, InterruptedException {
+    sender.confirm(block);
+  }
+
+  @Override
+  public void requireNothingAfter(LogBlock head, Collection<String> members, Duration patience)
+      throws IOException, InterruptedException {
+    long startedAtNanos = clock.nanoTime();
+    Map<String, Inventory> answers = new TreeMap<>();
+    while (true) {
+      List<Member> unheard =
+          holders.all().stream().filter(node -> !answers.containsKey(node.id())).toList();
+      for (var answer : holders.poll(unheard, Holder::inventory).all().entrySet()) {
+        for (Holder.Range range : answer.getValue().ranges()) {
+          BlockSender.requireNothingAfter(head, answer.getKey(), range.last());
+        }
+        answers.put(answer.getKey().id(), answer.getValue());
+      }
+      if (answers.keySet().containsAll(members)
+              && answers.keySet().containsAll(head.home().holders())
+          || clock.hasElapsed(patience, startedAtNanos)) {
+        break;
+      }
+      clock.sleep(ASK_AGAIN_AFTER);
+    }
+    Optional<String> unsure = DiskSurvey.whyUnsure(head, answers);
+    if (unsure.isPresent()) {
+      throw new Unavailable(
+          "the catalog may have gone back: %s. Start them, or run `cutcheck cluster rebuild`"
+              .formatted(unsure.get()));
+    }
+  }
+
+  @Override
+  public void replay(BlockId after, LogBlock head, BlockVisitor visitor)
+      throws IOException, InterruptedException {
+    if (!after.equals(head.id())) {
+      new BlockFetcher(holders, head.home().holders()).replay(after, head.previous(), visitor);
+    }
+  }
+
+  @Override
+  public boolean wantsSnapshot(LogBlock confirmed) {
+    return confirmed.wantsSnapshot() || !holdersThatAre(Holder.State.STUCK, confirmed).isEmpty();
+  }
+
+  private List<Member> holdersThatAre(Holder.State state, LogBlock confirmed) {
+    return holders.all().stream()
+        .filter(node -> confirmed.home().holders().contains(node.id()))
+        .filter(node -> sender.lastReceipt(node).filter(last -> last.state() == state).isPresent())
+        .toList();
+  }
+
+  @Override
+  public Snapshot store(
+      BlockId at, int level, Optional<BlockHome> home, SnapshotFile.ContentWriter rows)
+      throws IOException, InterruptedException {
+    List<Snapshot> before = shelf.list();
+    Snapshot snapshot = shelf.write(at, level, rows);
+    try {
+      List<String> listed = home.map(BlockHome::holders).orElse(List.of());
+      new SnapshotSender(holders, choice).spread(snapshot, listed);
+      return snapshot;
+    } catch (IOException | InterruptedException e) {
+      shelf.removeIf(failed -> failed.equals(snapshot) && !before.contains(snapshot));
+      throw e;
+    }
+  }
+
+  @Override
+  public void read(Snapshot snapshot, SnapshotFile.ContentReader rows)
+      throws IOException, InterruptedException {
+    fetchSound(snapshot);
+    try (InputStream in = Files.newInputStream(shelf.fileOf(snapshot))) {
+      SnapshotFile.read(in, rows);
+    }
+  }
+
+  private void fetchSound(Snapshot snapshot) throws IOException, InterruptedException {
+    if (!shelf.verify(snapshot)) {
+      snapshots.fetch(snapshot, List.of());
+    }
+  }
+
+  /** Former holders are told too. One that does not answer is told the next time. */
+  @Override
+  public void trim(LogBlock confirmed) throws InterruptedException {
+    List<Snapshot> named = confirmed.snapshots();
+    if (named.size() == 2) {
+      List<Member> untold =
+          holders.all().stream().filter(node -> !named.equals(trimmed.get(node.id()))).toList();
+      HolderPoll<Boolean> poll =
+          holders.poll(
+              untold,
+              holder -> {
+                holder.trim(named);
+                return true;
+              });
+      poll.all().keySet().forEach(node -> trimmed.put(node.id(), named));
+    }
+  }
+
+  @Override
+  public LongestChain survey(OptionalLong cluster) throws InterruptedException {
+    return new DiskSurvey(holders, this::fetchSound).run(cluster);
+  }
+
+  /** A chain that has grown meanwhile takes this block's slot, so holders refuse it. */
+  @Override
+  public LogBlock restart(LongestChain chain, Snapshot base, int level, byte[] payload) {
+    List<String> present =
+        chain.last().stream()
+            .flatMap(last -> last.home().holders().stream())
+            .filter(chain.answered()::contains)
+            .toList();
+    return LogBlock.first(base.at(), Optional.of(base), firstHome(present), level, payload);
+  }
+
+  @Override
+  public boolean isUnderReplicated(LogBlock confirmed) {
+    List<String> listed = confirmed.home().holders();
+    List<Member> complete = holdersThatAre(Holder.State.COMPLETE, confirmed);
+    List<Member> wanted = choice.wanted(listed);
+    return complete.size() < Math.max(listed.size(), wanted.size())
+        || choice.machines(complete) < choice.machines(wanted);
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return own.isCatchingUp();
+  }
+
+  @Override
+  public List<PeerEndpoint> endpoints() {
+    return RemoteHolder.endpoints(own, shelf);
+  }
+}

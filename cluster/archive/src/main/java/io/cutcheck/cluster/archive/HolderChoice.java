@@ -1,0 +1,120 @@
+package io.cutcheck.cluster.archive;
+
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Says which nodes should be holders, and when enough of them have a thing. */
+final class HolderChoice {
+  private static final int HOLDERS = 3;
+  private static final Duration AVOID_FOR = Duration.ofSeconds(30);
+
+  private final Peers peers;
+  private final HolderDirectory holders;
+  private final Clock clock;
+  private final boolean oneCopyWillDo;
+  private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
+
+  HolderChoice(HolderDirectory holders, boolean oneCopyWillDo) {
+    this.peers = holders.peers();
+    this.holders = holders;
+    this.clock = holders.tasks().clock();
+    this.oneCopyWillDo = oneCopyWillDo;
+    peers.onChange(failedAtNanos::remove, failedAtNanos::remove);
+  }
+
+  boolean oneCopyWillDo() {
+    return oneCopyWillDo;
+  }
+
+  /** The node has failed or held a block up. */
+  void avoid(Member node) {
+    failedAtNanos.put(node.id(), clock.nanoTime());
+  }
+
+  /**
+   * All members, the best first. Keepers come late, since the archive is what is left when their
+   * folders are lost. Otherwise a listed node stays, since a newcomer has much to fetch.
+   */
+  List<Member> ranking(List<String> listed) {
+    Set<String> storing = storing();
+    Set<String> avoided = new HashSet<>(failedAtNanos.keySet());
+    avoided.removeIf(node -> clock.hasElapsed(AVOID_FOR, failedAtNanos.getOrDefault(node, 0L)));
+    return holders.all().stream()
+        .sorted(
+            Comparator.comparing((Member node) -> !storing.contains(node.id()))
+                .thenComparing(node -> avoided.contains(node.id()))
+                .thenComparing(Member::runsZooKeeper)
+                .thenComparing(node -> !listed.contains(node.id()))
+                .thenComparing(Member::id))
+        .toList();
+  }
+
+  /** Up to three storing nodes, which share a machine only if there are too few machines. */
+  List<Member> wanted(List<String> listed) {
+    Set<String> storing = storing();
+    List<Member> ranking = ranking(listed);
+    List<Member> fit = ranking.stream().filter(node -> storing.contains(node.id())).toList();
+    return spread(fit.isEmpty() ? ranking : fit).limit(HOLDERS).toList();
+  }
+
+  /** The same nodes, with each machine's first before any machine's second. */
+  Stream<Member> spread(List<Member> nodes) {
+    Function<Member, String> machine = Member.machinesOf(holders.all());
+    var seen = new HashSet<String>();
+    List<Member> firsts = nodes.stream().filter(node -> seen.add(machine.apply(node))).toList();
+    return Stream.concat(firsts.stream(), nodes.stream()).distinct();
+  }
+
+  /**
+   * The list for the next block. A node is listed only once it has taken a block, since a blank
+   * holder can't say what follows the head. One that is away stays until another replaces it.
+   */
+  List<String> next(List<String> listed, Predicate<Member> hasTakenABlock) {
+    var chosen = new ArrayList<String>();
+    wanted(listed).stream()
+        .filter(node -> listed.contains(node.id()) || hasTakenABlock.test(node))
+        .forEach(node -> chosen.add(node.id()));
+    int fewest = oneCopyWillDo ? 1 : 2;
+    Comparator<String> presentFirst = Comparator.comparing(node -> peers.find(node).isEmpty());
+    for (String old : listed.stream().sorted(presentFirst).toList()) {
+      boolean leaves = peers.draining().contains(old) || oneCopyWillDo && peers.find(old).isEmpty();
+      if (!chosen.contains(old) && chosen.size() < (leaves ? fewest : HOLDERS)) {
+        chosen.add(old);
+      }
+    }
+    return chosen.stream().sorted().toList();
+  }
+
+  /** Two machines; two nodes, if all members share one; or the only node that there has been. */
+  boolean suffice(Collection<Member> synced, List<String> listed) {
+    List<Member> members = holders.all();
+    if (machines(members) > 1) {
+      return machines(synced) > 1;
+    }
+    boolean alone = members.size() == 1 && (oneCopyWillDo || listed.size() < 2);
+    return synced.size() >= (alone ? 1 : 2);
+  }
+
+  long machines(Collection<Member> nodes) {
+    return nodes.stream().map(Member.machinesOf(holders.all())).distinct().count();
+  }
+
+  private Set<String> storing() {
+    var storing = new HashSet<String>();
+    peers.workers().forEach(node -> storing.add(node.id()));
+    return storing;
+  }
+}

@@ -1,0 +1,147 @@
+package io.cutcheck.cluster.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * The files of a holder's log. A record is a length, a check, and a block, which has its own
+ * checksum. The check covers the file's name and the record's offset, so a scan that hunts for the
+ * next record after damage never takes a part of a payload for one.
+ */
+final class Segments {
+  /** A segment that has reached this size takes no more. */
+  static final int FULL_BYTES = 4 << 20;
+
+  private static final int LARGEST_BYTES = 4 * FULL_BYTES;
+  private static final int HEADER_BYTES = 8;
+
+  private Segments() {}
+
+  static String name(BlockId after, long salt) {
+    return prefix(after) + String.format(Locale.ROOT, "%016x.log", salt);
+  }
+
+  private static String prefix(BlockId after) {
+    return String.format(Locale.ROOT, "%016x-%018d-", after.cluster(), after.position() + 1);
+  }
+
+  static boolean isSegment(Path file) {
+    return file.getFileName().toString().matches("[0-9a-f]{16}-[0-9]{18}-[0-9a-f]{16}\\.log");
+  }
+
+  /** Whether its name says that it is of this cluster, and starts at this block or before. */
+  static boolean startsBy(Path file, BlockId id) {
+    String name = file.getFileName().toString();
+    String later = prefix(id);
+    return name.regionMatches(0, later, 0, later.indexOf('-')) && name.compareTo(later) < 0;
+  }
+
+  static int recordBytes(LogBlock block) {
+    return HEADER_BYTES + block.encoded().length;
+  }
+
+  /** Adds blocks that continue the stretch, with one write and one sync. */
+  static Stretch append(Stretch stretch, List<LogBlock> blocks) throws IOException {
+    var records = ByteBuffer.allocate(blocks.stream().mapToInt(Segments::recordBytes).sum());
+    byte[] name = nameBytes(stretch.file());
+    for (LogBlock block : blocks) {
+      int length = block.encoded().length;
+      int check = check(name, stretch.end() + records.position(), length);
+      records.putInt(length).putInt(check).put(block.encoded());
+    }
+    try (var channel = FileChannel.open(stretch.file(), WRITE)) {
+      for (records.flip(); records.hasRemaining(); ) {
+        channel.write(records, (long) stretch.end() + records.position());
+      }
+      channel.force(false);
+    }
+    Stretch longer = stretch;
+    for (LogBlock block : blocks) {
+      longer = longer.plus(block);
+    }
+    return longer;
+  }
+
+  /** The blocks from one position to another, both included. */
+  static List<LogBlock> read(Stretch stretch, long from, long to) throws IOException {
+    int start = stretch.offsetOf(from);
+    var records = ByteBuffer.allocate(stretch.offsetOf(to + 1) - start);
+    try (var channel = FileChannel.open(stretch.file(), READ)) {
+      while (records.hasRemaining()) {
+        if (channel.read(records, (long) start + records.position()) < 0) {
+          throw new DamagedData(stretch.file() + " has been cut short");
+        }
+      }
+    }
+    byte[] name = nameBytes(stretch.file());
+    var blocks = new ArrayList<LogBlock>();
+    for (long position = from; position <= to; position++) {
+      int offset = stretch.offsetOf(position);
+      blocks.add(
+          recordAt(records, offset - start, name, offset)
+              .orElseThrow(() -> new DamagedData(stretch.file() + " is damaged at " + offset)));
+    }
+    return blocks;
+  }
+
+  /** All that is sound. It is synced first, since a killed process may not have done that. */
+  static List<Stretch> scan(Path file) throws IOException {
+    DurableFiles.sync(file);
+    ByteBuffer bytes;
+    try (var in = Files.newInputStream(file)) {
+      bytes = ByteBuffer.wrap(in.readNBytes(LARGEST_BYTES));
+    }
+    byte[] name = nameBytes(file);
+    var found = new ArrayList<Stretch>();
+    for (int offset = 0; offset < bytes.limit(); ) {
+      LogBlock block = recordAt(bytes, offset, name, offset).orElse(null);
+      if (block == null) {
+        offset++;
+        continue;
+      }
+      boolean continues =
+          !found.isEmpty()
+              && found.getLast().end() == offset
+              && found.getLast().last().equals(block.previous());
+      Stretch before =
+          continues ? found.removeLast() : Stretch.empty(file, block.previous(), offset);
+      found.add(before.plus(block));
+      offset += recordBytes(block);
+    }
+    return found;
+  }
+
+  private static Optional<LogBlock> recordAt(ByteBuffer bytes, int at, byte[] name, int offset) {
+    int room = bytes.limit() - at - HEADER_BYTES;
+    int length = room < 0 ? 0 : bytes.getInt(at);
+    if (length <= 0 || length > room || bytes.getInt(at + 4) != check(name, offset, length)) {
+      return Optional.empty();
+    }
+    int start = at + HEADER_BYTES;
+    return LogBlock.ifSound(Arrays.copyOfRange(bytes.array(), start, start + length));
+  }
+
+  private static byte[] nameBytes(Path file) {
+    return file.getFileName().toString().getBytes(UTF_8);
+  }
+
+  private static int check(byte[] name, int offset, int length) {
+    var crc = new CRC32C();
+    crc.update(name);
+    crc.update(ByteBuffer.allocate(2 * Integer.BYTES).putInt(offset).putInt(length).array());
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,46 @@
+package io.cutcheck.cluster.archive;
+
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Has holders fetch a snapshot from this node, and waits until enough have read it back. */
+record SnapshotSender(HolderDirectory holders, HolderChoice choice) {
+  private static final Duration BETWEEN_ASKING = Duration.ofMillis(100);
+  private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
+  private static final long SLOWEST_BYTES_A_SECOND = 1 << 20;
+  private static final int AT_ONCE = 3;
+
+  void spread(Snapshot snapshot, List<String> listed) throws IOException, InterruptedException {
+    Clock clock = holders.tasks().clock();
+    long startedAtNanos = clock.nanoTime();
+    Duration patience =
+        LEAST_PATIENCE.plusSeconds(snapshot.file().bytes() / SLOWEST_BYTES_A_SECOND);
+    String self = holders.peers().self().id();
+    Map<String, String> problems = new LinkedHashMap<>();
+    while (!clock.hasElapsed(patience, startedAtNanos)) {
+      List<Member> willing =
+          choice.ranking(listed).stream().filter(n -> !problems.containsKey(n.id())).toList();
+      List<Member> targets = choice.spread(willing).limit(AT_ONCE).toList();
+      if (!choice.suffice(targets, listed)) {
+        if (choice.oneCopyWillDo()) {
+          return;
+        }
+        break;
+      }
+      HolderPoll<Boolean> poll = holders.poll(targets, holder -> holder.pull(snapshot, self));
+      Map<Member, Boolean> answers = poll.all();
+      if (choice.suffice(answers.keySet().stream().filter(answers::get).toList(), listed)) {
+        return;
+      }
+      poll.failures().forEach(f -> problems.put(f.node().id(), f.failure().getMessage()));
+      clock.sleep(BETWEEN_ASKING);
+    }
+    throw new Unavailable("too few nodes have fetched " + snapshot + ": " + problems.values());
+  }
+}

@@ -1,0 +1,45 @@
+package io.cutcheck.cluster.archive;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * An unbroken chain of blocks that lie one after the other in a segment. It costs four bytes of
+ * heap a block. A sound segment is one stretch, and damage splits it.
+ *
+ * @param after the predecessor of its first block
+ * @param offsets where each record starts, and where the last ends. Longer stretches share the
+ *     array, and write only beyond what this one reads
+ */
+record Stretch(Path file, BlockId after, BlockId last, int[] offsets) {
+  static Stretch empty(Path file, BlockId after, int offset) {
+    return new Stretch(file, after, after, new int[] {offset});
+  }
+
+  Stretch plus(LogBlock block) {
+    int count = Math.toIntExact(block.position() - after.position());
+    int[] longer = count < offsets.length ? offsets : Arrays.copyOf(offsets, 2 * count);
+    longer[count] = end() + Segments.recordBytes(block);
+    return new Stretch(file, after, block.id(), longer);
+  }
+
+  boolean covers(BlockId id) {
+    return id.cluster() == last.cluster()
+        && id.position() > after.position()
+        && id.position() <= last.position();
+  }
+
+  /** Where the record of this position starts. */
+  int offsetOf(long position) {
+    return offsets[Math.toIntExact(position - after.position() - 1)];
+  }
+
+  int end() {
+    return offsetOf(last.position() + 1);
+  }
+
+  /** The same, up to a block that it is known to have. */
+  Stretch upTo(BlockId id) {
+    return new Stretch(file, after, id, offsets);
+  }
+}
