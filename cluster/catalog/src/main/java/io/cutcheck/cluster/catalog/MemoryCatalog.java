@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import io.cutcheck.cluster.catalog.order.WorkOff;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,7 +27,11 @@ public final class MemoryCatalog implements Catalog {
 
   @Override
   public <R> R execute(Command<R> command) throws Unavailable {
-    return commit(overTheWire(Envelope.of(command), Envelope.class)::execute).to(command);
+    Answer answer = commit(overTheWire(Envelope.of(command), Envelope.class)::execute);
+    while (inspect(WorkOff::isDue)) {
+      commit(new WorkOff()::apply);
+    }
+    return overTheWire(answer, Answer.class).to(command);
   }
 
   /** Makes a block of whatever the work writes. */

@@ -41,6 +41,11 @@ public final class ClusterState {
     NUMBERS.set(tx, Math.max(1, retention.toMillis()), "retention");
   }
 
+  /** The block that made the id, or one soon after. */
+  public static long positionOf(long id) {
+    return id >> ID_BITS_A_BLOCK;
+  }
+
   /** Ids rise with the position, so a history that was dropped shares none with a later one. */
   public static long newId(Transaction tx) {
     long id = Math.max(NUMBERS.get(tx, "id") + 1, tx.position() << ID_BITS_A_BLOCK);

@@ -100,6 +100,11 @@ public final class FileTable {
     }
   }
 
+  /** Takes back the removal rows of a file that was lost, since a copy of it may be the last. */
+  public static void spare(Transaction tx, FileRow file) {
+    holders(file).forEach(node -> REMOVALS.delete(tx, node, file.name()));
+  }
+
   /** Null for null. */
   public static LocatedSlice locate(Rows rows, FileSlice slice) {
     return slice == null

@@ -1,0 +1,129 @@
+package io.cutcheck.cluster.catalog.batch;
+
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.call.Absences;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The batches, and the version that each bare suite name has in each. */
+public final class BatchTable {
+  /**
+   * The first version of a suite that a batch was asked.
+   *
+   * @param altered whether it counts only until the batch is asked one that is not
+   */
+  public record Binding(String version, boolean altered) {}
+
+  /** By name. */
+  public static final Table<BatchRow> BATCHES = new Table<>("batch", BatchRow.class);
+
+  /** Names by id, which is the order of their creation. */
+  public static final Table<String> BY_ID = new Table<>("batch-id", String.class);
+
+  /** By the batch's id and the bare name. */
+  public static final Table<Binding> BINDINGS = new Table<>("binding", Binding.class);
+
+  /** The names of those that store no run and have no order, by clock and id. */
+  private static final Table<String> EMPTY = new Table<>("batch-age", String.class);
+
+  private BatchTable() {}
+
+  /** The batch to which a client sends something. It is made if need be. */
+  public static BatchRow open(Transaction tx, Call call, String name, String time) {
+    long block = call.set(tx, Absences.at(tx, BATCHES.key(name)), true, "the batch " + name);
+    BatchRow batch =
+        BATCHES
+            .get(tx, name)
+            .orElseGet(
+                () ->
+                    new BatchRow(
+                        name,
+                        ClusterState.newId(tx),
+                        time,
+                        0,
+                        0,
+                        0,
+                        BatchRow.Declaration.NONE,
+                        BatchRow.Counts.NONE,
+                        0,
+                        false));
+    return put(tx, batch.readable().sent(block, ClusterState.clock(tx)));
+  }
+
+  public static BatchRow put(Transaction tx, BatchRow row) {
+    BatchRow old = BATCHES.get(tx, row.name()).orElse(null);
+    if (old == null) {
+      BY_ID.put(tx, row.name(), row.id());
+    } else if (isEmpty(old)) {
+      EMPTY.delete(tx, old.clock(), old.id());
+    }
+    BatchRow batch = row.changedAt(tx.position());
+    BATCHES.put(tx, batch, batch.name());
+    if (isEmpty(batch)) {
+      EMPTY.put(tx, batch.name(), batch.clock(), batch.id());
+    }
+    return batch;
+  }
+
+  /** For one that has an order, and neither members nor rejections. */
+  public static void remove(Transaction tx, BatchRow batch) {
+    BINDINGS.scan(tx, batch.id()).toList().forEach(entry -> tx.write(entry.key(), null));
+    BY_ID.delete(tx, batch.id());
+    BATCHES.delete(tx, batch.name());
+  }
+
+  /** Those that store no run, and were last sent anything before that reading of the clock. */
+  public static Stream<String> expired(Rows rows, long cutoff) {
+    return EMPTY.between(rows, EMPTY.key(), EMPTY.key(cutoff)).map(Table.Entry::value);
+  }
+
+  /**
+   * The version that a call means which asks for a check.
+   *
+   * @param batch null if it names none
+   */
+  public static Optional<SuiteRow> suiteToAsk(Rows rows, String batch, String name) {
+    Optional<Binding> bound =
+        Optional.ofNullable(batch)
+            .flatMap(it -> BATCHES.get(rows, it))
+            .flatMap(it -> BINDINGS.get(rows, it.id(), name));
+    Function<Binding, Optional<SuiteRow>> version = it -> SuiteTable.resolve(rows, it.version);
+    return bound
+        .filter(it -> !it.altered)
+        .flatMap(version)
+        .or(() -> SuiteTable.resolve(rows, name))
+        .or(() -> bound.flatMap(version));
+  }
+
+  /** The exact name of the version that a reader of the batch means. Empty if none is bound. */
+  public static Optional<String> suiteToRead(Rows rows, BatchRow batch, String name) {
+    return SuiteVersion.parse(name).isPresent()
+        ? Optional.of(name)
+        : BINDINGS.get(rows, batch.id(), name).map(Binding::version);
+  }
+
+  public static void bind(Transaction tx, String name, SuiteRow suite, boolean altered) {
+    BatchRow batch = require(tx, name);
+    String bare = SuiteVersion.bareName(suite.version());
+    if (BINDINGS.get(tx, batch.id(), bare).map(old -> old.altered && !altered).orElse(true)) {
+      BINDINGS.put(tx, new Binding(suite.version(), altered), batch.id(), bare);
+      put(tx, batch);
+    }
+  }
+
+  static BatchRow require(Rows rows, String name) {
+    return BATCHES.get(rows, name).orElseThrow();
+  }
+
+  private static boolean isEmpty(BatchRow batch) {
+    return batch.counts().stored() == 0 && batch.order() == 0;
+  }
+}

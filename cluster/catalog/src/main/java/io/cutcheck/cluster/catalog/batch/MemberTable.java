@@ -1,0 +1,77 @@
+package io.cutcheck.cluster.catalog.batch;
+
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunUpload;
+import io.cutcheck.cluster.catalog.run.TagIndex;
+import io.cutcheck.cluster.catalog.run.Tags;
+import java.util.List;
+
+/** The runs of each batch. A run lists the batches in which its member has not expired. */
+public final class MemberTable {
+  /** By the batch's id and the run's name. */
+  public static final Table<MemberRow> MEMBERS = new Table<>("member", MemberRow.class);
+
+  private static final int MOST_WARNINGS = 3;
+
+  private MemberTable() {}
+
+  /** For an upload to a batch that is open. Warnings stay, though the logs come without them. */
+  public static void join(Transaction tx, RunRow run, RunUpload upload) {
+    String batch = upload.batch();
+    MemberRow old = MEMBERS.get(tx, BatchTable.require(tx, batch).id(), run.name()).orElse(null);
+    String hash = run.facts().tar().hash();
+    if (old != null && old.expired() && !old.tarHash().equals(hash)) {
+      if (ResultTable.needsAttention(tx, batch, run.name())) {
+        Rejections.replaced(tx, upload);
+      }
+      remove(tx, batch, run.name());
+      old = null;
+    }
+    List<String> warnings =
+        upload.warnings().isEmpty() && old != null
+            ? old.warnings()
+            : upload.warnings().stream().limit(MOST_WARNINGS).map("%.300s"::formatted).toList();
+    Tags tags = (old == null ? Tags.NONE : old.tags()).with(tx, upload.call(), upload);
+    int events = run.facts().events();
+    put(
+        tx,
+        batch,
+        new MemberRow(run.name(), run.id(), hash, events, false, tx.position(), tags, warnings));
+  }
+
+  public static void put(Transaction tx, String name, MemberRow member) {
+    BatchRow batch = BatchTable.require(tx, name);
+    MemberRow old = MEMBERS.get(tx, batch.id(), member.run()).orElse(null);
+    MEMBERS.put(tx, member, batch.id(), member.run());
+    TagIndex.update(tx, member.run(), batch.id(), indexed(old), indexed(member));
+    BatchTable.put(tx, counting(counting(batch, old, -1), member, 1));
+  }
+
+  public static void expire(Transaction tx, String batch, String run) {
+    long id = BatchTable.require(tx, batch).id();
+    put(tx, batch, MEMBERS.get(tx, id, run).orElseThrow().afterExpiry());
+  }
+
+  /** Takes the member out, with its results. The run's row is the caller's concern. */
+  public static void remove(Transaction tx, String name, String run) {
+    BatchRow batch = BatchTable.require(tx, name);
+    MemberRow old = MEMBERS.get(tx, batch.id(), run).orElseThrow();
+    ResultTable.removeAll(tx, batch.id(), run);
+    MEMBERS.delete(tx, batch.id(), run);
+    TagIndex.update(tx, run, batch.id(), indexed(old), Tags.NONE);
+    BatchTable.put(tx, counting(batch, old, -1));
+  }
+
+  private static Tags indexed(MemberRow member) {
+    return member == null || member.expired() ? Tags.NONE : member.tags();
+  }
+
+  private static BatchRow counting(BatchRow batch, MemberRow member, int sign) {
+    if (member == null) {
+      return batch;
+    }
+    return member.expired() ? batch.plus(0, sign, 0) : batch.plus(sign, 0, 0);
+  }
+}

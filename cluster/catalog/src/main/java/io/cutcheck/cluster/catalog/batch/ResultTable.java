@@ -1,0 +1,89 @@
+package io.cutcheck.cluster.catalog.batch;
+
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import java.util.List;
+
+/** Each batch's copy of the checks that it has asked for, with their totals and failures. */
+public final class ResultTable {
+  /** By the batch's id, the version and the run's name. */
+  public static final Table<ResultRow> RESULTS = new Table<>("result", ResultRow.class);
+
+  /** By the batch's id and the version. There is one exactly while some member was asked that. */
+  public static final Table<Totals> TOTALS = new Table<>("total", Totals.class);
+
+  /** By the batch's id, the version, the fingerprint and the run's name. */
+  public static final Table<Failure> FAILURES = new Table<>("failure", Failure.class);
+
+  private ResultTable() {}
+
+  /** From now on, the batch follows this check of one of its members. */
+  public static void ask(Transaction tx, String batch, CheckRow check) {
+    put(tx, batch, check.id().name(), ResultRow.of(check), check.findings().failures());
+  }
+
+  /** The check has changed, which concerns the batch if it has asked for it. */
+  public static void follow(Transaction tx, String batch, CheckRow old, CheckRow check) {
+    boolean same =
+        ResultRow.of(old).equals(ResultRow.of(check))
+            && old.findings().failures().equals(check.findings().failures());
+    CheckId id = check.id();
+    if (!same && RESULTS.has(tx, BatchTable.require(tx, batch).id(), id.name(), id.run())) {
+      ask(tx, batch, check);
+    }
+  }
+
+  public static void put(
+      Transaction tx, String name, String version, ResultRow result, List<Failure> failures) {
+    long id = BatchTable.put(tx, BatchTable.require(tx, name)).id();
+    Totals totals = without(tx, id, version, result.run());
+    TOTALS.put(tx, totals.plus(result.results().statuses(), 1), id, version);
+    RESULTS.put(tx, result, id, version, result.run());
+    failures.forEach(it -> FAILURES.put(tx, it, id, version, it.fingerprint(), result.run()));
+  }
+
+  /** The versions that some member was asked. */
+  public static List<String> versions(Rows rows, long batchId) {
+    Key prefix = TOTALS.key(batchId);
+    return rows.stream(prefix, prefix.end())
+        .map(row -> (String) row.key().parts().getLast())
+        .toList();
+  }
+
+  /** Whether any result of the member is not final, or has a failure row. */
+  static boolean needsAttention(Rows rows, String batch, String run) {
+    long id = BatchTable.require(rows, batch).id();
+    return versions(rows, id).stream()
+        .flatMap(version -> RESULTS.get(rows, id, version, run).stream())
+        .anyMatch(result -> !result.fingerprints().isEmpty() || !result.results().allFinal());
+  }
+
+  static void removeAll(Transaction tx, long id, String run) {
+    for (String version : versions(tx, id)) {
+      if (RESULTS.has(tx, id, version, run)) {
+        Totals totals = without(tx, id, version, run);
+        if (totals.runs() == 0) {
+          TOTALS.delete(tx, id, version);
+        } else {
+          TOTALS.put(tx, totals, id, version);
+        }
+      }
+    }
+  }
+
+  /** Deletes the member's rows, and returns what the totals are without them. */
+  private static Totals without(Transaction tx, long id, String version, String run) {
+    Totals totals = TOTALS.get(tx, id, version).orElse(Totals.none(version));
+    ResultRow old = RESULTS.get(tx, id, version, run).orElse(null);
+    if (old == null) {
+      return totals;
+    }
+    RESULTS.delete(tx, id, version, run);
+    old.fingerprints().forEach(print -> FAILURES.delete(tx, id, version, print, run));
+    return totals.plus(old.results().statuses(), -1);
+  }
+}

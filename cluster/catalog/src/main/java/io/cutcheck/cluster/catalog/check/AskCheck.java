@@ -1,0 +1,29 @@
+package io.cutcheck.cluster.catalog.check;
+
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Has a stored run checked against a suite. No batch has asked for that, so none is judged by it.
+ * The answer is empty if there is no such run or suite.
+ */
+public record AskCheck(Call call, String run, String suite) implements Command<Optional<CheckRow>> {
+  @Override
+  public Optional<CheckRow> apply(Transaction tx) {
+    RunRow stored = RunTable.RUNS.get(tx, run).orElse(null);
+    SuiteRow version = SuiteTable.resolve(tx, suite).orElse(null);
+    if (stored == null || version == null) {
+      return Optional.empty();
+    }
+    Supplier<JobClaim> claim =
+        () -> JobClaim.of(new Owners(tx).leastBusy(stored), JobOrigin.BACKGROUND);
+    return Optional.of(CheckTable.ask(tx, call, stored, CheckRow.of(tx, stored, version), claim));
+  }
+}

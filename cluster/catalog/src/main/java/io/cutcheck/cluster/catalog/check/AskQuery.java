@@ -1,0 +1,51 @@
+package io.cutcheck.cluster.catalog.check;
+
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import java.util.Optional;
+
+/**
+ * Asks one question of a run, ahead of batch work. The answer is empty if there is no such run.
+ *
+ * @param question a valid suite of one query
+ * @param spaceBytes what all stored questions together may take
+ */
+public record AskQuery(Call call, String run, String question, long spaceBytes)
+    implements Command<Optional<CheckRow>> {
+  public static final int MAX_QUESTION_BYTES = 64 << 10;
+
+  private static final int MOST_WAITING_A_NODE = 256;
+
+  @Override
+  public Optional<CheckRow> apply(Transaction tx) {
+    return RunTable.RUNS
+        .get(tx, run)
+        .map(
+            stored -> CheckTable.ask(tx, call, stored, check(tx, stored), () -> claim(tx, stored)));
+  }
+
+  private CheckRow check(Rows rows, RunRow stored) {
+    var id = new CheckId(stored.id(), run, CheckId.adHocName(CheckId.keyOf(question)));
+    return CheckTable.get(rows, id)
+        .orElseGet(
+            () -> {
+              QuerySpace.requireRoom(rows, stored, question, spaceBytes);
+              return new CheckRow(
+                  id, question, null, null, Findings.none(1), Setting.initially(false));
+            });
+  }
+
+  private static JobClaim claim(Rows rows, RunRow stored) {
+    String owner = new Owners(rows).usual(stored);
+    if (CheckTable.JOB_COUNTS.get(rows, owner, JobOrigin.AD_HOC.ordinal()) >= MOST_WAITING_A_NODE) {
+      throw Refusal.busy("too many ad-hoc queries are waiting already");
+    }
+    return JobClaim.of(owner, JobOrigin.AD_HOC);
+  }
+}

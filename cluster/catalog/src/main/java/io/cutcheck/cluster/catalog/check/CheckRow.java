@@ -1,0 +1,93 @@
+package io.cutcheck.cluster.catalog.check;
+
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+
+/**
+ * One run against one version of a suite, or one ad-hoc query.
+ *
+ * @param question for an ad-hoc query, a suite of that one query; otherwise null
+ * @param claim null if no job is left to do
+ * @param report has the verdicts that are final so far. Null if there are none, or if every copy
+ *     was lost
+ * @param cancellation whether a client last cancelled it or asked for it
+ */
+public record CheckRow(
+    CheckId id,
+    String question,
+    JobClaim claim,
+    FileSlice report,
+    Findings findings,
+    Setting<Boolean> cancellation) {
+  /** The run's check against that version or, if it has none, one that nobody has asked for. */
+  public static CheckRow of(Rows rows, RunRow run, SuiteRow suite) {
+    return CheckTable.CHECKS
+        .get(rows, run.id(), suite.version())
+        .orElseGet(
+            () -> {
+              long cancelled = CancelCheck.cancelledAt(rows, run, suite.version());
+              return new CheckRow(
+                  new CheckId(run.id(), run.name(), suite.version()),
+                  null,
+                  null,
+                  null,
+                  Findings.none(suite.questions()),
+                  new Setting<>(cancelled > 0, cancelled));
+            });
+  }
+
+  public Results results() {
+    return findings.results();
+  }
+
+  public String statuses() {
+    return results().statuses();
+  }
+
+  public boolean hasJob() {
+    return claim != null;
+  }
+
+  /** Final verdicts whose report was lost must be computed again, cancelled or not. */
+  public boolean needsJob() {
+    return results().any(Results.RUNNING) || report == null && results().anyFinal();
+  }
+
+  /** Whether no verdict will ever change. */
+  public boolean isFinal() {
+    return !hasJob() && results().allFinal();
+  }
+
+  public boolean isCancelledSince(Call call) {
+    return cancellation.value() && call.isBefore(cancellation.at());
+  }
+
+  public CheckRow with(JobClaim changed) {
+    return new CheckRow(id, question, changed, report, findings, cancellation);
+  }
+
+  public CheckRow with(Results changed) {
+    return with(report, findings.with(changed));
+  }
+
+  public CheckRow with(FileSlice stored, Findings found) {
+    return new CheckRow(id, question, claim, stored, found, cancellation);
+  }
+
+  public CheckRow withoutReport() {
+    return with(null, findings);
+  }
+
+  public CheckRow cancelled(Setting<Boolean> setting) {
+    CheckRow stopped = with(results().cancelled()).with(setting);
+    return stopped.needsJob() ? stopped : stopped.with((JobClaim) null);
+  }
+
+  CheckRow with(Setting<Boolean> changed) {
+    return new CheckRow(id, question, claim, report, findings, changed);
+  }
+}

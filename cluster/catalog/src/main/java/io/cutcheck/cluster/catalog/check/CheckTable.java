@@ -1,0 +1,127 @@
+package io.cutcheck.cluster.catalog.check;
+
+import io.cutcheck.cluster.catalog.Counter;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.file.FileUse;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The checks. Every change passes {@link #put}, which keeps queues, files and batches in step. */
+public final class CheckTable {
+  /** By the run's id and the check's name. */
+  public static final Table<CheckRow> CHECKS = new Table<>("check", CheckRow.class);
+
+  /** By owner, the origin's ordinal, the run's id and the check's name. */
+  public static final Table<Job> JOBS = new Table<>("job", Job.class);
+
+  /** How many of those there are, by owner and the origin's ordinal. */
+  public static final Counter JOB_COUNTS = new Counter("job-count");
+
+  /** A check in its owner's queue. */
+  public record Job(CheckId check, JobClaim claim) {}
+
+  private CheckTable() {}
+
+  public static Optional<CheckRow> get(Rows rows, CheckId id) {
+    return CHECKS.get(rows, id.runId(), id.name());
+  }
+
+  /** What to watch for the check's changes. */
+  public static Key key(CheckId id) {
+    return CHECKS.key(id.runId(), id.name());
+  }
+
+  public static Stream<CheckRow> of(Rows rows, long runId) {
+    return CHECKS.values(rows, runId);
+  }
+
+  /** The run's checks against all versions of a suite. */
+  public static Stream<CheckRow> ofSuite(Rows rows, long runId, String bareName) {
+    return CHECKS
+        .between(rows, CHECKS.key(runId, bareName + "@"), CHECKS.key(runId, bareName + "A"))
+        .map(Table.Entry::value)
+        .filter(check -> SuiteVersion.bareName(check.id().name()).equals(bareName));
+  }
+
+  public static long jobsOf(Rows rows, String node) {
+    return JOB_COUNTS.scan(rows, node).mapToLong(Table.Entry::value).sum();
+  }
+
+  public static CheckRow put(Transaction tx, RunRow run, CheckRow check) {
+    CheckId id = check.id();
+    CheckRow old = get(tx, id).orElse(null);
+    CHECKS.put(tx, check, id.runId(), id.name());
+    moveJob(tx, id, old == null ? null : old.claim(), check.claim());
+    FileTable.use(tx, use(id), old == null ? null : old.report(), check.report());
+    if (old == null) {
+      QuerySpace.add(tx, check, 1);
+    } else if (id.isSuite()) {
+      run.batches().forEach(batch -> ResultTable.follow(tx, batch, old, check));
+    }
+    return check;
+  }
+
+  /** Starts the check, resumes what was cancelled, and retries what failed. */
+  public static CheckRow ask(
+      Transaction tx, Call call, RunRow run, CheckRow old, Supplier<JobClaim> claim) {
+    if (old.isFinal()) {
+      return old;
+    }
+    Results open = old.results().reopened();
+    CheckRow check =
+        old.with(run.isLost() ? open.failed() : open)
+            .with(old.cancellation().set(tx, call, false, "the check " + old.id()));
+    boolean starts = !run.isLost() && (!old.hasJob() || !open.equals(old.results()));
+    return put(tx, run, starts ? check.with(claim.get()) : check);
+  }
+
+  /** Final verdicts and checkpoints stay. */
+  public static void cancel(Transaction tx, Call call, RunRow run, CheckRow old) {
+    if (!old.isFinal()) {
+      put(tx, run, old.cancelled(old.cancellation().set(tx, call, true, "the check " + old.id())));
+    }
+  }
+
+  /** For a run that goes. Its batches are the caller's concern. */
+  public static void removeAll(Transaction tx, RunRow run) {
+    for (CheckRow check : of(tx, run.id()).toList()) {
+      moveJob(tx, check.id(), check.claim(), null);
+      FileTable.use(tx, use(check.id()), check.report(), null);
+      QuerySpace.add(tx, check, -1);
+      CHECKS.delete(tx, run.id(), check.id().name());
+    }
+  }
+
+  private static void moveJob(Transaction tx, CheckId id, JobClaim old, JobClaim claim) {
+    if (Objects.equals(old, claim)) {
+      return;
+    }
+    if (old != null) {
+      JOBS.delete(tx, old.owner(), old.origin().ordinal(), id.runId(), id.name());
+      JOB_COUNTS.add(tx, -1, old.owner(), old.origin().ordinal());
+    }
+    if (claim != null) {
+      int origin = claim.origin().ordinal();
+      JOBS.put(tx, new Job(id, claim), claim.owner(), origin, id.runId(), id.name());
+      JOB_COUNTS.add(tx, 1, claim.owner(), origin);
+      if (!NodeRow.isUp(tx, claim.owner())) {
+        OrphanedJobs.note(tx, claim.owner());
+      }
+    }
+  }
+
+  private static FileUse use(CheckId id) {
+    return new FileUse(id.runId(), id.run(), FileUse.Kind.REPORT, id.name());
+  }
+}

@@ -1,0 +1,8 @@
+package io.cutcheck.cluster.catalog.check;
+
+/** Why a job exists, which decides its place in the queue. The most urgent comes first. */
+public enum JobOrigin {
+  AD_HOC,
+  UPLOAD,
+  BACKGROUND
+}

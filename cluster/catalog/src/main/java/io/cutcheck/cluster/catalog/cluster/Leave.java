@@ -1,0 +1,18 @@
+package io.cutcheck.cluster.catalog.cluster;
+
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.check.OrphanedJobs;
+
+/** The leader has seen a session end. That node's jobs will be dealt out, unless it is back. */
+public record Leave(String node, long incarnation) implements Command<Void> {
+  @Override
+  public Void apply(Transaction tx) {
+    if (NodeRow.TABLE.get(tx, node).orElse(null) instanceof NodeRow row
+        && row.incarnation() == incarnation) {
+      NodeRow.TABLE.put(tx, row.down(), node);
+      OrphanedJobs.note(tx, node);
+    }
+    return null;
+  }
+}

@@ -1,0 +1,22 @@
+package io.cutcheck.cluster.catalog.run;
+
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.call.AuditTrail;
+import io.cutcheck.cluster.catalog.call.Call;
+
+/** Keeps a run beyond the retention time, or no longer. Answers whether there is such a run. */
+public record Pin(Call call, String run, boolean pinned) implements Command<Boolean> {
+  @Override
+  public Boolean apply(Transaction tx) {
+    RunRow old = RunTable.RUNS.get(tx, run).orElse(null);
+    if (old == null) {
+      return false;
+    }
+    RunTable.put(tx, old, old.withPin(old.pin().set(tx, call, pinned, "the pin of " + run)));
+    if (old.isPinned() != pinned) {
+      AuditTrail.note(tx, call, pinned ? "pin run" : "unpin run", run);
+    }
+    return true;
+  }
+}

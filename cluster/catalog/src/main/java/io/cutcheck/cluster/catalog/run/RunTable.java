@@ -1,0 +1,87 @@
+package io.cutcheck.cluster.catalog.run;
+
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.Counter;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.batch.Rejections;
+import io.cutcheck.cluster.catalog.call.Absences;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.Checkpoints;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.file.FileUse;
+import java.util.Optional;
+
+/** The runs, with their indexes and their uses of files. */
+public final class RunTable {
+  /** By name. */
+  public static final Table<RunRow> RUNS = new Table<>("run", RunRow.class);
+
+  /** The names of the pinned ones. */
+  public static final Table<Boolean> PINNED = new Table<>("run-pin", Boolean.class);
+
+  /** The others, by clock and name. */
+  static final Table<Boolean> BY_AGE = new Table<>("run-age", Boolean.class);
+
+  private static final Counter COUNT = new Counter("run-count");
+
+  private RunTable() {}
+
+  /** The run, unless its name has passed to other logs. */
+  public static Optional<RunRow> find(Rows rows, String name, long id) {
+    return RUNS.get(rows, name).filter(run -> run.id() == id);
+  }
+
+  public static long count(Rows rows) {
+    return COUNT.get(rows);
+  }
+
+  /**
+   * Writes the run. Its members are the caller's to keep in step.
+   *
+   * @param old null for a new one
+   */
+  public static RunRow put(Transaction tx, RunRow old, RunRow run) {
+    if (old == null) {
+      COUNT.add(tx, 1);
+    } else {
+      tx.write(indexKey(old), null);
+    }
+    RUNS.put(tx, run, run.name());
+    tx.write(indexKey(run), CatalogCodec.write(true));
+    TagIndex.update(tx, run.name(), 0, old == null ? Tags.NONE : old.tags(), run.tags());
+    FileTable.use(tx, use(run), old == null ? null : old.logs(), run.logs());
+    return run;
+  }
+
+  /** Deletes the run for a client, so that it leaves no trace in its batches. */
+  public static void delete(Transaction tx, RunRow run) {
+    for (String batch : run.batches()) {
+      MemberTable.remove(tx, batch, run.name());
+      Rejections.forgetLoss(tx, batch, run.name());
+    }
+    Absences.note(tx, RUNS.key(run.name()));
+    remove(tx, run);
+  }
+
+  static void remove(Transaction tx, RunRow run) {
+    CheckTable.removeAll(tx, run);
+    Checkpoints.removeAll(tx, run.id());
+    FileTable.use(tx, use(run), run.logs(), null);
+    TagIndex.update(tx, run.name(), 0, run.tags(), Tags.NONE);
+    tx.write(indexKey(run), null);
+    RUNS.delete(tx, run.name());
+    COUNT.add(tx, -1);
+  }
+
+  private static Key indexKey(RunRow run) {
+    return run.isPinned() ? PINNED.key(run.name()) : BY_AGE.key(run.clock(), run.name());
+  }
+
+  private static FileUse use(RunRow run) {
+    return new FileUse(run.id(), run.name(), FileUse.Kind.LOGS, "");
+  }
+}

@@ -1,0 +1,37 @@
+package io.cutcheck.cluster.catalog.run;
+
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One run of an {@link Upload}, whose logs the node has validated.
+ *
+ * @param nonce the same in every attempt at one request
+ * @param sameAs the id of the stored run of that name, if the node has found these logs to be the
+ *     same and has confirmed its copies; else zero
+ * @param logs a slice of the command's file. Null for a repeat, unless the stored logs are lost
+ * @param facts null if the logs are
+ * @param receivedHash that of the tar as the client sent it, by which it mends rejections
+ * @param time of day, for people only
+ * @param batch or null
+ * @param suite or null
+ * @param tags those of the call's parameters
+ * @param warnings those that only a repeat's tar has, and so no report
+ */
+public record RunUpload(
+    Call call,
+    String run,
+    long nonce,
+    long sameAs,
+    FileSlice logs,
+    RunFacts facts,
+    String receivedHash,
+    String time,
+    String batch,
+    SuiteChoice suite,
+    Map<String, String> tags,
+    Map<String, String> manifestTags,
+    List<String> warnings) {}

@@ -1,0 +1,141 @@
+package io.cutcheck.cluster.catalog.run;
+
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.batch.Rejections;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.call.Absences;
+import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.check.Owners;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Records runs, each with its batch, tags and check, and each on its own merits.
+ *
+ * @param file that which has their logs, or null if all are repeats
+ * @param owner the node that has the traces in memory, and claims the new runs' jobs
+ */
+public record Upload(StoredFile file, String owner, List<RunUpload> runs)
+    implements Command<List<UploadOutcome>> {
+  private static final int MOST_BATCHES_A_RUN = 100;
+
+  @Override
+  public List<UploadOutcome> apply(Transaction tx) {
+    return FileTable.offering(tx, file, () -> runs.stream().map(it -> attempt(tx, it)).toList());
+  }
+
+  private UploadOutcome attempt(Transaction tx, RunUpload upload) {
+    try {
+      return tx.atomically(inner -> record(inner, upload));
+    } catch (Refusal refusal) {
+      return UploadOutcome.refused(refusal.getMessage());
+    }
+  }
+
+  private UploadOutcome record(Transaction tx, RunUpload upload) {
+    RunRow old = RunTable.RUNS.get(tx, upload.run()).orElse(null);
+    long lastSet = old == null ? Absences.at(tx, RunTable.RUNS.key(upload.run())) : old.setAt();
+    long block = upload.call().set(tx, lastSet, old == null, "the run " + upload.run());
+    if (old != null && old.id() != upload.sameAs() && old.nonce() != upload.nonce()) {
+      return UploadOutcome.of(UploadOutcome.Kind.NAME_TAKEN, old);
+    }
+    if (upload.logs() == null && (old == null || old.isLost())) {
+      return UploadOutcome.of(UploadOutcome.Kind.NEEDS_LOGS, old);
+    }
+    SuiteRow suite = null;
+    if (upload.suite() != null) {
+      suite = BatchTable.suiteToAsk(tx, upload.batch(), upload.suite().name()).orElse(null);
+      if (suite == null) {
+        return UploadOutcome.of(UploadOutcome.Kind.NO_SUITE, old);
+      }
+    }
+    RunRow run = changed(tx, old == null ? created(tx, upload) : old, upload, block);
+    if (old != null && limitPassed(old, run).orElse(null) instanceof String why) {
+      Rejections.overLimit(tx, upload, why);
+      return UploadOutcome.refused(why);
+    }
+    RunTable.put(tx, old, run);
+    if (old != null && old.isLost()) {
+      LostFiles.recovered(tx, run);
+    }
+    if (upload.batch() != null) {
+      BatchTable.open(tx, upload.call(), upload.batch(), upload.time());
+      Rejections.mend(tx, upload);
+      MemberTable.join(tx, run, upload);
+    }
+    CheckRow check = suite == null ? null : ask(tx, upload, run, suite, old == null);
+    boolean made = run.nonce() == upload.nonce();
+    return new UploadOutcome(
+        made ? UploadOutcome.Kind.CREATED : UploadOutcome.Kind.SAME, run, check, null);
+  }
+
+  private static RunRow created(Transaction tx, RunUpload upload) {
+    return new RunRow(
+        upload.run(),
+        ClusterState.newId(tx),
+        upload.logs(),
+        upload.facts(),
+        upload.time(),
+        upload.nonce(),
+        0,
+        0,
+        false,
+        Setting.initially(false),
+        Tags.NONE,
+        List.of());
+  }
+
+  private static RunRow changed(Transaction tx, RunRow old, RunUpload upload, long block) {
+    Tags tags = old.tags().with(tx, upload.call(), upload);
+    RunRow run = old.uploadedAgain(block, ClusterState.clock(tx), tags);
+    if (run.isLost()) {
+      run = run.withLogs(upload.logs(), upload.facts());
+    }
+    if (upload.batch() == null || run.batches().contains(upload.batch())) {
+      return run;
+    }
+    return run.withBatches(
+        Stream.concat(run.batches().stream(), Stream.of(upload.batch())).toList());
+  }
+
+  private static Optional<String> limitPassed(RunRow old, RunRow run) {
+    return run.batches().size() > Math.max(MOST_BATCHES_A_RUN, old.batches().size())
+        ? Optional.of(run.name() + " is in " + MOST_BATCHES_A_RUN + " batches already")
+        : run.tags().limitPassed(run.name(), old.tags());
+  }
+
+  /** A check that was cancelled after the upload was sent stays so. */
+  private CheckRow ask(
+      Transaction tx, RunUpload upload, RunRow run, SuiteRow suite, boolean isNew) {
+    Supplier<JobClaim> claim =
+        () ->
+            isNew
+                ? JobClaim.of(owner, JobOrigin.UPLOAD)
+                : JobClaim.of(new Owners(tx).leastBusy(run), JobOrigin.BACKGROUND);
+    CheckRow check = CheckRow.of(tx, run, suite);
+    if (!check.isCancelledSince(upload.call())) {
+      check = CheckTable.ask(tx, upload.call(), run, check, claim);
+    } else if (!CheckTable.CHECKS.has(tx, run.id(), suite.version())) {
+      check = CheckTable.put(tx, run, check.cancelled(check.cancellation()));
+    }
+    if (upload.batch() != null) {
+      BatchTable.bind(tx, upload.batch(), suite, upload.suite().altered());
+      ResultTable.ask(tx, upload.batch(), check);
+    }
+    return check;
+  }
+}

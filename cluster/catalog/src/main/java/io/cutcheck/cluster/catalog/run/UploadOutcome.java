@@ -1,0 +1,34 @@
+package io.cutcheck.cluster.catalog.run;
+
+import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+
+/**
+ * What became of one run of an {@link Upload}.
+ *
+ * @param run the one that has the name now, or null
+ * @param check the one that the upload asked for, or null
+ * @param why for {@link Kind#REFUSED}
+ */
+public record UploadOutcome(Kind kind, RunRow run, CheckRow check, String why) {
+  /** Only the first two acknowledge the upload. */
+  public enum Kind {
+    CREATED,
+    SAME,
+    /** The node compares its logs with that run's, and tries again if they are the same. */
+    NAME_TAKEN,
+    /** The run that it repeats has gone, or has lost its logs. The node must store its own. */
+    NEEDS_LOGS,
+    NO_SUITE,
+    /** For now, as by a {@link Refusal}. */
+    REFUSED
+  }
+
+  static UploadOutcome of(Kind kind, RunRow run) {
+    return new UploadOutcome(kind, run, null, null);
+  }
+
+  static UploadOutcome refused(String why) {
+    return new UploadOutcome(Kind.REFUSED, null, null, why);
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs: their upload, pins, deletion, expiry and loss. */
+package io.cutcheck.cluster.catalog.run;
