@@ -313,7 +313,6 @@
         <configuration>
           <argLine>${test.agent} --enable-native-access=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- Threads, since several JVMs would need Maven itself to run on Java 25. -->
           <properties>
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled=true

@@ -174,4 +174,17 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- A simulated class needs a JVM to itself. To share classes among JVMs, Maven must be able to load them. -->
+      <id>forks</id>
+      <activation>
+        <jdk>[25,)</jdk>
+      </activation>
+      <properties>
+        <forkCount>0.2C</forkCount>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -12,7 +12,6 @@
   <properties>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>
     <maven.install.skip>true</maven.install.skip>
-    <test.classes>${test.classes.with.nodes}</test.classes>
     <test.methods>same_thread</test.methods>
   </properties>
 
