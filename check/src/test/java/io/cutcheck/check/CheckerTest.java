@@ -197,7 +197,7 @@ class CheckerTest {
         });
   }
 
-  /** On all cores, which jqwik's properties can't use. */
+  /** On all cores. */
   private static void forRandomSeeds(int count, ThrowingConsumer<Long> test) {
     Seeds.inParallel(
         new Random().longs(count),

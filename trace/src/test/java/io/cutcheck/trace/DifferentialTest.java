@@ -10,8 +10,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -53,15 +51,24 @@ class DifferentialTest {
           "\"to\":\"A\",",
           "\"set\":{},");
 
-  @Property(tries = 400)
-  void validRunsGiveTheSameTrace(@ForAll Random random) throws IOException {
-    assertThat(ReferenceReader.assertAgrees(RandomLogs.of(random, random.nextInt(300)))).isEmpty();
+  @Test
+  void validRunsGiveTheSameTrace() {
+    FreshSeeds.times(
+        400,
+        random -> {
+          assertThat(ReferenceReader.assertAgrees(RandomLogs.of(random, random.nextInt(300))))
+              .isEmpty();
+        });
   }
 
   /** Long enough to span chunks, fill blocks, and use up the lessons and places for shapes. */
-  @Property(tries = 6)
-  void longRunsGiveTheSameTrace(@ForAll Random random) throws IOException {
-    assertThat(ReferenceReader.assertAgrees(RandomLogs.of(random, 12_000))).isEmpty();
+  @Test
+  void longRunsGiveTheSameTrace() {
+    FreshSeeds.times(
+        6,
+        random -> {
+          assertThat(ReferenceReader.assertAgrees(RandomLogs.of(random, 12_000))).isEmpty();
+        });
   }
 
   @Tag("long")

@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Random;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class LogLinesTest {
@@ -36,19 +33,24 @@ class LogLinesTest {
         .isEqualTo("{\"label\":\"x" + "€".repeat(1361) + "...");
   }
 
-  @Property(tries = 100)
-  void windowsAgreeWithTheTrace(@ForAll Random random) throws Exception {
-    var files = new HashMap<String, byte[]>();
-    RandomLogs.of(random, 100).forEach((process, log) -> files.put(process + ".jsonl", log));
-    RunSource run = RunSource.ofFiles("run", files);
-    Trace trace = Traces.read(run);
-    int process = random.nextInt(trace.events().processCount());
-    int first = 1 + random.nextInt(30);
-    List<LogLine> window = LogLines.read(run, Limits.DEFAULT, process, first, first + 9);
-    assertThat(window).hasSize(Math.clamp(trace.events().countOf(process) - first + 1, 0, 10));
-    for (LogLine line : window) {
-      int event = trace.events().event(process, line.number());
-      assertThat(line.line()).isEqualTo(trace.lineOf(event));
-    }
+  @Test
+  void windowsAgreeWithTheTrace() {
+    FreshSeeds.times(
+        100,
+        random -> {
+          var files = new HashMap<String, byte[]>();
+          RandomLogs.of(random, 100).forEach((process, log) -> files.put(process + ".jsonl", log));
+          RunSource run = RunSource.ofFiles("run", files);
+          Trace trace = Traces.read(run);
+          int process = random.nextInt(trace.events().processCount());
+          int first = 1 + random.nextInt(30);
+          List<LogLine> window = LogLines.read(run, Limits.DEFAULT, process, first, first + 9);
+          assertThat(window)
+              .hasSize(Math.clamp(trace.events().countOf(process) - first + 1, 0, 10));
+          for (LogLine line : window) {
+            int event = trace.events().event(process, line.number());
+            assertThat(line.line()).isEqualTo(trace.lineOf(event));
+          }
+        });
   }
 }

@@ -9,47 +9,54 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Trace;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import net.jqwik.api.EdgeCasesMode;
-import net.jqwik.api.Example;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.PropertyDefaults;
-import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 
-@PropertyDefaults(shrinking = ShrinkingMode.OFF, edgeCases = EdgeCasesMode.NONE)
 class MaximumClosureTest {
-  @Property(tries = 3000)
-  void findsTheMaximumThatBruteForceFinds(@ForAll long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    Trace trace =
-        (random.nextInt(20) == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed)).trace();
-    WeightedOrder problem = WeightedOrder.random(trace, random);
-    List<int[]> cuts = new BruteForce(trace).cuts().stream().filter(problem::isCut).toList();
-    long maximum = cuts.stream().mapToLong(problem::weightOf).max().orElseThrow();
+  @Test
+  void findsTheMaximumThatBruteForceFinds() {
+    Seeds.fresh(
+        3000,
+        seed -> {
+          SplittableRandom random = new SplittableRandom(seed);
+          Trace trace =
+              (random.nextInt(20) == 0 ? RandomRuns.small(seed) : RandomRuns.tiny(seed)).trace();
+          WeightedOrder problem = WeightedOrder.random(trace, random);
+          List<int[]> cuts = new BruteForce(trace).cuts().stream().filter(problem::isCut).toList();
+          long maximum = cuts.stream().mapToLong(problem::weightOf).max().orElseThrow();
 
-    assertAnswers(problem, maximum);
+          assertAnswers(problem, maximum);
+        });
   }
 
-  @Property(tries = 300)
-  void agreesWithOrTools(@ForAll long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    assertAgreesWithOrTools(WeightedOrder.random(RandomRuns.medium(seed).trace(), random));
+  @Test
+  void agreesWithOrTools() {
+    Seeds.fresh(
+        300,
+        seed -> {
+          SplittableRandom random = new SplittableRandom(seed);
+          assertAgreesWithOrTools(WeightedOrder.random(RandomRuns.medium(seed).trace(), random));
+        });
   }
 
-  @Property(tries = 6)
-  void agreesWithOrToolsAtTheRealBoxAndWindowSizes(@ForAll long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    Trace trace = RandomRuns.of(seed, random.nextInt(2, 40), 80_000).trace();
-    WeightedOrder problem = WeightedOrder.random(trace, random);
-    assertAgreesWithOrTools(
-        new WeightedOrder(problem.order(), problem.weights(), ClosureTuning.DEFAULT));
+  @Test
+  void agreesWithOrToolsAtTheRealBoxAndWindowSizes() {
+    Seeds.fresh(
+        6,
+        seed -> {
+          SplittableRandom random = new SplittableRandom(seed);
+          Trace trace = RandomRuns.of(seed, random.nextInt(2, 40), 80_000).trace();
+          WeightedOrder problem = WeightedOrder.random(trace, random);
+          assertAgreesWithOrTools(
+              new WeightedOrder(problem.order(), problem.weights(), ClosureTuning.DEFAULT));
+        });
   }
 
-  @Example
+  @Test
   void aRunWithoutEventsHasOnlyTheEmptyCut() {
     Trace trace = new RandomRun("no events", Map.of("n0.jsonl", "{\"end\":0}\n")).trace();
     WeightedOrder problem =

@@ -5,38 +5,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.testkit.RandomRuns;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Events;
 import java.util.SplittableRandom;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 
 class TickCeilingTest {
   /** Weights that mostly fall keep many states in the running at once. */
-  @Property(tries = 100, shrinking = ShrinkingMode.OFF)
-  void isTheSumOfEachProcessHeaviestStateAtThatTick(@ForAll long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    EventOrder order = EventOrder.of(RandomRuns.medium(seed).trace());
-    Events events = order.events();
-    Timeline timeline = order.timeline();
-    long[] weights = random.longs(events.count(), -20, random.nextInt(0, 22)).toArray();
-    WeightedSum sum = WeightedSum.ofChanges(weights, events);
-    TickCeiling ceiling = new TickCeiling(order, sum);
+  @Test
+  void isTheSumOfEachProcessHeaviestStateAtThatTick() {
+    Seeds.fresh(
+        100,
+        seed -> {
+          SplittableRandom random = new SplittableRandom(seed);
+          EventOrder order = EventOrder.of(RandomRuns.medium(seed).trace());
+          Events events = order.events();
+          Timeline timeline = order.timeline();
+          long[] weights = random.longs(events.count(), -20, random.nextInt(0, 22)).toArray();
+          WeightedSum sum = WeightedSum.ofChanges(weights, events);
+          TickCeiling ceiling = new TickCeiling(order, sum);
 
-    for (int tick = 0; tick <= timeline.lastTick(); tick++) {
-      int[] least = timeline.leastFrom(tick);
-      int[] greatest = timeline.greatestUpTo(tick);
-      long expected = 0;
-      for (int process = 0; process < least.length; process++) {
-        long weight = 0;
-        long heaviest = Long.MIN_VALUE;
-        for (int state = 0; state <= greatest[process]; state++) {
-          weight += state == 0 ? 0 : weights[events.event(process, state)];
-          heaviest = state < least[process] ? heaviest : Math.max(heaviest, weight);
-        }
-        expected += heaviest;
-      }
-      assertThat(ceiling.at(tick) * sum.unit()).as("tick %d", tick).isEqualTo(expected);
-    }
+          for (int tick = 0; tick <= timeline.lastTick(); tick++) {
+            int[] least = timeline.leastFrom(tick);
+            int[] greatest = timeline.greatestUpTo(tick);
+            long expected = 0;
+            for (int process = 0; process < least.length; process++) {
+              long weight = 0;
+              long heaviest = Long.MIN_VALUE;
+              for (int state = 0; state <= greatest[process]; state++) {
+                weight += state == 0 ? 0 : weights[events.event(process, state)];
+                heaviest = state < least[process] ? heaviest : Math.max(heaviest, weight);
+              }
+              expected += heaviest;
+            }
+            assertThat(ceiling.at(tick) * sum.unit()).as("tick %d", tick).isEqualTo(expected);
+          }
+        });
   }
 }
