@@ -38,13 +38,15 @@
     <format.flags>--dry-run --set-exit-if-changed</format.flags>
     <!-- Long fuzzing and planted bugs run only in the profile "long". -->
     <excludedGroups>long</excludedGroups>
-    <!-- How tests run: in most modules, and in those whose tests start real nodes. -->
+    <!-- How tests run: in most modules, and in the cluster's. -->
     <test.classes>concurrent</test.classes>
     <test.methods>concurrent</test.methods>
     <test.classes.with.nodes>concurrent</test.classes.with.nodes>
     <test.threads.a.core>0.5</test.threads.a.core>
     <!-- scripts/reports puts the agent that measures coverage here. -->
     <test.agent/>
+    <!-- .ci/run tells a module here how many processors it has. -->
+    <test.jvm/>
   </properties>
 
   <dependencyManagement>
@@ -305,7 +307,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>${test.agent} --enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>${test.agent} ${test.jvm} --enable-native-access=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>
@@ -358,7 +360,7 @@
       <id>long</id>
       <properties>
         <excludedGroups/>
-        <!-- The long tests of faults fill the machine. Only those that ask for it run side by side. -->
+        <!-- The long tests of faults fill the machine. In one JVM of a cluster's module, only those that ask for it run side by side. -->
         <test.classes.with.nodes>same_thread</test.classes.with.nodes>
         <test.threads.a.core>0.25</test.threads.a.core>
       </properties>

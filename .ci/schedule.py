@@ -11,6 +11,7 @@ HERE = Path(__file__).resolve().parent
 LOGS = HERE.parent / "target/ci"
 COSTS = tomllib.loads((HERE / "costs.toml").read_text())
 BUILD = "build"
+CORES = len(os.sched_getaffinity(0))
 
 
 @dataclass
@@ -18,9 +19,10 @@ class Part:
     name: str
     seconds: int
     cores: float
-    patient: bool = False
+    processors: int = 0
     process: subprocess.Popen = None
     started: float = 0
+    failed: bool = False
 
     @staticmethod
     def named(name):
@@ -33,55 +35,57 @@ class Part:
 
     @property
     def needs_build(self):
-        return "module" in self.name.split()
+        return not {"module", "slice"}.isdisjoint(self.name.split())
 
     def start(self):
-        nice = ["nice"] if self.patient else []
+        processors = min(self.processors, CORES) or ""
         with self.log.open("w") as log:
-            self.process = subprocess.Popen([*nice, "bash", HERE / "run", "part", *self.name.split()],
+            self.process = subprocess.Popen(["bash", HERE / "run", "part", *self.name.split()],
+                                            env={**os.environ, "CI_PROCESSORS": str(processors)},
                                             stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.started = time.monotonic()
 
 
-def startable(waiting, running, cores):
+def startable(waiting, running):
     """The next part to start, if any. None overtakes a longer one that lacks cores, which could then wait for ever."""
     building = any(part.name == BUILD for part in running)
     part = next((part for part in waiting if not (building and part.needs_build)), None)
-    fits = part and (not running or part.cores + sum(other.cores for other in running) <= cores)
+    fits = part and (not running or part.cores + sum(other.cores for other in running) <= CORES)
     return part if fits else None
 
 
-def run(parts, cores):
-    """Returns the parts that failed."""
+def run(parts):
+    """Returns those that ran, in the order in which they ended."""
     waiting = sorted(parts, key=lambda part: -part.seconds)
     if any(part.needs_build for part in parts):
         waiting.insert(0, Part.named(BUILD))
-    running, failed, began = {}, [], time.monotonic()
+    running, ended, began = {}, [], time.monotonic()
     while waiting or running:
-        while part := startable(waiting, running.values(), cores):
+        while part := startable(waiting, running.values()):
             waiting.remove(part)
             part.start()
             running[part.process.pid] = part
         pid, status, usage = os.wait4(-1, 0)
         part = running.pop(pid)
+        part.failed = status != 0
+        ended.append(part)
         seconds = time.monotonic() - part.started
-        print(f"{'FAILED' if status else 'ok':6} {part.name:44} from {part.started - began:4.0f} s, for {seconds:4.0f} s,"
+        print(f"{'FAILED' if part.failed else 'ok':6} {part.name:44} from {part.started - began:4.0f} s, for {seconds:4.0f} s,"
               f" on {(usage.ru_utime + usage.ru_stime) / seconds:4.1f} cores", flush=True)
-        if status:
-            failed.append(part)
-        if status and part.name == BUILD:
+        if part.failed and part.name == BUILD:
             waiting = [other for other in waiting if not other.needs_build]
-    return failed
+    return ended
 
 
 def main():
     LOGS.mkdir(parents=True, exist_ok=True)
-    print(f"Each part's output is in {LOGS}", flush=True)
-    failed = run([Part.named(name) for name in sys.stdin.read().splitlines()], len(os.sched_getaffinity(0)))
-    for part in failed:
+    print(f"Each part's output is in {LOGS}, and is shown at the end, failures last.", flush=True)
+    ended = run([Part.named(name) for name in sys.stdin.read().splitlines()])
+    for part in sorted(ended, key=lambda part: part.failed):
         print(f"\n===== {part.name}\n{part.log.read_text(errors='replace')}", flush=True)
-    if failed:
-        sys.exit("FAILED: " + ", ".join(part.name for part in failed))
+    if failed := [part.name for part in ended if part.failed]:
+        sys.exit("FAILED: " + ", ".join(failed))
+    print(f"All {len(ended)} parts passed.")
 
 
 if __name__ == "__main__":

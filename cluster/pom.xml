@@ -169,7 +169,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- The simulation gives virtual threads a scheduler of its own. -->
-          <argLine>${test.agent} --enable-native-access=ALL-UNNAMED --add-opens java.base/java.lang=ALL-UNNAMED</argLine>
+          <argLine>${test.agent} ${test.jvm} --enable-native-access=ALL-UNNAMED --add-opens java.base/java.lang=ALL-UNNAMED</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -4,7 +4,12 @@
 
   <rule ref="category/java/bestpractices.xml/UnusedLocalVariable"/>
   <rule ref="category/java/bestpractices.xml/UnusedPrivateField"/>
-  <rule ref="category/java/bestpractices.xml/UnusedPrivateMethod"/>
+  <rule ref="category/java/bestpractices.xml/UnusedPrivateMethod">
+    <properties>
+      <!-- Jackson calls these. -->
+      <property name="ignoredAnnotations" value="com.fasterxml.jackson.annotation.JsonCreator,com.fasterxml.jackson.annotation.JsonValue"/>
+    </properties>
+  </rule>
   <rule ref="category/java/bestpractices.xml/UnusedFormalParameter"/>
   <rule ref="category/java/errorprone.xml/BrokenNullCheck"/>
   <rule ref="category/java/errorprone.xml/CheckSkipResult"/>

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Repair, clean-up, retention and recovery, each on many seeded histories in virtual time. */
 @Tag("long")
+@Tag("sliced")
 @Isolated
 class StoreSimulationTest {
   private static final Duration FORTNIGHT = Duration.ofDays(14);
