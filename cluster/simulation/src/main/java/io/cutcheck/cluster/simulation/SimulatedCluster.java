@@ -61,11 +61,16 @@ public final class SimulatedCluster {
    * Plays so many histories, one after the other: side by side they would wait for each other in
    * libraries' locks, and no longer repeat. Any other test can hold such a lock too, while virtual
    * time runs on, so a test class that plays histories must be {@code @Isolated}. {@code -Dseed}
-   * sets the first seed, and {@code -Dhistories} their number.
+   * sets the first seed, and {@code -Dhistories} their number. CI shares the seeds of a class that
+   * is tagged "sliced" among {@code -Dslices} JVMs.
    */
   public static void playMany(int histories, Scenario scenario) {
     long first = Long.getLong("seed", 0);
     LongStream.range(first, first + Integer.getInteger("histories", histories))
+        .filter(
+            seed ->
+                Math.floorMod(seed, Integer.getInteger("slices", 1))
+                    == Integer.getInteger("slice", 0))
         .forEach(seed -> play(seed, scenario));
   }
 
