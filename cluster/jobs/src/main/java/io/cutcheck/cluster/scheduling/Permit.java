@@ -108,11 +108,16 @@ public final class Permit implements SafePoint, AutoCloseable {
 
   /** Starts the time limits anew, for the next question. */
   public void beginQuestion(WorkClass newClass, TimeLimits newLimits) {
+    resumeQuestion(newClass, newLimits, Duration.ZERO);
+  }
+
+  /** The same for a question that has had so much {@link #questionTime} already. */
+  public void resumeQuestion(WorkClass newClass, TimeLimits newLimits, Duration used) {
     scheduler.update(
         () -> {
           workClass = newClass;
           limits = newLimits;
-          questionNanos = 0;
+          questionNanos = used.toNanos();
         });
   }
 

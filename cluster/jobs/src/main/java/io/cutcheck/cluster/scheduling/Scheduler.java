@@ -138,11 +138,12 @@ public final class Scheduler {
     boolean free = uploads.size() < cores && uploads.stream().allMatch(p -> p.admitted);
     long backlog = free ? 0 : Math.ceilDiv(uploads.stream().mapToLong(Permit::cost).sum(), cores);
     int waiting = (int) permits.stream().filter(p -> !p.admitted).count();
+    int suspended = (int) permits.stream().filter(p -> p.workClass == WorkClass.SPARE && p.waitsForIo).count();
     return new Load(
         backlog,
         waiting,
         permits.size() - waiting,
-        Math.max(0, cores - permits.size()),
+        Math.max(0, cores - (permits.size() - suspended)),
         Math.max(0, admission.freeMemory()));
   }
 

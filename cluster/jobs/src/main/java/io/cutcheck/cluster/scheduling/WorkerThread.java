@@ -56,8 +56,17 @@ public final class WorkerThread {
     return run(permit, SPARE_NICENESS, () -> false, work);
   }
 
+  /** Starts one more thread under a permit whose other threads wait meanwhile. */
+  static <T> Started<T> start(Permit permit, Callable<T> work) {
+    return start(permit, NICENESS, work);
+  }
+
   private static <T> T run(Permit permit, int niceness, BooleanSupplier abandoned, Callable<T> work)
       throws IOException, InterruptedException {
+    return start(permit, niceness, work).await(abandoned);
+  }
+
+  private static <T> Started<T> start(Permit permit, int niceness, Callable<T> work) {
     Processor processor = permit.scheduler.processor();
     var task =
         new FutureTask<>(
@@ -66,7 +75,12 @@ public final class WorkerThread {
               return ScopedValue.where(OWN_SAFE_POINT, processor.safePoint(permit))
                   .call(work::call);
             });
-    Thread thread = processor.start(task, niceness);
+    return new Started<>(permit, processor.start(task, niceness), task);
+  }
+
+  /** Work that is under way on its thread. */
+  record Started<T>(Permit permit, Thread thread, FutureTask<T> task) {
+    T await(BooleanSupplier abandoned) throws IOException, InterruptedException {
     try {
       while (!permit.clock.<Boolean>await(
           ASK_EVERY, (time, unit) -> thread.join(Duration.ofNanos(unit.toNanos(time))))) {
@@ -89,5 +103,6 @@ public final class WorkerThread {
         default -> throw new IllegalStateException(e.getCause());
       }
     }
+  }
   }
 }

@@ -1,4 +1,4 @@
-package io.cutcheck.cluster.services;
+package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.trace.Limits;

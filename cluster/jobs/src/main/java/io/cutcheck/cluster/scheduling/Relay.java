@@ -1,0 +1,126 @@
+package io.cutcheck.cluster.scheduling;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Lets tasks that have no checkpoints take turns under one permit, and lose nothing. A task that is
+ * {@linkplain #suspend suspended} keeps its thread, and so its stack, while another thread goes on
+ * with the loop. Only the thread with the baton computes, as with coroutines.
+ *
+ * <p>A suspended task's memory counts as {@link WorkClass#SPARE} work. So it is granted only if
+ * nobody else wants it, and the task is cancelled as soon as somebody does.
+ */
+public final class Relay {
+  private static final int MOST_SUSPENDED = 16;
+  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+
+  private final Permit permit;
+  private final Runnable loop;
+  private final Map<Integer, Semaphore> suspended = new HashMap<>();
+  private final Queue<WorkerThread.Started<Void>> others = new ConcurrentLinkedQueue<>();
+  private volatile Thread runner;
+  private volatile boolean ended;
+
+  /**
+   * @param loop does one task after another, for as long as its thread {@link #hasBaton}. Before it
+   *     begins one, it tries to {@link #resume} it
+   */
+  public Relay(Permit permit, Runnable loop) {
+    this.permit = permit;
+    this.loop = loop;
+  }
+
+  /** Runs the loop on the permit's worker thread, and returns once all threads have ended. */
+  public void run() throws IOException, InterruptedException {
+    try {
+      runLoop();
+    } finally {
+      joinOthers();
+    }
+  }
+
+  public boolean hasBaton() {
+    return runner == Thread.currentThread();
+  }
+
+  /** Passes the baton to that task, if it is suspended. */
+  public synchronized boolean resume(int task) {
+    Semaphore waiting = suspended.remove(task);
+    if (waiting != null) {
+      runner = null;
+      waiting.release();
+    }
+    return waiting != null;
+  }
+
+  /**
+   * Waits until the loop comes back to this task.
+   *
+   * @param memory what the task holds meanwhile
+   * @throws CancellationException if there is no memory for that, or the permit is stopped. Unless
+   *     the thread still has the baton, it must then leave the loop
+   */
+  public void suspend(int task, long memory) {
+    var baton = new Semaphore(0);
+    try (Permit held = permit.scheduler.request(WorkClass.SPARE, memory, 0)) {
+      held.releaseCore();
+      if (!held.admitted || !handOn(task, baton)) {
+        throw new CancellationException("no memory to keep it in");
+      }
+      while (!permit.clock.<Boolean>await(LOOK_EVERY, baton::tryAcquire)) {
+        if ((held.stop != null || permit.stop != null || ended) && giveUp(task)) {
+          throw new CancellationException("its memory is needed");
+        }
+      }
+      runner = Thread.currentThread();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      permit.cancel();
+      throw new CancellationException("interrupted");
+    }
+  }
+
+  private synchronized boolean handOn(int task, Semaphore baton) {
+    if (suspended.size() >= MOST_SUSPENDED) {
+      return false;
+    }
+    // The successor needs this lock before it takes the baton.
+    others.add(WorkerThread.start(permit, this::runLoop));
+    suspended.put(task, baton);
+    runner = null;
+    return true;
+  }
+
+  /** False if the baton is on its way. */
+  private synchronized boolean giveUp(int task) {
+    return suspended.remove(task) != null;
+  }
+
+  private Void runLoop() {
+    synchronized (this) {
+      runner = Thread.currentThread();
+    }
+    try {
+      loop.run();
+      return null;
+    } finally {
+      // A loop that has failed must not leave the suspended tasks waiting for ever.
+      if (hasBaton()) {
+        ended = true;
+      }
+    }
+  }
+
+  private void joinOthers() throws IOException, InterruptedException {
+    for (WorkerThread.Started<Void> other; (other = others.poll()) != null; ) {
+      other.await(() -> false);
+    }
+  }
+}
