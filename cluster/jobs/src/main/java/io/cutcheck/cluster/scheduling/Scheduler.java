@@ -138,7 +138,8 @@ public final class Scheduler {
     boolean free = uploads.size() < cores && uploads.stream().allMatch(p -> p.admitted);
     long backlog = free ? 0 : Math.ceilDiv(uploads.stream().mapToLong(Permit::cost).sum(), cores);
     int waiting = (int) permits.stream().filter(p -> !p.admitted).count();
-    int suspended = (int) permits.stream().filter(p -> p.workClass == WorkClass.SPARE && p.waitsForIo).count();
+    int suspended =
+        (int) permits.stream().filter(p -> p.workClass == WorkClass.SPARE && p.waitsForIo).count();
     return new Load(
         backlog,
         waiting,

@@ -81,28 +81,28 @@ public final class WorkerThread {
   /** Work that is under way on its thread. */
   record Started<T>(Permit permit, Thread thread, FutureTask<T> task) {
     T await(BooleanSupplier abandoned) throws IOException, InterruptedException {
-    try {
-      while (!permit.clock.<Boolean>await(
-          ASK_EVERY, (time, unit) -> thread.join(Duration.ofNanos(unit.toNanos(time))))) {
-        if (abandoned.getAsBoolean()) {
-          permit.cancel();
+      try {
+        while (!permit.clock.<Boolean>await(
+            ASK_EVERY, (time, unit) -> thread.join(Duration.ofNanos(unit.toNanos(time))))) {
+          if (abandoned.getAsBoolean()) {
+            permit.cancel();
+          }
+        }
+        return task.get();
+      } catch (InterruptedException e) {
+        permit.cancel();
+        thread.interrupt();
+        thread.join();
+        throw e;
+      } catch (ExecutionException e) {
+        switch (e.getCause()) {
+          case IOException io -> throw io;
+          case InterruptedException interrupted -> throw interrupted;
+          case RuntimeException unchecked -> throw unchecked;
+          case Error error -> throw error;
+          default -> throw new IllegalStateException(e.getCause());
         }
       }
-      return task.get();
-    } catch (InterruptedException e) {
-      permit.cancel();
-      thread.interrupt();
-      thread.join();
-      throw e;
-    } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case IOException io -> throw io;
-        case InterruptedException interrupted -> throw interrupted;
-        case RuntimeException unchecked -> throw unchecked;
-        case Error error -> throw error;
-        default -> throw new IllegalStateException(e.getCause());
-      }
     }
-  }
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.check;
 
+import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Counter;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
@@ -22,14 +23,19 @@ public final class CheckTable {
   /** By the run's id and the check's name. */
   public static final Table<CheckRow> CHECKS = new Table<>("check", CheckRow.class);
 
-  /** By owner, the origin's ordinal, the run's id and the check's name. */
+  /** By owner, the origin's ordinal, the block of arrival, the run's id and the check's name. */
   public static final Table<Job> JOBS = new Table<>("job", Job.class);
 
   /** How many of those there are, by owner and the origin's ordinal. */
   public static final Counter JOB_COUNTS = new Counter("job-count");
 
   /** A check in its owner's queue. */
-  public record Job(CheckId check, JobClaim claim) {}
+  public record Job(CheckId check, JobClaim claim) {
+    public Key key() {
+      return JOBS.key(
+          claim.owner(), claim.origin().ordinal(), claim.since(), check.runId(), check.name());
+    }
+  }
 
   private CheckTable() {}
 
@@ -58,7 +64,9 @@ public final class CheckTable {
     return JOB_COUNTS.scan(rows, node).mapToLong(Table.Entry::value).sum();
   }
 
-  public static CheckRow put(Transaction tx, RunRow run, CheckRow check) {
+  public static CheckRow put(Transaction tx, RunRow run, CheckRow changed) {
+    CheckRow check =
+        changed.hasJob() ? changed.with(changed.claim().queuedAt(tx.position())) : changed;
     CheckId id = check.id();
     CheckRow old = get(tx, id).orElse(null);
     CHECKS.put(tx, check, id.runId(), id.name());
@@ -108,13 +116,13 @@ public final class CheckTable {
       return;
     }
     if (old != null) {
-      JOBS.delete(tx, old.owner(), old.origin().ordinal(), id.runId(), id.name());
+      tx.write(new Job(id, old).key(), null);
       JOB_COUNTS.add(tx, -1, old.owner(), old.origin().ordinal());
     }
     if (claim != null) {
-      int origin = claim.origin().ordinal();
-      JOBS.put(tx, new Job(id, claim), claim.owner(), origin, id.runId(), id.name());
-      JOB_COUNTS.add(tx, 1, claim.owner(), origin);
+      var job = new Job(id, claim);
+      tx.write(job.key(), CatalogCodec.write(job));
+      JOB_COUNTS.add(tx, 1, claim.owner(), claim.origin().ordinal());
       if (!NodeRow.isUp(tx, claim.owner())) {
         OrphanedJobs.note(tx, claim.owner());
       }

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog.check;
 
-import io.cutcheck.cluster.catalog.Counter;
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
@@ -8,38 +9,43 @@ import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The saved states of a run's searches. They go with the run. */
 public final class Checkpoints {
   /**
-   * @param adHoc whether its bytes count as an ad-hoc query's or a suite's
+   * @param job the one that saved it, in whose {@link CheckpointSpace} it counts
+   * @param stamp the position at which it was stored
    */
-  public record Checkpoint(String run, String key, FileSlice file, boolean adHoc) {}
+  public record Checkpoint(CheckId job, String key, FileSlice file, long stamp) {}
 
   /** By the run's id and the key. */
   public static final Table<Checkpoint> CHECKPOINTS = new Table<>("checkpoint", Checkpoint.class);
 
-  private static final Counter BYTES = new Counter("checkpoint-bytes");
+  /** By space, stamp, the run's id and the key. */
+  public static final Table<Boolean> BY_AGE = new Table<>("checkpoint-age", Boolean.class);
 
   private Checkpoints() {}
 
-  /** What all those of one kind take. */
-  public static long bytes(Rows rows, boolean adHoc) {
-    return BYTES.get(rows, String.valueOf(adHoc));
+  /** Those of ad-hoc queries, or those of suites. */
+  public static Stream<Checkpoint> oldestFirst(Rows rows, boolean adHoc) {
+    return BY_AGE
+        .scan(rows, String.valueOf(adHoc))
+        .map(entry -> CHECKPOINTS.get(rows, entry.number(2), entry.text(3)).orElseThrow());
   }
 
-  public static void put(Transaction tx, long runId, Checkpoint saved) {
-    Optional<Checkpoint> old = CHECKPOINTS.get(tx, runId, saved.key);
-    old.ifPresent(it -> count(tx, it, -1));
-    count(tx, saved, 1);
-    FileTable.use(tx, use(runId, saved), old.map(Checkpoint::file).orElse(null), saved.file);
-    CHECKPOINTS.put(tx, saved, runId, saved.key);
+  public static void put(Transaction tx, Checkpoint saved) {
+    Optional<Checkpoint> old = CHECKPOINTS.get(tx, saved.job.runId(), saved.key);
+    old.ifPresent(it -> tx.write(ageKey(it), null));
+    tx.write(ageKey(saved), CatalogCodec.write(true));
+    FileTable.use(tx, use(saved), old.map(Checkpoint::file).orElse(null), saved.file);
+    CHECKPOINTS.put(tx, saved, saved.job.runId(), saved.key);
   }
 
   public static void remove(Transaction tx, long runId, String key) {
     if (CHECKPOINTS.get(tx, runId, key).orElse(null) instanceof Checkpoint old) {
-      count(tx, old, -1);
-      FileTable.use(tx, use(runId, old), old.file, null);
+      tx.write(ageKey(old), null);
+      FileTable.use(tx, use(old), old.file, null);
       CHECKPOINTS.delete(tx, runId, key);
     }
   }
@@ -48,11 +54,12 @@ public final class Checkpoints {
     CHECKPOINTS.values(tx, runId).toList().forEach(saved -> remove(tx, runId, saved.key));
   }
 
-  private static void count(Transaction tx, Checkpoint saved, int sign) {
-    BYTES.add(tx, sign * saved.file.blob().bytes(), String.valueOf(saved.adHoc));
+  public static Key ageKey(Checkpoint saved) {
+    return BY_AGE.key(
+        String.valueOf(saved.job.isAdHoc()), saved.stamp, saved.job.runId(), saved.key);
   }
 
-  private static FileUse use(long runId, Checkpoint saved) {
-    return new FileUse(runId, saved.run, FileUse.Kind.CHECKPOINT, saved.key);
+  public static FileUse use(Checkpoint saved) {
+    return new FileUse(saved.job.runId(), saved.job.run(), FileUse.Kind.CHECKPOINT, saved.key);
   }
 }

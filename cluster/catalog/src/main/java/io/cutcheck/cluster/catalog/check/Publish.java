@@ -60,11 +60,8 @@ public record Publish(StoredFile file, List<Item> reports)
     }
     CheckRow check =
         old.with(item.report, item.findings.with(item.findings.results().withStatuses(statuses)));
-    // Only the attempt that is under way still counts.
-    JobClaim job = old.claim();
-    JobClaim claim = job.withAttempts(Math.min(job.attempts(), 1), job.failure());
     RunRow run = RunTable.find(tx, item.check.run(), item.check.runId()).orElseThrow();
-    CheckTable.put(tx, run, check.with(check.needsJob() ? claim : null));
+    CheckTable.put(tx, run, check.with(check.needsJob() ? old.claim().afterProgress() : null));
     return Outcome.RECORDED;
   }
 

@@ -1,0 +1,41 @@
+package io.cutcheck.cluster.catalog.check;
+
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Counts attempts at jobs, or moves jobs, each by compare-and-set. It neither begins nor ends a
+ * job, so at worst it costs time. Answers which of the checks have the wanted claim.
+ */
+public record ChangeClaims(List<Change> changes) implements Command<List<CheckId>> {
+  /** Takes effect only while the check has the claim that was seen. */
+  public record Change(CheckId check, JobClaim seen, JobClaim wanted) {
+    public Change {
+      Objects.requireNonNull(seen);
+      Objects.requireNonNull(wanted);
+    }
+  }
+
+  public static ChangeClaims of(CheckRow seen, JobClaim wanted) {
+    return new ChangeClaims(List.of(new Change(seen.id(), seen.claim(), wanted)));
+  }
+
+  @Override
+  public List<CheckId> apply(Transaction tx) {
+    return changes.stream().filter(change -> apply(tx, change)).map(Change::check).toList();
+  }
+
+  private static boolean apply(Transaction tx, Change change) {
+    CheckId id = change.check;
+    CheckRow check = CheckTable.get(tx, id).filter(CheckRow::hasJob).orElse(null);
+    if (check == null || !check.claim().equals(change.seen)) {
+      return check != null && check.claim().equals(change.wanted);
+    }
+    CheckTable.put(
+        tx, RunTable.find(tx, id.run(), id.runId()).orElseThrow(), check.with(change.wanted));
+    return true;
+  }
+}
