@@ -18,6 +18,8 @@
     <module>simulation</module>
     <module>archive</module>
     <module>coordination</module>
+    <module>store</module>
+    <module>s3</module>
     <module>previous/catalog</module>
     <module>previous/coordination</module>
     <module>previous/simulation</module>

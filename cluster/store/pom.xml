@@ -7,7 +7,7 @@
     <version>2.1</version>
   </parent>
   <artifactId>cutcheck-store</artifactId>
-  <description>The runs' files: replication, repair, retention, clean-up and recovery.</description>
+  <description>The runs' files: replication, repair and clean-up, on disks or in a bucket.</description>
 
   <dependencies>
     <dependency>

@@ -1,10 +1,10 @@
 package io.cutcheck.cluster.s3;
 
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.store.bucket.Bucket;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,6 +49,8 @@ public final class S3Bucket implements Bucket {
   private static final Duration PUT_TIME = Duration.ofSeconds(15);
 
   private static final long LEAST_BYTES_A_SECOND = 1 << 20;
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int NOT_IMPLEMENTED = 501;
 
   /** For an answer's head, and for all of a listing's page. */
   private static final Consumer<AwsRequestOverrideConfiguration.Builder> PROMPTLY =
@@ -89,6 +91,7 @@ public final class S3Bucket implements Bucket {
 
   private final S3Client client;
   private final S3Location folder;
+  private volatile boolean takesConditions = true;
 
   S3Bucket(S3Client client, S3Location folder) {
     this.client = client;
@@ -105,15 +108,40 @@ public final class S3Bucket implements Bucket {
     // One pass ties the MD5, which the service checks, to the SHA-256, which the record has.
     MessageDigest md5 = md5();
     Sha256.copyChecked(file, content, new DigestOutputStream(OutputStream.nullOutputStream(), md5));
-    put(key, RequestBody.fromFile(file), md5.digest(), content.bytes());
+    put(key, RequestBody.fromFile(file), md5.digest(), content.bytes(), null);
   }
 
   @Override
   public void put(String key, byte[] bytes) throws IOException {
-    put(key, RequestBody.fromBytes(bytes), md5().digest(bytes), bytes.length);
+    put(key, RequestBody.fromBytes(bytes), md5().digest(bytes), bytes.length, null);
   }
 
-  private void put(String key, RequestBody body, byte[] md5, long bytes) throws IOException {
+  @Override
+  public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
+    try {
+      String condition = takesConditions ? "*" : null;
+      put(key, RequestBody.fromBytes(bytes), md5().digest(bytes), bytes.length, condition);
+      return true;
+    } catch (Unavailable e) {
+      if (statusOf(e) == PRECONDITION_FAILED) {
+        return false;
+      }
+      if (statusOf(e) != NOT_IMPLEMENTED) {
+        throw e;
+      }
+    }
+    put(key, bytes);
+    takesConditions = false;
+    return true;
+  }
+
+  /** Zero if the service did not answer. */
+  private static int statusOf(Unavailable failure) {
+    return failure.getCause() instanceof S3Exception answer ? answer.statusCode() : 0;
+  }
+
+  private void put(String key, RequestBody body, byte[] md5, long bytes, String ifNoneMatch)
+      throws IOException {
     Duration limit = PUT_TIME.plusSeconds(bytes / LEAST_BYTES_A_SECOND);
     call(
         "write",
@@ -123,6 +151,7 @@ public final class S3Bucket implements Bucket {
                 put ->
                     put.bucket(folder.bucket())
                         .key(folder.prefix() + key)
+                        .ifNoneMatch(ifNoneMatch)
                         .contentMD5(Base64.getEncoder().encodeToString(md5))
                         .overrideConfiguration(call -> call.apiCallAttemptTimeout(limit)),
                 body));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Sha256;
@@ -11,7 +12,6 @@ import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
-import io.cutcheck.cluster.store.bucket.Bucket;
 import io.cutcheck.testkit.TestS3;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;

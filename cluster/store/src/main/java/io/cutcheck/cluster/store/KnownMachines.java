@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.catalog.TermsTable.Machine;
-import io.cutcheck.cluster.catalog.TermsTable.Promises;
+import io.cutcheck.cluster.catalog.cluster.Terms;
+import io.cutcheck.cluster.catalog.cluster.Terms.Machine;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *
  * <p>They are remembered by their hosts, and by their kernels, since containers have many hosts.
  */
-public final class KnownMachines {
+final class KnownMachines {
   private static final int MOST = 3;
 
   private KnownMachines() {}
@@ -65,7 +65,7 @@ public final class KnownMachines {
   }
 
   /** If these nodes are on one machine, those that were last seen on the cluster's others. */
-  public static List<String> awaited(Promises known, List<Member> nodes) {
+  static List<String> awaited(Terms known, List<Member> nodes) {
     boolean told = Member.allTellTheirKernel(nodes);
     boolean severalMachines =
         told && Member.differ(nodes, Member::kernel) && Member.differ(nodes, Member::hostName);
@@ -87,7 +87,7 @@ public final class KnownMachines {
   }
 
   /** Fails if the nodes that take runs are on one machine, and the cluster has another. */
-  static void requireTwo(Promises known, List<Member> staying, Set<String> draining)
+  static void requireTwo(Terms known, List<Member> staying, List<String> draining)
       throws Unavailable {
     List<String> away =
         awaited(known, staying).stream().filter(node -> !draining.contains(node)).toList();

@@ -2,152 +2,164 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
- * The runs that this node has to check or repair, each with the time when that is due. It also
- * remembers with which nodes each run is shared, so that a node's arrival or departure concerns
- * only those who share runs with it. Nothing here needs to survive a restart.
+ * The files that this node has to look at, each with the time when that is due. Nothing here needs
+ * to survive a restart, and what does not fit is dropped: a {@link Survey} finds it again.
  *
  * <p>Ordinary repairs are {@linkplain RepairThrottle throttled}, and may take minutes between them.
- * So runs that are down to one copy have a lane of their own, and so have reviews, which free the
- * space of deleted runs. A replica that is a member may yet lack the files, so a run joins the
- * ordinary lane only after its copies have been counted.
+ * So each file first has its copies counted, in a lane that also mends those that are down to one.
  */
 final class RepairQueue {
-  /** Long enough for the write that noticed the lack to be in the catalog. */
+  private static final int MOST_FILES = 100_000;
+
+  /** Long enough, as a rule, for a copy that is under way or a command that names the file. */
   private static final Duration SOON = Duration.ofSeconds(1);
 
-  private final Predicate<List<String>> areLastCopy;
-  private final Map<String, List<String>> peersByRun = new HashMap<>();
-  private final Set<String> lacking = new HashSet<>();
-  private final DueRuns lastCopies;
-  private final DueRuns uncounted;
-  private final DueRuns repairs;
-  private final DueRuns reviews;
+  private static final Duration FIRST_RETRY = Duration.ofSeconds(2);
+  private static final Duration LONGEST_RETRY = Duration.ofSeconds(30);
 
-  /** {@code areLastCopy} says whether a run is down to one copy if no other nodes have it. */
-  RepairQueue(Clock clock, Predicate<List<String>> areLastCopy) {
-    this.areLastCopy = areLastCopy;
-    uncounted = new DueRuns(clock);
-    lastCopies = new DueRuns(clock);
-    repairs = new DueRuns(clock);
-    reviews = new DueRuns(clock);
+  /** What is known of a file that may lack a copy. */
+  private static final class Lack {
+    private Duration retry = FIRST_RETRY;
+    private Long writtenAtNanos;
+    private Long deniedAtNanos;
   }
 
-  /** The catalog's word on who holds the run. */
-  synchronized void heldBy(String run, List<String> replicas) {
-    peersByRun.put(run, replicas.stream().map(String::intern).toList());
+  private final Clock clock;
+  private final Map<FileName, Lack> lacking = new LinkedHashMap<>();
+  private final Map<String, Integer> lackingByRun = new HashMap<>();
+  private final DueFiles uncounted;
+  private final DueFiles paced;
+  private boolean overflowed;
+
+  RepairQueue(Clock clock) {
+    this.clock = clock;
+    uncounted = new DueFiles(clock);
+    paced = new DueFiles(clock);
   }
 
-  /** Nodes that may come to hold the run. */
-  synchronized void sharedWith(String run, Collection<String> nodes) {
-    var known = peersByRun.getOrDefault(run, List.of());
-    heldBy(run, Stream.concat(known.stream(), nodes.stream()).distinct().toList());
+  /** The file may have fewer copies than it should. */
+  void lacking(FileName file) {
+    lacking(file, SOON);
   }
 
-  synchronized void forget(String run) {
-    peersByRun.remove(run);
-    lacking.remove(run);
+  synchronized void lacking(FileName file, Duration delay) {
+    if (lack(file) != null) {
+      uncounted.schedule(file, delay);
+    }
   }
 
-  /** The run may have fewer copies than it should. */
-  synchronized void lacking(String run) {
-    lacking(run, SOON);
+  /** The same, of a file that the catalog may not have yet. */
+  synchronized void lackingOnceNamed(FileName file) {
+    if (lack(file) instanceof Lack lack) {
+      lack.writtenAtNanos = clock.nanoTime();
+      uncounted.schedule(file, SOON);
+    }
   }
 
-  synchronized void lacking(String run, Duration delay) {
-    lacking.add(run);
-    laneOf(run).schedule(run, delay);
+  /** Has the file looked at, in case the node that should do so can't. */
+  synchronized void suspect(FileName file, Duration delay) {
+    if (uncounted.size() < MOST_FILES) {
+      uncounted.schedule(file, delay);
+    }
   }
 
-  synchronized void whole(String run) {
-    lacking.remove(run);
+  /** Notes whether its replicas deny the file. Returns for how long they have, without a break. */
+  synchronized Duration denied(FileName file, boolean denied) {
+    Lack lack = denied ? lack(file) : lacking.get(file);
+    if (lack == null) {
+      return Duration.ZERO;
+    }
+    if (!denied || lack.deniedAtNanos == null) {
+      lack.deniedAtNanos = denied ? clock.nanoTime() : null;
+      return Duration.ZERO;
+    }
+    return clock.since(lack.deniedAtNanos);
   }
 
-  synchronized boolean isLacking(String run) {
-    return lacking.contains(run);
+  /** It has more than one copy, and takes its turn. */
+  synchronized void defer(FileName file) {
+    if (lack(file) != null) {
+      paced.schedule(file, Duration.ZERO);
+    }
   }
 
-  synchronized List<String> lackingRuns() {
-    return List.copyOf(lacking);
+  /** It is still lacking. Each retry waits longer than the last. */
+  synchronized void retry(FileName file) {
+    if (lack(file) instanceof Lack lack) {
+      uncounted.schedule(file, lack.retry);
+      Duration longer = lack.retry.multipliedBy(3).dividedBy(2);
+      lack.retry = longer.compareTo(LONGEST_RETRY) < 0 ? longer : LONGEST_RETRY;
+    }
   }
 
-  /** It may have come with an old or empty disk, and it may be the spare that others lacked. */
-  synchronized void joined(String node) {
-    List.copyOf(lacking).forEach(run -> lacking(run, Duration.ZERO));
-    sharedRuns(node).forEach(run -> lacking(run, Duration.ZERO));
+  /** The catalog does not name it. One that was just written may yet be. */
+  synchronized void unnamed(FileName file) {
+    if (lacking.get(file) instanceof Lack lack
+        && lack.writtenAtNanos != null
+        && !clock.hasElapsed(Fence.LAG, lack.writtenAtNanos)) {
+      uncounted.schedule(file, SOON);
+    } else {
+      forget(file);
+    }
   }
 
-  /** Has those runs repaired for whose holders the test is true. */
-  synchronized void lackingIf(Predicate<List<String>> test) {
-    peersByRun.forEach(
-        (run, nodes) -> {
-          if (test.test(nodes)) {
-            lacking(run, Duration.ZERO);
-          }
+  synchronized void forget(FileName file) {
+    if (lacking.remove(file) != null) {
+      lackingByRun.compute(file.run(), (_, files) -> files == 1 ? null : files - 1);
+    }
+  }
+
+  /** Nodes have come or gone, so any file may now be mended, or be down to one copy. */
+  synchronized void countAgain() {
+    lacking.forEach(
+        (file, lack) -> {
+          lack.retry = FIRST_RETRY;
+          uncounted.schedule(file, Duration.ZERO);
         });
   }
 
-  synchronized List<String> holders(String run) {
-    return peersByRun.getOrDefault(run, List.of());
+  synchronized List<FileName> lackingFiles(int most) {
+    return lacking.keySet().stream().limit(most).toList();
   }
 
-  /** Takes a run from {@link #uncounted} to its lane. */
-  void counted(String run, List<String> withFiles) {
-    (areLastCopy.test(withFiles) ? lastCopies : repairs).schedule(run, Duration.ZERO);
+  synchronized List<String> lackingRuns() {
+    return List.copyOf(lackingByRun.keySet());
   }
 
-  synchronized void left(String node, Duration grace) {
-    sharedRuns(node)
-        .forEach(
-            run -> lacking(run, lacking.contains(run) || isLastCopy(run) ? Duration.ZERO : grace));
+  synchronized boolean hasOverflowed() {
+    return overflowed;
   }
 
-  private List<String> sharedRuns(String node) {
-    return peersByRun.entrySet().stream()
-        .filter(entry -> entry.getValue().contains(node))
-        .map(Map.Entry::getKey)
-        .toList();
+  /** True once after files were dropped, when there is room for them. */
+  synchronized boolean hasRoomAgain() {
+    boolean again = overflowed && lacking.size() < MOST_FILES / 2;
+    overflowed &= !again;
+    return again;
   }
 
-  /** Has the run looked at, though no copy is known to be missing. */
-  void schedule(String run, Duration delay) {
-    reviews.schedule(run, delay);
-  }
-
-  synchronized void retry(String run, Duration delay) {
-    (lacking.contains(run) ? laneOf(run) : reviews).schedule(run, delay);
-  }
-
-  DueRuns lastCopies() {
-    return lastCopies;
-  }
-
-  DueRuns uncounted() {
+  DueFiles uncounted() {
     return uncounted;
   }
 
-  DueRuns repairs() {
-    return repairs;
+  DueFiles paced() {
+    return paced;
   }
 
-  DueRuns reviews() {
-    return reviews;
-  }
-
-  private DueRuns laneOf(String run) {
-    return isLastCopy(run) ? lastCopies : uncounted;
-  }
-
-  private boolean isLastCopy(String run) {
-    return peersByRun.containsKey(run) && areLastCopy.test(peersByRun.get(run));
+  /** Null if there is no room. */
+  private Lack lack(FileName file) {
+    Lack lack = lacking.get(file);
+    if (lack == null && lacking.size() < MOST_FILES) {
+      lack = new Lack();
+      lacking.put(file, lack);
+      lackingByRun.merge(file.run(), 1, Integer::sum);
+    }
+    overflowed |= lack == null;
+    return lack;
   }
 }

@@ -1,15 +1,12 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.peer.Transport;
-import io.cutcheck.cluster.store.ReplicaFetcher.Held;
-import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
+import io.cutcheck.cluster.store.Hold.Held;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks a run's live replicas to confirm its files, and collects their answers.
+ * Asks a file's live replicas whether they have it, and collects their answers.
  *
  * <p>Silence may be the fault of this node's own links, so a second node asks again before a silent
- * replica is replaced. One that answers that it can't hold the run, as with a full disk, needs no
+ * replica is replaced. One that answers that it can't hold the file, as with a full disk, needs no
  * second opinion.
  */
 final class ReplicaProbe {
@@ -28,69 +25,59 @@ final class ReplicaProbe {
   private static final int MOST_WITNESSES = 3;
 
   private final Peers peers;
-  private final Replicator replicator;
-  private final Hold request;
+  private final Holders holders;
+  private final Hold look;
   private final List<Member> sound = new ArrayList<>();
+  private final List<Member> lacking = new ArrayList<>();
+  private final List<String> denying = new ArrayList<>();
   private final List<Member> silent = new ArrayList<>();
   private final Set<Member> silentToTwo;
-  private final Set<Blob> lost;
-  private boolean complete = true;
-  private boolean inDoubt;
 
-  private ReplicaProbe(Peers peers, Replicator replicator, Hold request, Set<Member> silentToTwo) {
+  private ReplicaProbe(Holders holders, Hold look, Set<Member> silentToTwo) {
     this.silentToTwo = silentToTwo;
-    this.peers = peers;
-    this.replicator = replicator;
-    this.request = request;
-    lost = new HashSet<>(request.files());
+    this.peers = holders.peers();
+    this.holders = holders;
+    this.look = look;
   }
 
   /**
-   * @param silentToTwo those found so by an earlier inquiry of the same repair; this adds to them.
-   *     If each attempt waited for them anew, a search's checkpoints could overtake every one
+   * @param silentToTwo those found so by an earlier inquiry of the same repair; this adds to them
    */
-  static ReplicaProbe of(
-      Peers peers,
-      Replicator replicator,
-      Hold request,
-      List<String> replicas,
-      Set<Member> silentToTwo)
+  static ReplicaProbe of(Holders holders, Hold look, List<String> replicas, Set<Member> silentToTwo)
       throws InterruptedException {
-    var probe = new ReplicaProbe(peers, replicator, request, silentToTwo);
-    for (Member replica : peers.live(replicas)) {
+    var probe = new ReplicaProbe(holders, look, silentToTwo);
+    for (Member replica : probe.peers.live(replicas)) {
       probe.ask(replica);
     }
     probe.silent.stream().filter(h -> !silentToTwo.contains(h)).toList().forEach(probe::askAgain);
     return probe;
   }
 
-  /** The replicas that have the trace. */
+  /** The replicas that have the file. */
   List<Member> sound() {
     return sound;
   }
 
-  /** The files that none of those has. */
-  Set<Blob> lost() {
-    return lost;
+  /** Those that have answered, and have no copy that they can read. */
+  List<Member> lacking() {
+    return List.copyOf(lacking);
   }
 
-  /** Whether one of them may have such a file after all, and only can't read it now. */
-  boolean inDoubt() {
-    return inDoubt;
+  /** Those of them that are sure of it. */
+  List<String> denying() {
+    return denying;
   }
 
-  /** Whether each of them has every file. */
-  boolean complete() {
-    return complete;
+  /** Has a lacking replica fetch the file. */
+  void fill(Member replica, Hold request) throws InterruptedException {
+    lacking.remove(replica);
+    ask(replica, request);
   }
 
-  /**
-   * The members that gave no answer and keep their place all the same: no second node found them
-   * silent, or they may have the only copy of a file.
-   */
+  /** The members that gave no answer and keep their place, since no second node found them so. */
   List<String> spared() {
     return silent.stream()
-        .filter(replica -> isMember(replica) && !(silentToTwo.contains(replica) && lost.isEmpty()))
+        .filter(replica -> isMember(replica) && !silentToTwo.contains(replica))
         .map(Member::id)
         .toList();
   }
@@ -98,12 +85,16 @@ final class ReplicaProbe {
   private void ask(Member replica) throws InterruptedException {
     if (silentToTwo.contains(replica)) {
       silent.add(replica);
-      return;
+    } else {
+      ask(replica, look);
     }
+  }
+
+  private void ask(Member replica, Hold request) throws InterruptedException {
     try {
-      heard(replica, replicator.ask(replica, request));
+      heard(replica, holders.ask(replica, request));
     } catch (IOException e) {
-      LOG.info("{} can't hold {}: {}", replica.id(), request.run(), e.getMessage());
+      LOG.info("{} can't hold {}: {}", replica.id(), request.file(), e.getMessage());
       if (!peers.isSelf(replica.id()) && !(e.getCause() instanceof Transport.ErrorReply)) {
         silent.add(replica);
       }
@@ -111,18 +102,18 @@ final class ReplicaProbe {
   }
 
   private void askAgain(Member replica) {
+    List<Member> others = ReplicaPlacement.candidates(peers, look.file().run(), sound);
     List<Member> witnesses =
-        Stream.concat(
-                sound.stream(), ReplicaPlacement.candidates(peers, request.run(), sound).stream())
+        Stream.concat(sound.stream(), others.stream())
             .filter(node -> !peers.isSelf(node.id()) && !silent.contains(node))
             .limit(MOST_WITNESSES)
             .toList();
     for (int i = 0; i < witnesses.size() && isMember(replica); i++) {
       try {
-        Held held = replicator.askThrough(witnesses.get(i), replica, request).held();
+        Held held = holders.askThrough(witnesses.get(i), replica, look).held();
         if (held == null) {
           silentToTwo.add(replica);
-        } else {
+        } else if (held.copy() == Hold.Copy.HERE) {
           silent.remove(replica);
           heard(replica, held);
         }
@@ -135,10 +126,11 @@ final class ReplicaProbe {
 
   private void heard(Member replica, Held held) {
     ProtocolLog.receiveConfirmation(held.messageId());
-    sound.add(replica);
-    lost.retainAll(held.missing());
-    inDoubt |= held.inDoubt();
-    complete &= held.missing().isEmpty();
+    denying.remove(replica.id());
+    (held.copy() == Hold.Copy.HERE ? sound : lacking).add(replica);
+    if (held.copy() == Hold.Copy.ABSENT) {
+      denying.add(replica.id());
+    }
   }
 
   private boolean isMember(Member replica) {

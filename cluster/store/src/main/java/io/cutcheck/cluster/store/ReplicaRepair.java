@@ -1,249 +1,249 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunTable.Filing;
-import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.MoveCopy;
+import io.cutcheck.cluster.common.ProtocolLog;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.store.ReplicaFetcher.Hold;
+import io.cutcheck.cluster.store.Hold.Mode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a run back to its full number of copies, as far apart as the cluster allows. Any node may
- * do it at any time: a replica is replaced only by one that has confirmed the trace, and only if
- * the record has not changed and no file has been added that the new one lacks.
+ * Brings a file back to its full number of copies, as far apart as the cluster allows. Any node may
+ * do it at any time: a replica is replaced only by one that has confirmed the file, and only if the
+ * file's row has not changed. Nothing but another repair changes that row, so none starves.
  */
-final class ReplicaRepair {
+record ReplicaRepair(
+    Catalog catalog, Holders holders, ClusterTerms terms, FileLoss loss, Duration grace) {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
+  private static final int MOST_STEPS = 12;
+  private static final int MOST_STAMPS = 3;
 
-  /** These hand over most of what was added, so that writers wait only for the rest. */
-  private static final int ROUNDS_BEFORE_PAUSE = 2;
+  /** Who is asking, and so how copies are made of a file that has more than one. */
+  enum Caller {
+    /** None is made. */
+    COUNTER,
+    /** Within the {@link RepairThrottle}. */
+    BACKGROUND,
+    /** At once. It brings the file's content again, so a loss need not wait either. */
+    UPLOAD
+  }
 
-  /** How a run was left. */
+  /** How a file was left. */
   enum State {
     WHOLE,
+    /** It has too few copies, or they lie too close together. */
     LACKING,
-    /** It has all its copies, but too close together. */
-    CROWDED,
-    GONE
+    /** The same, and only another node's joining can help. */
+    AWAITING_NODES,
+    /** It needs a copy that a counter does not make. */
+    DEFERRED,
+    UNNAMED,
+    /** Its row has changed, and has to be read again. */
+    CHANGED
   }
 
-  private final Catalog catalog;
-  private final Peers peers;
-  private final Replicator replicator;
-  private final RepairQueue repairs;
-  private final Duration grace;
-
-  ReplicaRepair(
-      Catalog catalog, Peers peers, Replicator replicator, RepairQueue repairs, Duration grace) {
-    this.catalog = catalog;
-    this.peers = peers;
-    this.replicator = replicator;
-    this.repairs = repairs;
-    this.grace = grace;
-  }
-
-  /** Copies within the {@link RepairThrottle}, unless the run is down to one copy. */
-  State repair(String name) throws IOException, InterruptedException {
-    return repair(name, true);
-  }
-
-  State repair(String name, boolean mayWait) throws IOException, InterruptedException {
+  State repair(FileName file, Caller caller) throws IOException, InterruptedException {
     var silentToTwo = new HashSet<Member>();
-    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
-      RunEntry run = catalog.runs().read(name);
-      if (!run.exists()) {
-        return State.GONE;
+    for (int step = 0; step < MOST_STEPS; step++) {
+      StoreView view = holders.views().current(file.toString());
+      State state =
+          view.file() == null ? State.UNNAMED : new Step(file, view, caller, silentToTwo).take();
+      if (state != State.CHANGED) {
+        return state;
       }
-      List<String> replicas = run.record().replicas();
-      Set<String> draining = catalog.draining().nodes();
-      repairs.heldBy(name, replicas);
-      var sources = Stream.concat(replicas.stream(), Stream.of(peers.self().id())).distinct();
-      List<Blob> files = catalog.runs().files(run);
-      var request = new Hold(name, files, sources.toList(), false);
-      // With a replica away, another that lacks the files leaves the run with one copy.
-      boolean allPresent = peers.live(replicas).size() >= replicator.wanted();
-      var probe =
-          ReplicaProbe.of(
-              peers, replicator, request.pacedIf(mayWait && allPresent), replicas, silentToTwo);
-      List<Member> sound = probe.sound();
-      if (sound.size() >= replicator.majority() && !probe.lost().isEmpty() && !probe.inDoubt()) {
-        recompute(run, probe.lost(), sound.getFirst());
-      }
-      Hold further = request.pacedIf(mayWait && !Spread.isLastCopy(sound, peers.workers()));
-      List<String> repaired = recruit(further, replicas, probe, draining);
-      if (repaired.equals(replicas)) {
-        boolean whole =
-            probe.complete()
-                && sound.stream().filter(node -> !draining.contains(node.id())).count()
-                    >= replicator.wanted();
-        if (!whole) {
-          return State.LACKING;
-        }
-        List<Member> holders =
-            replicas.stream()
-                .flatMap(id -> sound.stream().filter(node -> node.id().equals(id)))
-                .toList();
-        List<Member> farther =
-            ReplicaPlacement.fartherApart(peers, name, holders, replicator.wanted()).stream()
-                .filter(node -> !draining.contains(node.id()) && !replicas.contains(node.id()))
-                .toList();
-        repaired = moveOne(further, replicas, holders, farther);
-        if (repaired.equals(replicas)) {
-          return farther.isEmpty() ? State.WHOLE : State.CROWDED;
-        }
-      }
-      catalog
-          .olderHolders()
-          .listIfNobodyHas(); // Repair does not wait for a restored catalog to open.
-      if (catalog.runs().move(run, repaired, Set.copyOf(files))
-          || moveBusy(run, repaired, takers(repaired, replicas, sound), request, probe.lost())) {
-        LOG.info("{} is now held by {}, and was by {}", name, repaired, replicas);
-      }
-      // Once more: a report may have been added meanwhile, or all must learn the new replicas.
     }
-    throw Catalog.contended(name);
+    return State.LACKING;
   }
 
-  /** Those of the new replicas that have confirmed the files. Empty if one of them has left. */
-  private List<Member> takers(List<String> repaired, List<String> replicas, List<Member> sound) {
-    List<String> ids =
-        repaired.stream()
-            .filter(id -> !replicas.contains(id) || sound.stream().anyMatch(n -> n.id().equals(id)))
-            .toList();
-    List<Member> live = peers.live(ids);
-    return live.size() == ids.size() ? live : List.of();
-  }
+  /** One look at a file's copies, and at most one change of its row. */
+  private final class Step {
+    private final Peers peers = holders.peers();
+    private final int wanted = terms.copies();
+    private final FileName file;
+    private final StoreView view;
+    private final FileRow row;
+    private final Caller caller;
+    private final List<String> sources;
+    private final ReplicaProbe probe;
 
-  /**
-   * Hands over only the files that were added since, since a run that gets verdicts steadily could
-   * overtake every whole attempt. The entry stays the same, so a node that has cleaned up meanwhile
-   * has raised the fence against the move.
-   */
-  private boolean moveBusy(
-      RunEntry run, List<String> repaired, List<Member> takers, Hold held, Set<Blob> lost)
-      throws IOException, InterruptedException {
-    var given = new HashSet<>(held.files());
-    given.removeAll(lost); // One that is computed again may have the same bytes.
-    boolean paused = false;
-    try {
-      for (int round = 0; round < Catalog.ATTEMPTS; round++) {
-        RunEntry now = catalog.runs().read(run.name());
-        if (takers.isEmpty() || now.version() != run.version() || now.fence() != run.fence()) {
-          return false;
-        }
-        paused = paused || round >= ROUNDS_BEFORE_PAUSE && replicator.pauses().begin(run.name());
-        Filing filing = catalog.runs().filing(run);
-        // A request's first file is taken for the trace.
-        var files = new ArrayList<>(List.of(run.record().trace()));
-        filing.files().stream().filter(file -> !given.contains(file)).forEach(files::add);
-        var request = new Hold(run.name(), files, held.nodes(), false);
-        for (Member node : takers) {
-          if (files.size() > 1 && !takes(node, request, Set.of()) || hasRestarted(node)) {
-            return false;
+    Step(FileName file, StoreView view, Caller caller, Set<Member> silentToTwo)
+        throws InterruptedException {
+      this.file = file;
+      this.view = view;
+      this.caller = caller;
+      row = view.file();
+      sources = new ArrayList<>(row.replicas());
+      var look = Hold.of(file, row.blob(), view.stamp(), List.of(), Mode.LOOK);
+      probe = ReplicaProbe.of(holders, look, row.replicas(), silentToTwo);
+    }
+
+    State take() throws IOException, InterruptedException {
+      if (probe.sound().isEmpty()) {
+        switch (loss.search(view, probe, caller == Caller.UPLOAD)) {
+          case FileLoss.Found found -> sources.addAll(found.sources());
+          case FileLoss.Undecided _ -> {
+            return State.LACKING;
+          }
+          case FileLoss.Lost _ -> {
+            return State.CHANGED;
           }
         }
-        given.addAll(files);
-        if (catalog.runs().move(run, repaired, filing)) {
-          return true;
+      }
+      loss.found(file);
+      for (Member replica : probe.lacking()) {
+        if (!view.drains(replica.id())) {
+          if (mustDefer()) {
+            return State.DEFERRED;
+          }
+          probe.fill(replica, request());
         }
       }
-    } finally {
-      if (paused) {
-        replicator.pauses().end(run.name());
+      List<Member> staying = probe.sound().stream().filter(it -> !view.drains(it.id())).toList();
+      List<String> doubtful =
+          row.replicas().stream()
+              .filter(node -> staying.stream().noneMatch(it -> it.id().equals(node)))
+              .toList();
+      if (staying.size() < wanted) {
+        return recruit(staying, doubtful);
+      }
+      if (!doubtful.isEmpty()) {
+        catalog.execute(new MoveCopy(row, null, 0, doubtful.getLast()));
+        return State.CHANGED;
+      }
+      return spreadOut();
+    }
+
+    private State recruit(List<Member> staying, List<String> doubtful)
+        throws IOException, InterruptedException {
+      // A draining node that has the file is the last to go.
+      List<String> replaceable =
+          doubtful.stream()
+              .filter(node -> !isExcused(node))
+              .sorted(Comparator.comparing(node -> !has(node)))
+              .toList();
+      boolean full = row.replicas().size() >= wanted;
+      List<Member> candidates = newcomers(ReplicaPlacement.candidates(peers, file.run(), staying));
+      if (candidates.isEmpty()) {
+        boolean allHave = probe.sound().size() == peers.live(row.replicas()).size();
+        return allHave ? State.AWAITING_NODES : State.LACKING;
+      }
+      if (full && replaceable.isEmpty()) {
+        return State.LACKING;
+      }
+      for (Member candidate : candidates) {
+        if (mustDefer()) {
+          return State.DEFERRED;
+        }
+        if (move(candidate, full ? replaceable.getLast() : null)) {
+          return State.CHANGED;
+        }
+      }
+      return State.LACKING;
+    }
+
+    /** A node that is merely restarting keeps its place, unless the file is in danger. */
+    private boolean isExcused(String node) {
+      int majority = terms.majority();
+      boolean safe =
+          probe.sound().size() >= majority
+              && (majority == 1 || Spread.survivesOneLoss(probe.sound(), peers.workers()));
+      return probe.spared().contains(node)
+          || safe && !view.drains(node) && peers.leftWithin(node, grace);
+    }
+
+    private State spreadOut() throws IOException, InterruptedException {
+      List<Member> copies =
+          row.replicas().stream()
+              .flatMap(id -> probe.sound().stream().filter(node -> node.id().equals(id)))
+              .toList();
+      List<Member> farther =
+          newcomers(ReplicaPlacement.fartherApart(peers, file.run(), copies, wanted));
+      for (Member node : farther) {
+        if (mustDefer()) {
+          return State.DEFERRED;
+        }
+        Optional<Member> displaced = Spread.displacedBy(node, copies, wanted);
+        if (displaced.isPresent() && move(node, displaced.get().id())) {
+          return State.CHANGED;
+        }
+      }
+      return farther.isEmpty() ? State.WHOLE : State.LACKING;
+    }
+
+    /** False if the newcomer does not take the file. */
+    private boolean move(Member newcomer, String displaced)
+        throws IOException, InterruptedException {
+      for (int attempt = 1; ; attempt++) {
+        Hold request = request();
+        if (!takes(newcomer, request)) {
+          return false;
+        }
+        try {
+          if (catalog.execute(new MoveCopy(row, newcomer.id(), request.stamp(), displaced))) {
+            LOG.info("{} is now held by {}, and was by {}", file, newcomer.id(), row.replicas());
+          }
+          return true;
+        } catch (Unavailable e) {
+          // A copy that took long needs only a new stamp.
+          if (attempt == MOST_STAMPS || !Refusal.is(Refusal.Kind.STALE_FILE, e)) {
+            throw e;
+          }
+          holders.views().current(null);
+        }
       }
     }
-    throw Catalog.contended(run.name());
-  }
 
-  /** Or left. Its disk may then be another. */
-  private boolean hasRestarted(Member node) {
-    return peers.find(node.id()).filter(now -> now.incarnation() == node.incarnation()).isEmpty();
-  }
-
-  /** The replicas after filling the gaps, as far as there are nodes to fill them. */
-  private List<String> recruit(
-      Hold request, List<String> replicas, ReplicaProbe probe, Set<String> draining)
-      throws InterruptedException {
-    List<Member> sound =
-        probe.sound().stream().filter(node -> !draining.contains(node.id())).toList();
-    var doubtful = new ArrayList<>(replicas);
-    sound.forEach(replica -> doubtful.remove(replica.id()));
-    var excused = new HashSet<>(probe.spared());
-    // A node that is merely restarting keeps its place, unless the run is in danger.
-    if (probe.sound().size() >= replicator.majority()
-        && (replicator.majority() == 1 || Spread.survivesOneLoss(probe.sound(), peers.workers()))) {
-      doubtful.stream().filter(node -> peers.leftWithin(node, grace)).forEach(excused::add);
-    }
-    draining.stream().filter(node -> !probe.spared().contains(node)).forEach(excused::remove);
-    var recruits = new ArrayList<String>();
-    for (Member candidate : ReplicaPlacement.candidates(peers, request.run(), sound)) {
-      boolean needed = sound.size() + excused.size() + recruits.size() < replicator.wanted();
-      if (needed
-          && !replicas.contains(candidate.id())
-          && !draining.contains(candidate.id())
-          && takes(candidate, request, probe.lost())) {
-        recruits.add(candidate.id());
+    private boolean takes(Member node, Hold request) throws InterruptedException {
+      try {
+        ProtocolLog.receiveConfirmation(holders.ask(node, request).messageId());
+        // If it has restarted since, its disk may be another.
+        return peers.find(node.id()).filter(node::equals).isPresent();
+      } catch (IOException e) {
+        LOG.info("{} can't hold {}: {}", node.id(), file, e.getMessage());
+        return false;
       }
     }
-    var repaired = new ArrayList<>(replicas);
-    repaired.addAll(recruits);
-    doubtful.removeAll(excused);
-    // A draining node that has the files is the last to go.
-    doubtful.sort(
-        Comparator.comparing(
-            node -> probe.sound().stream().noneMatch(has -> has.id().equals(node))));
-    while (!recruits.isEmpty() && repaired.size() > replicator.wanted() && !doubtful.isEmpty()) {
-      repaired.remove(doubtful.removeLast());
-    }
-    return repaired;
-  }
 
-  /** The replicas after the first of these nodes that takes every file has displaced one. */
-  private List<String> moveOne(
-      Hold request, List<String> replicas, List<Member> holders, List<Member> nodes)
-      throws InterruptedException {
-    for (Member node : nodes) {
-      if (Spread.displacedBy(node, holders, replicator.wanted()).orElse(null)
-              instanceof Member displaced
-          && takes(node, request, Set.of())) {
-        var moved = new ArrayList<>(replicas);
-        moved.remove(displaced.id());
-        moved.add(node.id());
-        return moved;
-      }
+    private Hold request() {
+      boolean paced = caller == Caller.BACKGROUND && !isLastCopy();
+      List<String> from =
+          Stream.concat(probe.sound().stream().map(Member::id), sources.stream())
+              .distinct()
+              .toList();
+      long stamp = Math.max(view.stamp(), catalog.position());
+      return Hold.of(file, row.blob(), stamp, from, paced ? Mode.PACED_REPAIR : Mode.REPAIR);
     }
-    return replicas;
-  }
 
-  /** Any two majorities of the replicas overlap, so a file that a majority lacks has been lost. */
-  private void recompute(RunEntry run, Set<Blob> lost, Member owner) throws IOException {
-    for (CheckEntry check : catalog.checks().of(run.name())) {
-      if (lost.contains(check.record().file())
-          && catalog.change(run).forgetFile(check, owner.id()).commit()) {
-        LOG.warn("no copy is left of the file of {}; it is computed again", check.id());
-      }
+    private List<Member> newcomers(List<Member> nodes) {
+      return nodes.stream()
+          .filter(node -> !row.replicas().contains(node.id()) && !view.drains(node.id()))
+          .toList();
     }
-  }
 
-  /** Whether the node has all files afterwards, but for those that no replica has. */
-  private boolean takes(Member node, Hold request, Set<Blob> lost) throws InterruptedException {
-    try {
-      return lost.containsAll(replicator.ask(node, request).missing());
-    } catch (IOException e) {
-      LOG.info("{} can't hold {}: {}", node.id(), request.run(), e.getMessage());
-      return false;
+    private boolean has(String node) {
+      return probe.sound().stream().anyMatch(member -> member.id().equals(node));
+    }
+
+    private boolean mustDefer() {
+      return caller == Caller.COUNTER && !isLastCopy();
+    }
+
+    private boolean isLastCopy() {
+      return Spread.isLastCopy(probe.sound(), peers.workers());
     }
   }
 }

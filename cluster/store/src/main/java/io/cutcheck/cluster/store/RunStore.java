@@ -1,9 +1,13 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
-import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,70 +18,72 @@ import java.util.function.BooleanSupplier;
  * Where the runs' files live: traces, reports and checkpoints. Files are immutable, and every read
  * checks their SHA-256.
  *
- * <p>A writer reads the run's {@link RunEntry} first, then stores the file, then commits a
- * transaction made from that entry. In that order, clean-up can never remove a file that a record
- * names. If the commit fails, all three steps are repeated.
+ * <p>A writer stores a file, and then names it in a command. If that is refused because clean-up
+ * has overtaken the file, it discards the file and stores it again.
  */
-public interface RunStore extends StoredKnowledge.Source {
+public interface RunStore {
   /** Makes something of a local copy of a file, which may be gone once this returns. */
   interface CopyReader<T> {
     T read(Path file) throws IOException;
   }
 
+  /** The store in the bucket, or without one on the nodes' disks. */
+  static RunStore open(
+      Path data,
+      StoreSettings settings,
+      Optional<Bucket> bucket,
+      Catalog catalog,
+      Peers peers,
+      BackgroundTasks tasks)
+      throws IOException {
+    return bucket.isPresent()
+        ? new BucketStore(bucket.get(), data, settings, catalog, peers, tasks)
+        : new ReplicatedStore(data, settings, catalog, peers, tasks);
+  }
+
   /**
-   * Stores the trace of a new run durably. The caller still owns its scratch file.
+   * Stores a run's trace durably, as a new file. The caller still owns its scratch file.
    *
    * @param hasBytes a node that has {@linkplain ScratchFolder#lend lent} the same file to its
    *     store, and so would be a replica that costs no transfer
-   * @return the nodes that are the run's replicas, for its record
    */
-  List<String> storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
+  StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException, InterruptedException;
 
+  /** Stores a small file of a run durably, on the replicas of its logs as far as they can. */
+  StoredFile save(String run, FileSlice logs, byte[] bytes)
+      throws IOException, InterruptedException;
+
+  /** Lets a file go that no command has taken. It does no harm if one has, or will. */
+  void discard(StoredFile file);
+
   /**
-   * Makes sure that a recorded run's trace is durable and sound, as a repeated upload must.
+   * Makes sure that a recorded run's trace is durable and sound, as a repeated upload must. If it
+   * fails because no copy is left, the catalog now says so, and the next upload stores it anew.
    *
    * @param uploaded takes the place of lost copies, if it has the same bytes
-   * @return the record to acknowledge: see {@link StoredKnowledge#acknowledgeable}
    */
-  RunRecord confirmTrace(RunEntry run, HashedFile uploaded)
-      throws IOException, InterruptedException;
-
-  /**
-   * Makes sure that no deletion which the catalog has lost takes the logs of a run that is pinned.
-   *
-   * @return the record to acknowledge
-   */
-  RunRecord preparePin(RunEntry run, boolean pinned) throws IOException, InterruptedException;
-
-  /** What a restore has lost of a run that is to go with its batch. It fails if it can't tell. */
-  StoredKnowledge prepareDeletion(RunEntry run) throws IOException;
-
-  /** Stores a small file of a recorded run durably. */
-  Blob save(RunEntry run, byte[] bytes) throws IOException, InterruptedException;
+  void confirmTrace(FileSlice logs, HashedFile uploaded) throws IOException, InterruptedException;
 
   /**
    * Reads a sound copy. If the copy turns out bad afterwards, the reader is called again or the
    * call fails.
    */
-  <T> T read(RunEntry run, Blob file, CopyReader<T> reader) throws IOException;
+  <T> T read(FileSlice slice, CopyReader<T> reader) throws IOException;
 
   /** Passes on a copy that was sound a moment ago, once, to a reader that checks it again. */
-  <T> T readOnce(RunEntry run, Blob file, CopyReader<T> reader) throws IOException;
+  <T> T readOnce(FileSlice slice, CopyReader<T> reader) throws IOException;
 
-  /** The bytes of a small file. Needs no room on the disk. */
-  byte[] bytes(RunEntry run, Blob file) throws IOException;
+  /** The bytes of a small slice. Needs no room on the disk. */
+  byte[] bytes(FileSlice slice) throws IOException;
 
-  /** A hint that the run has files which no record needs any more. */
-  void collectGarbage(RunEntry run);
+  /** The nodes on which jobs that read the file should run, the best first. Some may be down. */
+  List<String> nodesFor(FileRow logs);
 
-  /** The nodes on which the run's jobs should run, the best first. Some may be down. */
-  List<String> nodesFor(RunEntry run);
-
-  /** How many nodes are to hold each run: none, if the store {@link #isShared}. */
+  /** How many nodes are to hold each file: none, if the store {@link #isShared}. */
   int copies();
 
-  /** Whether the files lie apart from the nodes, so that runs have no replicas among them. */
+  /** Whether the files lie apart from the nodes, so that they have no replicas among them. */
   boolean isShared();
 
   /** A hint that the node is busy moving bytes, and should get no new copies for a while. */
@@ -101,29 +107,13 @@ public interface RunStore extends StoredKnowledge.Source {
   /** The calls that this store answers for the stores of other nodes. */
   List<PeerEndpoint> endpoints();
 
-  /** Fails if a deletion that a client asks for now might not last. */
-  default void requireLastingDeletions() throws IOException {
-    // On disks, its note is found by whichever catalog comes next.
-  }
-
-  /** Whether a member is of an older version, or has not said yet. */
-  boolean mayHaveOlderNodes();
-
-  /** Deletes a run with its records, if there is one, so that no rebuild brings it back. */
-  void delete(String run) throws IOException;
-
-  RebuildSource rebuildSource();
-
   /**
-   * Ties the stored files to the catalog. Called in each new session, since the catalog may have
-   * been replaced.
+   * Ties the stored files to the catalog, and records this node's terms. It may be repeated.
    *
-   * @throws ForeignCatalog if they belong to another
+   * @throws ForeignCatalog if they belong to another cluster
+   * @throws WrongStore if the cluster keeps its files elsewhere
    */
   void bind() throws IOException;
-
-  /** False once the files turn out to be another catalog's. Then {@link #bind} says why. */
-  boolean isBound();
 
   /** Starts the background work. Called once, after {@link #bind}. */
   void start();

@@ -1,249 +1,146 @@
 package io.cutcheck.cluster.store;
 
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunManifest;
-import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.cluster.DrainList;
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ReplicaRepair.Caller;
 import io.cutcheck.cluster.store.ReplicaRepair.State;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The replicated store's background work. Events (a node came or went, a copy failed or is bad) put
- * runs in the repair queue at once. A slow anti-entropy scan and a scrubber find whatever no event
- * has announced.
+ * Runs repair in the background. A change of the members, the drain list or the number of copies
+ * starts a {@link Survey} at once. Slow ones find whatever no event has announced.
  */
 final class StoreMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(StoreMaintenance.class);
-  private static final int REVIEW_WORKERS = 2;
 
-  /** Repairing a small run is nearly all waiting, for peers, their disks and the catalog. */
-  private static final int REPAIR_WORKERS = 6;
+  /** Repairing a small file is nearly all waiting, for peers, their disks and the catalog. */
+  private static final int WORKERS_A_LANE = 8;
 
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
-  private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
-  private static final Duration NOTES_EVERY = Duration.ofSeconds(15);
+  private static final Duration LEAVING_NODES_EVERY = Duration.ofMinutes(1);
+  private static final Duration AWAITING_NODES = Duration.ofMinutes(10);
 
-  /** Each costs the catalog a few reads, and only catches what a lost message has left stale. */
-  private static final int MANIFESTS_A_ROUND = 100;
+  /** So the whole cluster's slow surveys read about a thousand rows a second. */
+  private static final Duration REST_A_FILE_AND_NODE = Duration.ofMillis(1);
 
-  private static final Duration RETRY = Duration.ofSeconds(5);
-  private static final Duration RETRY_MOVE = Duration.ofSeconds(30);
+  /** All that decides where copies should be. */
+  private record Situation(List<Member> members, DrainList drain, int copies) {}
 
-  /** So the whole cluster samples at most 20 runs a second. */
-  private static final Duration SAMPLE_PAUSE_A_NODE = Duration.ofMillis(50);
-
-  /** Spares an upload in progress from having to send its files again. Safety doesn't need it. */
-  private static final Duration QUIET = Duration.ofSeconds(10);
-
-  private final Catalog catalog;
   private final Peers peers;
-  private final LocalReplicas disk;
-  private final ManifestFolder manifestFolder;
-  private final ManifestReplicator manifests;
+  private final ViewReader views;
+  private final Survey survey;
   private final RepairQueue repairs;
   private final ReplicaRepair repair;
-  private final GarbageCollector collector;
-  private final RetentionPolicy retention;
-  private final StoreSettings settings;
-  private final ClusterTerms terms;
   private final BackgroundTasks tasks;
+  private volatile Situation surveyed;
+  private Situation counted;
 
-  StoreMaintenance(
-      Catalog catalog,
-      Peers peers,
-      NodeDisk disk,
-      ManifestReplicator manifests,
-      RepairQueue repairs,
-      ReplicaRepair repair,
-      GarbageCollector collector,
-      RetentionPolicy retention,
-      StoreSettings settings,
-      ClusterTerms terms,
-      BackgroundTasks tasks) {
-    this.tasks = tasks;
-    this.catalog = catalog;
-    this.peers = peers;
-    this.disk = disk.replicas();
-    this.manifestFolder = disk.manifests();
-    this.manifests = manifests;
-    this.repairs = repairs;
+  StoreMaintenance(ViewReader views, Survey survey, ReplicaRepair repair, BackgroundTasks tasks) {
+    this.views = views;
+    this.survey = survey;
     this.repair = repair;
-    this.collector = collector;
-    this.retention = retention;
-    this.settings = settings;
-    this.terms = terms;
+    this.tasks = tasks;
+    peers = survey.peers();
+    repairs = survey.repairs();
   }
 
   void start() {
-    disk.onDamage(run -> repairs.lacking(run, Duration.ZERO));
-    peers.onChange(this::joined, node -> repairs.left(node, settings.repairAfter()));
-    // Nothing in this lane is throttled, or a run that has just got a second copy would block it.
-    work(repairs.lastCopies(), REPAIR_WORKERS, false);
-    for (int i = 0; i < REPAIR_WORKERS; i++) {
-      tasks.repeat("counting copies", Duration.ZERO, () -> count(repairs.uncounted().take()));
+    survey.disk().onDamage(file -> repairs.lacking(file, Duration.ZERO));
+    for (int i = 0; i < WORKERS_A_LANE; i++) {
+      tasks.repeat("counting copies", Duration.ZERO, () -> work(repairs.uncounted(), true));
+      tasks.repeat("repair", Duration.ZERO, () -> work(repairs.paced(), false));
     }
-    work(repairs.repairs(), REPAIR_WORKERS, true);
-    for (int i = 0; i < REVIEW_WORKERS; i++) {
-      tasks.repeat("review", Duration.ZERO, () -> lookAt(repairs.reviews().take()));
-    }
-    tasks.repeat("anti-entropy scan", Duration.ofSeconds(1), this::scan);
-    Duration sweepEvery = Collections.min(List.of(SWEEP_EVERY, settings.retention().dividedBy(4)));
+    tasks.repeat("changes of the cluster", LOOK_EVERY, this::countAfterChange);
+    tasks.repeat("survey after a change", LOOK_EVERY, this::surveyAfterChange);
+    tasks.repeat("survey of own files", Duration.ofSeconds(1), this::surveySlowly);
     tasks.repeat(
-        "set-aside sweep",
-        sweepEvery,
+        "survey of leaving nodes",
+        Duration.ofSeconds(1),
         () -> {
-          collector.sweepSetAside(retention);
-          collector.sweepNotes(retention, peers);
+          tasks.clock().sleep(LEAVING_NODES_EVERY);
+          if (peers.isCoordinator()) {
+            survey.leavingNodes();
+          }
         });
-    tasks.repeat("copies of notes", NOTES_EVERY, manifests::repairNotes);
-    tasks.repeat("scrub", Duration.ZERO, new Scrubber(disk, tasks)::scrubForAWhile);
-    tasks.repeat("sample", Duration.ofSeconds(5), this::sample);
+    tasks.repeat("scrub", Duration.ofSeconds(1), new Scrubber(survey.disk(), tasks)::scrubAll);
   }
 
-  private void joined(String node) {
-    repairs.joined(node);
-    List<Member> newcomer = peers.live(List.of(node));
-    repairs.lackingIf(
-        holders -> {
-          List<Member> live = peers.live(holders);
-          return newcomer.stream()
-              .anyMatch(member -> Spread.displacedBy(member, live, terms.copies()).isPresent());
-        });
+  /** Whether files may lack copies that are not in the queue yet. */
+  boolean isCounting() {
+    return !situation().equals(surveyed) || repairs.hasOverflowed();
   }
 
-  /** A run that waits for a throttled copy would keep this lane from freeing any space. */
-  private void lookAt(String run) throws InterruptedException {
+  /** Repairs a file, and notes in the queue what is left to do. */
+  State mend(FileName file, Caller caller) throws InterruptedException {
+    Situation before = situation();
+    State state = State.LACKING;
     try {
-      if (repairs.isLacking(run) && catalog.runs().read(run).exists()) {
-        repairs.retry(run, Duration.ZERO);
-      } else {
-        review(run, true);
-      }
-    } catch (Unavailable e) {
-      repairs.schedule(run, RETRY);
-    }
-  }
-
-  private void count(String run) {
-    repairs.counted(run, FileCountAudit.withAllFiles(peers, disk, run, repairs.holders(run)));
-  }
-
-  private void work(DueRuns lane, int workers, boolean mayWait) {
-    for (int i = 0; i < workers; i++) {
-      tasks.repeat("repair", Duration.ZERO, () -> review(lane.take(), mayWait));
-    }
-  }
-
-  private void review(String run, boolean mayWait) throws InterruptedException {
-    try {
-      State state = repair.repair(run, mayWait);
-      if (state == State.LACKING) {
-        boolean here = disk.files(run).size() > catalog.runs().read(run).checks();
-        repairs.lacking(run, here ? unlessHopeless(RETRY) : RETRY);
-        return;
-      }
-      if (state == State.CROWDED) {
-        repairs.lacking(run, RETRY_MOVE);
-      } else {
-        repairs.whole(run);
-      }
-      if (collector.seesGarbage(run)) {
-        if (!disk.idleFor(run, QUIET) && state == State.GONE && !collector.seesTombstone(run)) {
-          repairs.schedule(run, QUIET);
-          return;
-        }
-        collector.collect(run, state != State.GONE);
-      }
-      if (disk.stamp(run) < 0) {
-        repairs.forget(run);
-      }
+      state = repair.repair(file, caller);
     } catch (IOException e) {
-      LOG.debug("can't look after {} now", run, e);
-      repairs.retry(run, RETRY);
+      LOG.debug("can't repair {} now", file, e);
+    }
+    // What it has found may be out of date, and the survey that says so may have come and gone.
+    switch (before.equals(situation()) ? state : State.CHANGED) {
+      case WHOLE -> repairs.forget(file);
+      case UNNAMED -> repairs.unnamed(file);
+      case DEFERRED -> repairs.defer(file);
+      case AWAITING_NODES -> repairs.lacking(file, AWAITING_NODES);
+      case LACKING -> repairs.retry(file);
+      case CHANGED -> repairs.lacking(file, Duration.ZERO);
+    }
+    return state;
+  }
+
+  private void work(DueFiles lane, boolean counting) throws InterruptedException {
+    mend(lane.take(), counting ? Caller.COUNTER : Caller.BACKGROUND);
+  }
+
+  private Situation situation() {
+    return new Situation(peers.all(), views.drain(), survey.terms().copies());
+  }
+
+  private void countAfterChange() {
+    Situation now = situation();
+    if (!now.equals(counted)) {
+      counted = now;
+      repairs.countAgain();
     }
   }
 
-  /** With too few nodes, only one that joins can help, and that is an event. */
-  private Duration unlessHopeless(Duration delay) {
-    return peers.all().size() < terms.copies() ? Duration.ofHours(1) : delay;
+  private void surveyAfterChange() throws IOException, InterruptedException {
+    if (repairs.hasRoomAgain()) {
+      surveyed = null;
+    }
+    Situation before = surveyed;
+    Situation now = situation();
+    if (!now.equals(before)) {
+      if (peers.isCoordinator()) {
+        survey.leavingNodes();
+      }
+      if (before == null || offersMore(now, before)) {
+        survey.ownFiles(Duration.ZERO);
+      }
+      surveyed = now;
+    }
   }
 
-  /**
-   * Compares the disk with the records and the other replicas. The catalog's load from this is the
-   * same at any size.
-   */
-  private void scan() throws IOException, InterruptedException {
-    List<String> names = disk.runs();
-    String catalogId = catalog.id();
-    long now = catalog.clock().now();
-    var audit = new FileCountAudit(peers, repairs, tasks.clock());
-    var older = new OlderHolders(catalog, peers, terms, retention, manifests);
-    var stale = new ArrayList<String>();
-    for (var scan = catalog.runs().scan(names); scan.next() instanceof RunEntry run; ) {
-      if (!run.exists() || retention.expire(run, now, older::beforeExpiry)) {
-        repairs.schedule(run.name(), Duration.ZERO);
-        continue;
-      }
-      RunRecord record = run.record();
-      Optional<RunManifest> manifest = manifestFolder.read(run.name());
-      if (manifest.isEmpty()) {
-        manifests.refresh(run.name());
-      } else if (!manifest.get().isCurrent(run, catalogId)) {
-        stale.add(run.name());
-      }
-      repairs.sharedWith(run.name(), record.replicas());
-      if (!record.replicas().contains(peers.self().id())
-          || disk.files(run.name()).size() > 1 + run.checks()) {
-        repairs.schedule(run.name(), QUIET);
-      } else if (!disk.files(run.name()).contains(record.trace())) {
-        repairs.lacking(run.name());
-      } else if (!Collections.disjoint(record.replicas(), peers.draining())) {
-        repairs.lacking(run.name());
-      } else if (peers.live(record.replicas()).size() < terms.copies()) {
-        repairs.lacking(run.name(), unlessHopeless(settings.repairAfter()));
-      } else if (!ReplicaPlacement.fartherApart(
-              peers, run.name(), peers.live(record.replicas()), terms.copies())
-          .isEmpty()) {
-        repairs.lacking(run.name());
-      } else {
-        audit.expect(run.name(), disk.files(run.name()).size(), record.replicas());
-      }
-    }
-    audit.take();
-    Collections.shuffle(stale, tasks.random());
-    for (String run : stale.subList(0, Math.min(MANIFESTS_A_ROUND, stale.size()))) {
-      manifests.refresh(run);
-    }
-    long millis = Math.max(1000L * peers.all().size(), 10L * names.size());
-    tasks
-        .clock()
-        .sleep(
-            Duration.ofMillis(
-                Math.min(
-                    Math.max(millis, SHORTEST_ROUND.toMillis()),
-                    settings.retention().toMillis() / 4)));
+  /** Whether files that were well placed may no longer be, though no replica has left. */
+  private static boolean offersMore(Situation now, Situation before) {
+    return now.copies() > before.copies()
+        || !now.drain().nodes().containsAll(before.drain().nodes())
+        || Spread.fallsShort(before.members(), now.members(), now.copies());
   }
 
-  /**
-   * The anti-entropy scan only counts reports. This finds one that is missing, or left over, in
-   * time.
-   */
-  private void sample() throws InterruptedException {
-    List<String> names = disk.runs();
-    if (!names.isEmpty()) {
-      repairs.schedule(names.get(tasks.random().nextInt(names.size())), QUIET);
-    }
-    tasks.clock().sleep(SAMPLE_PAUSE_A_NODE.multipliedBy(peers.all().size()));
+  private void surveySlowly() throws IOException, InterruptedException {
+    int nodes = Math.max(1, peers.all().size());
+    tasks.clock().sleep(SHORTEST_ROUND.plusSeconds(nodes / 10));
+    survey.ownFiles(REST_A_FILE_AND_NODE.multipliedBy(nodes));
   }
 }

@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.store;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The settings of the file store.
@@ -12,9 +14,16 @@ import java.time.Duration;
  */
 public record StoreSettings(
     int copies, Duration retention, Duration repairAfter, long reserveBytes) {
+  private static final Duration SWEEP_EVERY = Duration.ofMinutes(10);
+
   public StoreSettings {
     if (copies < 1 || copies > 5 || !retention.isPositive() || repairAfter.isNegative()) {
       throw new IllegalArgumentException("copies must be from 1 to 5, and times positive");
     }
+  }
+
+  /** How often a disk or the bucket is held against the catalog. */
+  Duration sweepEvery() {
+    return Collections.min(List.of(SWEEP_EVERY, retention.dividedBy(4)));
   }
 }

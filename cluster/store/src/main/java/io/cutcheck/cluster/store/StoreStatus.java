@@ -9,9 +9,9 @@ import java.util.List;
  * @param bytes the size of those files
  * @param freeBytes room for new runs
  * @param underReplicated the runs, among those that concern this node, that may lack a copy
+ * @param counting whether there may be more of those, since nodes have just come or gone
  * @param damaged how many bad copies were found since the start
- * @param setAside how many acknowledged runs have files here that the catalog has lost track of
- * @param displaced whether another cluster has taken over this one's bucket
+ * @param setAside how many runs have files that the catalog neither names nor has deleted
  * @param unreachable whether the object store fails this node's requests
  */
 public record StoreStatus(
@@ -19,7 +19,7 @@ public record StoreStatus(
     long bytes,
     long freeBytes,
     List<String> underReplicated,
+    boolean counting,
     long damaged,
     int setAside,
-    boolean displaced,
     boolean unreachable) {}

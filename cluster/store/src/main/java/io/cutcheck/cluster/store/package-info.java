@@ -1,12 +1,12 @@
 /**
- * The runs' files: traces, reports and checkpoints. Each is immutable and named by its hash. {@link
- * io.cutcheck.cluster.store.RunStore} is what the rest of a node sees.
+ * The runs' files: logs, reports and checkpoints, on the nodes' disks or in a bucket. Each is
+ * immutable, and has a name that is never used again. {@link io.cutcheck.cluster.store.RunStore} is
+ * what the rest of a node sees.
  *
- * <p>{@code ReplicatedStore} keeps all files of a run on that run's replicas. Bytes move between
- * nodes in one way only: a node is asked to hold some files, fetches those that it lacks, and
- * confirms once they are synced. Uploads, reports, repair and catching up all use that request.
+ * <p>Bytes move between nodes in one way only: a node is asked to hold a file, fetches it if it
+ * lacks it, and confirms once it is synced. Uploads, reports and repair all use that request.
  *
- * <p>Each run is stored with a manifest, from which {@code CatalogRebuilder} can restore the
- * catalog.
+ * <p>A copy is removed by one rule, in {@code Collector}: it has a removal row, the catalog does
+ * not name it, and its stamp is below the fence. Any other unnamed copy is only set aside.
  */
 package io.cutcheck.cluster.store;

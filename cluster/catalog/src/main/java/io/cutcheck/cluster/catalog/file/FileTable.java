@@ -55,6 +55,13 @@ public final class FileTable {
     return result;
   }
 
+  /**
+   * Whether the copy on that node, or in the {@link #BUCKET}, is one that a file's row counts on.
+   */
+  public static boolean names(Rows rows, String holder, String file) {
+    return BUCKET.equals(holder) ? FILES.has(rows, file) : BY_REPLICA.has(rows, holder, file);
+  }
+
   public static void requireFresh(Rows rows, long stamp) {
     if (stamp < ClusterState.fence(rows)) {
       throw new Refusal(Refusal.Kind.STALE_FILE, "clean-up has overtaken a file; store it again");

@@ -1,0 +1,84 @@
+package io.cutcheck.cluster.catalog.cluster;
+
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Where the cluster keeps its files, what its nodes have promised of them, and a few of the
+ * machines over which they are spread.
+ *
+ * @param version rises with each change
+ * @param storeId marks the disks that hold this cluster's files. Empty until a node has chosen one
+ * @param location {@link #DISKS} or a bucket's address. Empty until a node has said which
+ * @param machines by their hosts
+ * @param kernels the same, by their kernels
+ */
+public record Terms(
+    long version,
+    String storeId,
+    String location,
+    List<Promise> copies,
+    List<Promise> retentionMillis,
+    List<Machine> machines,
+    List<Machine> kernels) {
+  public static final String DISKS = "the nodes' disks";
+  public static final Terms NONE = new Terms(0, "", "", List.of(), List.of(), List.of(), List.of());
+
+  private static final Table<Terms> TERMS = new Table<>("terms", Terms.class);
+
+  /**
+   * One value of a setting.
+   *
+   * @param nodes a few of those that were last started with it
+   * @param withdrawn a few of those that once promised as much, and were since started with less
+   */
+  public record Promise(long value, List<String> nodes, List<String> withdrawn) {}
+
+  /** A machine of the cluster, and a node that was last seen on it. */
+  public record Machine(String name, String node) {}
+
+  public static Terms read(Rows rows) {
+    return TERMS.get(rows, "").orElse(NONE);
+  }
+
+  /** For a watch. */
+  public static Key key() {
+    return TERMS.key();
+  }
+
+  /** Stores these as the next version. Runs are then kept for the longest time promised. */
+  public void write(Transaction tx) {
+    long next = read(tx).version + 1;
+    TERMS.put(
+        tx, new Terms(next, storeId, location, copies, retentionMillis, machines, kernels), "");
+    retentionMillis.stream()
+        .mapToLong(Promise::value)
+        .max()
+        .ifPresent(millis -> ClusterState.setRetention(tx, Duration.ofMillis(millis)));
+  }
+
+  public Terms withPromises(List<Promise> ofCopies, List<Promise> ofRetention) {
+    return new Terms(version, storeId, location, ofCopies, ofRetention, machines, kernels);
+  }
+
+  public Terms withMachines(List<Machine> byHost, List<Machine> byKernel) {
+    return new Terms(version, storeId, location, copies, retentionMillis, byHost, byKernel);
+  }
+
+  public Terms withStore(String id, String where) {
+    return new Terms(version, id, where, copies, retentionMillis, machines, kernels);
+  }
+
+  Terms withoutMachinesOf(Collection<String> nodes) {
+    return withMachines(without(machines, nodes), without(kernels, nodes));
+  }
+
+  private static List<Machine> without(List<Machine> machines, Collection<String> nodes) {
+    return machines.stream().filter(known -> !nodes.contains(known.node())).toList();
+  }
+}

@@ -1,0 +1,92 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The bucket's background work. The first coordinator cleans up and sweeps. Both write a probe, so
+ * that an outage shows whether or not anybody uploads.
+ */
+final class BucketMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(BucketMaintenance.class);
+  private static final Duration PROBE_EVERY = Duration.ofSeconds(5);
+
+  private final Bucket bucket;
+  private final Peers peers;
+  private final Collector collector;
+  private final BucketSweeper sweeper;
+  private final StoreSettings settings;
+  private final BackgroundTasks tasks;
+  private volatile boolean unreachable;
+
+  BucketMaintenance(
+      Bucket bucket,
+      Peers peers,
+      Collector collector,
+      BucketSweeper sweeper,
+      StoreSettings settings,
+      BackgroundTasks tasks) {
+    this.bucket = bucket;
+    this.peers = peers;
+    this.collector = collector;
+    this.sweeper = sweeper;
+    this.settings = settings;
+    this.tasks = tasks;
+  }
+
+  /** {@code founded} says whether the cluster has been written to. */
+  void start(BooleanSupplier founded) {
+    BooleanSupplier onDuty = () -> rank() == 0 && founded.getAsBoolean();
+    collector.start(onDuty);
+    tasks.repeat(
+        "sweep",
+        Duration.ofSeconds(5),
+        () -> {
+          if (onDuty.getAsBoolean()) {
+            sweeper.sweep();
+            tasks.clock().sleep(settings.sweepEvery());
+          } else {
+            sweeper.forget();
+          }
+        });
+    tasks.repeat("probe of the bucket", PROBE_EVERY, this::probe);
+  }
+
+  BucketSweeper sweeper() {
+    return sweeper;
+  }
+
+  boolean isUnreachable() {
+    return unreachable;
+  }
+
+  /** Each has a key of its own, since some services take only one write a second to a key. */
+  private void probe() {
+    int rank = rank();
+    try {
+      if (rank >= 0) {
+        bucket.put("probes/" + rank, new byte[1]);
+      }
+      unreachable = false;
+    } catch (IOException e) {
+      if (!unreachable) {
+        LOG.warn("{} takes no writes: {}", bucket.location(), e.getMessage());
+      }
+      unreachable = true;
+    }
+  }
+
+  /** Among the coordinators, or -1. */
+  private int rank() {
+    List<String> ids = peers.coordinators().stream().map(Member::id).toList();
+    return ids.indexOf(peers.self().id());
+  }
+}

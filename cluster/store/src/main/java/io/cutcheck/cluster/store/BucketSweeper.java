@@ -1,0 +1,177 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.file.SetAside;
+import io.cutcheck.cluster.catalog.run.LoseFile;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Clock;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a listing of the bucket against the catalog's files, both in the order of their names. It
+ * sets the {@link Strays} aside, and finds the files that are missing. A listing decides nothing:
+ * one that is wrong costs only requests.
+ */
+final class BucketSweeper {
+  private static final Logger LOG = LoggerFactory.getLogger(BucketSweeper.class);
+  private static final int MOST_REPORTED = 10_000;
+
+  /** Logs can't be had again, and an object store may deny them for the time of an outage. */
+  private static final Duration LOST_AFTER = Duration.ofHours(1);
+
+  private final Catalog catalog;
+  private final ViewReader views;
+  private final Fence fence;
+  private final BucketFiles files;
+  private final Clock clock;
+  private volatile Map<FileName, Long> missingSinceNanos = Map.of();
+  private volatile int runsSetAside;
+
+  BucketSweeper(Catalog catalog, ViewReader views, Fence fence, BucketFiles files, Clock clock) {
+    this.catalog = catalog;
+    this.views = views;
+    this.fence = fence;
+    this.files = files;
+    this.clock = clock;
+  }
+
+  /** The runs that lacked a file in the last sweep. */
+  List<String> runsMissing() {
+    return missingSinceNanos.keySet().stream().map(FileName::run).distinct().sorted().toList();
+  }
+
+  int runsSetAside() {
+    return runsSetAside;
+  }
+
+  /** Another node sweeps from now on. */
+  void forget() {
+    missingSinceNanos = Map.of();
+    runsSetAside = 0;
+  }
+
+  void sweep() throws IOException {
+    var pass = new Pass();
+    files
+        .bucket()
+        .list(
+            FileName.RUNS + "/",
+            object -> {
+              if (BucketFiles.nameOf(object.key()).orElse(null) instanceof FileName file) {
+                pass.listed(file, object.bytes());
+              }
+            });
+    pass.finish();
+    missingSinceNanos = pass.missing;
+    runsSetAside = pass.strayRuns.size();
+  }
+
+  /** One sweep's state. */
+  private final class Pass {
+    private final long startedAt = catalog.position();
+    private final Deque<FileRow> rows = new ArrayDeque<>();
+    private final Map<FileName, Long> unnamed = new LinkedHashMap<>();
+    private final Map<FileName, Long> missing = new HashMap<>();
+    private final Set<String> strayRuns = new HashSet<>();
+    private String lastRead;
+    private boolean readAll;
+
+    void listed(FileName file, long bytes) throws IOException {
+      String name = file.toString();
+      while (next() instanceof FileRow row && row.name().compareTo(name) < 0) {
+        unlisted(rows.removeFirst());
+      }
+      if (next() instanceof FileRow row && row.name().equals(name)) {
+        rows.removeFirst();
+        if (bytes != row.blob().bytes()) {
+          unlisted(row);
+        }
+      } else {
+        unnamed.put(file, bytes);
+        if (unnamed.size() == Strays.PAGE) {
+          setAside();
+        }
+      }
+    }
+
+    void finish() throws IOException {
+      while (next() != null) {
+        unlisted(rows.removeFirst());
+      }
+      setAside();
+    }
+
+    private FileRow next() throws IOException {
+      if (rows.isEmpty() && !readAll) {
+        FilePage page = catalog.readRecent(new FilePage.Read(FileTable.BUCKET, lastRead));
+        rows.addAll(page.files());
+        lastRead = page.next();
+        readAll = lastRead == null;
+      }
+      return rows.peekFirst();
+    }
+
+    private void unlisted(FileRow row) throws IOException {
+      FileName file = FileName.parse(row.name());
+      if (file.stamp() > startedAt
+          || missing.size() == MOST_REPORTED
+          || files.hasSound(file, row.blob())
+          || views.current(row.name()).file() == null) {
+        return;
+      }
+      long since = missingSinceNanos.getOrDefault(file, clock.nanoTime());
+      if (!clock.hasElapsed(LOST_AFTER, since)) {
+        LOG.warn("{} has no sound copy of {}", files.bucket().location(), file);
+        missing.put(file, since);
+      } else if (catalog.execute(new LoseFile(row))) {
+        LOG.warn("{} is lost. A report is computed again; logs must be uploaded again", file);
+      }
+    }
+
+    private void setAside() throws IOException {
+      if (unnamed.isEmpty()) {
+        return;
+      }
+      var read = new Strays.Read(FileTable.BUCKET, List.copyOf(unnamed.keySet()));
+      Strays strays = catalog.readRecent(read);
+      long leastFenced = Long.MAX_VALUE;
+      for (FileName file : strays.files()) {
+        leastFenced =
+            Math.min(leastFenced, file.stamp() < strays.fence() ? leastFenced : file.stamp());
+      }
+      if (fence.raiseAbove(leastFenced)) {
+        strays = catalog.readRecent(read);
+      }
+      long below = strays.fence();
+      List<FileName> fenced = strays.files().stream().filter(it -> it.stamp() < below).toList();
+      fenced.stream()
+          .limit(Math.max(0, MOST_REPORTED - strayRuns.size()))
+          .forEach(file -> strayRuns.add(file.run()));
+      // Those of versions before 3.0 stay for good: no history tells if they were acknowledged.
+      List<FileRow> dated =
+          fenced.stream()
+              .filter(file -> !file.hasOlderForm())
+              .map(
+                  it -> new FileRow(it.toString(), new Blob(it.hash(), unnamed.get(it)), List.of()))
+              .toList();
+      if (!dated.isEmpty()) {
+        views.requireStore(strays.storeId());
+        catalog.execute(new SetAside(dated));
+      }
+      unnamed.clear();
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the copies that a starting node's disk may have lost, and takes those for which others
+ * had no node, so that once it says it is ready the next machine may be taken down. It goes on only
+ * while it finds something to fetch. The rest is left to the background.
+ */
+final class CatchUp {
+  static final String LACKING = "/peer/lacking";
+  static final int MOST_LACKING = 10_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+  private static final Duration WITHOUT_PROGRESS = Duration.ofSeconds(15);
+  private static final Duration RETRY = Duration.ofMillis(500);
+  private static final int FETCHED_AT_ONCE = 8;
+
+  private final Survey survey;
+  private final StoreMaintenance maintenance;
+  private final ViewReader views;
+  private final ScratchFolder scratch;
+  private final BackgroundTasks tasks;
+  private final Peers peers;
+  private final ConcurrentSkipListSet<FileName> owed = new ConcurrentSkipListSet<>();
+  private volatile long progressAtNanos;
+
+  CatchUp(
+      Survey survey,
+      StoreMaintenance maintenance,
+      ViewReader views,
+      ScratchFolder scratch,
+      BackgroundTasks tasks) {
+    this.survey = survey;
+    this.maintenance = maintenance;
+    this.views = views;
+    this.scratch = scratch;
+    this.tasks = tasks;
+    peers = survey.peers();
+  }
+
+  void run() throws IOException, InterruptedException {
+    views.current(null);
+    progressAtNanos = tasks.clock().nanoTime();
+    String after = null;
+    do {
+      FilePage page = survey.ownPage(after);
+      fetch(survey.missingAmong(page).stream().map(row -> FileName.parse(row.name())).toList());
+      after = page.next();
+    } while (after != null && advances() && owed.size() < MOST_LACKING);
+    if (!peers.isLarge()) {
+      fetch(lackingElsewhere());
+    }
+    while (!owed.isEmpty() && advances()) {
+      tasks.clock().sleep(RETRY);
+      fetch(List.copyOf(owed));
+    }
+    LOG.info("the disk has {} runs", survey.disk().folders().runs());
+  }
+
+  private List<FileName> lackingElsewhere() throws IOException {
+    var files = new ConcurrentSkipListSet<FileName>();
+    List<Member> others = peers.all().stream().filter(node -> !peers.isSelf(node.id())).toList();
+    SideBySide.forEach(
+        tasks,
+        others.size(),
+        others,
+        node -> {
+          try {
+            files.addAll(List.of(peers.get(node, LACKING, FileName[].class, Peers.POLL_TIMEOUT)));
+          } catch (IOException e) {
+            LOG.debug("{} will send its files later", node.id(), e);
+          }
+        });
+    return new ArrayList<>(files);
+  }
+
+  private void fetch(List<FileName> files) throws IOException {
+    SideBySide.forEach(
+        tasks,
+        FETCHED_AT_ONCE,
+        files,
+        file -> {
+          if (advances() && owes(file)) {
+            owed.add(file);
+            maintenance.mend(file, ReplicaRepair.Caller.BACKGROUND);
+            if (owes(file)) {
+              return;
+            }
+          }
+          if (owed.remove(file) || survey.disk().unchecked(file).isPresent()) {
+            progressAtNanos = tasks.clock().nanoTime();
+          }
+        });
+  }
+
+  /** It fails without the catalog, when no progress says nothing about the sources. */
+  private boolean owes(FileName file) throws IOException {
+    String self = peers.self().id();
+    StoreView view = views.recent(file.toString());
+    FileRow row = view.file();
+    if (row == null || view.drains(self) || scratch.freeBytes() < row.blob().bytes()) {
+      return false;
+    }
+    return row.replicas().contains(self)
+        ? !survey.disk().seemsSound(file, row.blob())
+        : row.replicas().size() < survey.terms().copies();
+  }
+
+  private boolean advances() {
+    return !tasks.clock().hasElapsed(WITHOUT_PROGRESS, progressAtNanos);
+  }
+}

@@ -1,0 +1,79 @@
+package io.cutcheck.cluster.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * The empty file {@code cluster-ID}, which says whose files a disk has. Without it, a node that was
+ * pointed at another cluster would take them all for strays. No torn write harms a file's name.
+ */
+final class DiskMark implements ViewReader.Owner {
+  private static final String PREFIX = "cluster-";
+
+  private final Path store;
+  private final RunFolders folders;
+  private final ReentrantLock lock = new ReentrantLock();
+  private volatile String marked;
+
+  DiskMark(Path store, RunFolders folders) {
+    this.store = store;
+    this.folders = folders;
+  }
+
+  @Override
+  public void require(String storeId) throws IOException {
+    // An empty id may come from an answer that was overtaken. Nothing is written or removed by it.
+    if (storeId.equals(marked) || storeId.isEmpty() && marked != null) {
+      return;
+    }
+    lock.lock();
+    try {
+      Path mark = store.resolve(PREFIX + storeId);
+      List<Path> others =
+          DurableFiles.list(store).stream()
+              .filter(file -> file.getFileName().toString().matches(PREFIX + "[0-9a-f]{16}"))
+              .filter(file -> !file.equals(mark))
+              .toList();
+      if (!others.isEmpty() && folders.runs() > 0) {
+        throw foreign();
+      }
+      if (!storeId.isEmpty()) {
+        for (Path other : others) {
+          Files.delete(other);
+        }
+        if (Files.notExists(mark)) {
+          Files.createFile(mark);
+        }
+        DurableFiles.sync(store);
+        marked = storeId;
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  boolean isMade() {
+    return marked != null;
+  }
+
+  /** False while the volume is away, when no file's absence means anything. */
+  boolean isInPlace() {
+    return marked != null
+        && Files.exists(store.resolve(PREFIX + marked))
+        && Files.isDirectory(folders.root());
+  }
+
+  private ForeignCatalog foreign() {
+    return new ForeignCatalog(
+        store
+            + " holds "
+            + folders.runs()
+            + " runs of another catalog than this cluster's. Nothing is removed. If the catalog was"
+            + " lost, start all nodes and run \"cutcheck cluster rebuild --server URL\". If this"
+            + " node has joined the wrong cluster, correct its --keepers or --zookeeper. To give"
+            + " those runs up, move that folder away");
+  }
+}

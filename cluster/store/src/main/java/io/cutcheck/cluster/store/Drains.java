@@ -1,0 +1,86 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.CancelDrain;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
+import io.cutcheck.cluster.catalog.cluster.StartDrain;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+
+/** Starts and cancels drains. Repair then moves the files. */
+public record Drains(Catalog catalog, Peers peers) {
+  /** The drain can't be had. The message says why. */
+  public static final class Refused extends Exception {
+    private final boolean unknownNode;
+
+    Refused(String message, boolean unknownNode) {
+      super(message);
+      this.unknownNode = unknownNode;
+    }
+
+    /** If not, it conflicts with the state of the cluster. */
+    public boolean isOfUnknownNode() {
+      return unknownNode;
+    }
+  }
+
+  /** Those of these nodes that have ever joined. */
+  public record ReadKnown(List<String> nodes) implements Query<List<String>> {
+    @Override
+    public List<String> read(Rows rows) {
+      return nodes.stream().filter(node -> NodeRow.TABLE.has(rows, node)).toList();
+    }
+  }
+
+  /**
+   * A node that is down is given up for good.
+   *
+   * @param copies how many members must stay
+   */
+  public void start(Call call, List<String> nodes, int copies) throws Unavailable, Refused {
+    StoreView view = catalog.read(new StoreView.Read(0, null));
+    var known = new HashSet<>(catalog.readRecent(new ReadKnown(nodes)));
+    known.addAll(view.drain().nodes());
+    known.addAll(KnownMachines.awaited(view.terms(), peers.workers()));
+    known.addAll(catalog.readRecent(new FilePage.ReadHolders()));
+    List<Member> members = peers.all();
+    List<String> ids = members.stream().map(Member::id).toList();
+    List<String> down = nodes.stream().filter(node -> !ids.contains(node)).toList();
+    for (String node : down) {
+      if (!known.contains(node)) {
+        throw new Refused("member " + node + "; /v1/cluster lists their ids", true);
+      }
+    }
+    for (Member member : members) {
+      if (member.runsZooKeeper() && nodes.contains(member.id()) && !view.drains(member.id())) {
+        throw new Refused(
+            member.id()
+                + " runs a ZooKeeper server; hand that over first, with --replace-keeper on another"
+                + " node",
+            false);
+      }
+    }
+    int mustStay = Math.max(1, copies);
+    if (!catalog.execute(new StartDrain(call, nodes, down, ids, mustStay))) {
+      long staying = ids.stream().filter(id -> !nodes.contains(id) && !view.drains(id)).count();
+      throw new Refused(
+          "only " + staying + " nodes would stay, and " + mustStay + " are needed", false);
+    }
+  }
+
+  /** Without a list, for all nodes. */
+  public void cancel(Call call, Optional<List<String>> nodes) throws Unavailable {
+    catalog.execute(new CancelDrain(call, nodes.orElse(null)));
+  }
+
+  public DrainStatus status() throws Unavailable {
+    return catalog.read(new DrainStatus.Read());
+  }
+}

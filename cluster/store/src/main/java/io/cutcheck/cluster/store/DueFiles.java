@@ -1,0 +1,71 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.common.Clock;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+
+/** A delay queue of files, in which each stands at most once. */
+final class DueFiles {
+  private record Due(long atNanos, FileName file) {}
+
+  private final Clock clock;
+  private final long origin;
+  private final Semaphore scheduled = new Semaphore(0);
+  private final Map<FileName, Due> dueByFile = new HashMap<>();
+  private final TreeSet<Due> due =
+      new TreeSet<>(Comparator.comparingLong(Due::atNanos).thenComparing(Due::file));
+
+  DueFiles(Clock clock) {
+    this.clock = clock;
+    this.origin = clock.nanoTime();
+  }
+
+  /** Keeps the earlier time if the file is scheduled already. */
+  synchronized void schedule(FileName file, Duration delay) {
+    var next = new Due(now() + delay.toNanos(), file);
+    Due old = dueByFile.get(file);
+    if (old == null || next.atNanos() < old.atNanos()) {
+      if (old != null) {
+        due.remove(old);
+      }
+      due.add(next);
+      dueByFile.put(file, next);
+      wakeOne();
+    }
+  }
+
+  /** Waits until a file is due, and removes it from the queue. */
+  FileName take() throws InterruptedException {
+    while (true) {
+      long nanos;
+      synchronized (this) {
+        nanos = due.isEmpty() ? Long.MAX_VALUE : due.first().atNanos() - now();
+        if (nanos <= 0) {
+          FileName file = due.removeFirst().file();
+          dueByFile.remove(file);
+          wakeOne(); // The next may be due too.
+          return file;
+        }
+      }
+      clock.<Boolean>await(Duration.ofNanos(nanos), scheduled::tryAcquire);
+    }
+  }
+
+  synchronized int size() {
+    return due.size();
+  }
+
+  private void wakeOne() {
+    if (scheduled.availablePermits() == 0) {
+      scheduled.release();
+    }
+  }
+
+  private long now() {
+    return clock.nanoTime() - origin;
+  }
+}

@@ -1,0 +1,110 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.run.LoseFile;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what becomes of a file that no replica has confirmed. It is lost only if every replica
+ * has denied it for a while, or was drained while it was down, and no other member has a copy
+ * either. For what can be computed again, a majority will do.
+ */
+record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, BackgroundTasks tasks) {
+  private static final Logger LOG = LoggerFactory.getLogger(FileLoss.class);
+
+  /** Answers come one after the other, so a copy could slip between those of one round. */
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private static final Duration PATIENCE_IF_RECOMPUTABLE = Duration.ofSeconds(1);
+  private static final int MOST_SEARCHED = 64;
+  private static final int ASKED_AT_ONCE = 16;
+
+  /** What the search has come to. */
+  sealed interface Outcome {}
+
+  /** These nodes may have a copy, though they are no replicas or no members. */
+  record Found(List<String> sources) implements Outcome {}
+
+  /** A replica may yet turn up with it. */
+  record Undecided() implements Outcome {}
+
+  /** The catalog has been told. */
+  record Lost() implements Outcome {}
+
+  /**
+   * @param replaced whether an upload has brought the content again
+   */
+  Outcome search(StoreView view, ReplicaProbe probe, boolean replaced) throws IOException {
+    Peers peers = holders.peers();
+    FileRow row = view.file();
+    FileName file = FileName.parse(row.name());
+    if (holders.disk().seemsSound(file, row.blob())) {
+      return new Found(List.of(peers.self().id()));
+    }
+    if (!peers.leftButAnswering(row.replicas()).isEmpty()) {
+      return new Found(List.of());
+    }
+    long without =
+        row.replicas().stream()
+            .filter(
+                node ->
+                    probe.denying().contains(node)
+                        || view.drain().givenUp().contains(node) && peers.find(node).isEmpty())
+            .count();
+    boolean recomputable = view.recomputable();
+    boolean allAnswered = probe.denying().size() == peers.live(row.replicas()).size();
+    boolean denied =
+        without == row.replicas().size()
+            || recomputable && allAnswered && without > row.replicas().size() / 2;
+    Duration patience = recomputable ? PATIENCE_IF_RECOMPUTABLE : PATIENCE;
+    Duration deniedFor = repairs.denied(file, denied);
+    if (!denied || !replaced && deniedFor.compareTo(patience) < 0) {
+      return new Undecided();
+    }
+    List<String> others = othersWith(file, view);
+    if (!others.isEmpty()) {
+      return new Found(others);
+    }
+    if (catalog.execute(new LoseFile(row))) {
+      LOG.warn(
+          "no copy is left of {}. A report is computed again; logs must be uploaded again", file);
+    }
+    return new Lost();
+  }
+
+  void found(FileName file) {
+    repairs.denied(file, false);
+  }
+
+  /** A catalog that was forced back may have forgotten where a copy went. */
+  private List<String> othersWith(FileName file, StoreView view) throws Unavailable {
+    List<Member> members =
+        Peers.rank(file.run(), holders.peers().all()).stream().limit(MOST_SEARCHED).toList();
+    var look = Hold.of(file, view.file().blob(), view.stamp(), List.of(), Hold.Mode.LOOK);
+    var found = new CopyOnWriteArrayList<String>();
+    SideBySide.forEach(
+        tasks,
+        ASKED_AT_ONCE,
+        members,
+        node -> {
+          try {
+            if (holders.ask(node, look).copy() == Hold.Copy.HERE) {
+              found.add(node.id());
+            }
+          } catch (IOException e) {
+            LOG.debug("{} does not say whether it has {}", node.id(), file, e);
+          }
+        });
+    return List.copyOf(found);
+  }
+}

@@ -1,0 +1,70 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.cluster.Terms.Promise;
+import io.cutcheck.cluster.peer.Peers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * How the promises of one setting change with a node's flag. A promise binds while its nodes are
+ * away. It ends when they have all been started with less. If some never return, it ends once more
+ * nodes have withdrawn it than are away.
+ */
+final class Promises {
+  private static final int MOST_NAMED = 5;
+  private static final Duration A_RESTART = Duration.ofMinutes(1);
+
+  private Promises() {}
+
+  /** The promises once this node's flag has this value. */
+  static List<Promise> revised(List<Promise> promises, String node, long value, Peers peers) {
+    long former =
+        promises.stream()
+            .filter(p -> p.nodes().contains(node))
+            .mapToLong(Promise::value)
+            .max()
+            .orElse(0);
+    var all = new ArrayList<>(promises);
+    if (all.stream().noneMatch(promise -> promise.value() == value)) {
+      all.add(new Promise(value, List.of(), List.of()));
+    }
+    var revised = new ArrayList<Promise>();
+    for (Promise promise : all) {
+      var nodes = new TreeSet<>(promise.nodes());
+      var withdrawn = new TreeSet<>(promise.withdrawn());
+      if (promise.value() != value) {
+        nodes.remove(node);
+      } else if (!nodes.contains(node)
+          && (nodes.size() < MOST_NAMED || dropOneThatIsAway(nodes, peers))) {
+        nodes.add(node);
+      }
+      if (promise.value() <= value) {
+        withdrawn.remove(node);
+      } else if (promise.value() <= former && withdrawn.size() <= MOST_NAMED) {
+        withdrawn.add(node);
+      }
+      boolean outvoted =
+          withdrawn.size() > nodes.size()
+              && nodes.stream().noneMatch(it -> it.equals(node) || isAbout(it, peers));
+      if (!nodes.isEmpty() && !outvoted) {
+        revised.add(new Promise(promise.value(), List.copyOf(nodes), List.copyOf(withdrawn)));
+      }
+    }
+    return revised;
+  }
+
+  private static boolean isAbout(String node, Peers peers) {
+    return peers.find(node).isPresent() || peers.leftWithin(node, A_RESTART);
+  }
+
+  private static boolean dropOneThatIsAway(Set<String> nodes, Peers peers) {
+    return nodes.stream()
+        .filter(node -> peers.find(node).isEmpty())
+        .findFirst()
+        .map(nodes::remove)
+        .orElse(false);
+  }
+}

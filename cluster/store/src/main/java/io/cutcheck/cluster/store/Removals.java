@@ -1,0 +1,49 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.Terms;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.file.FileTable.Removal;
+import java.util.List;
+
+/**
+ * A page of one holder's removal rows, with the fence and the names of the same state.
+ *
+ * @param named the files among them whose copy there the catalog counts on all the same
+ */
+public record Removals(String storeId, long fence, List<Removal> rows, List<String> named) {
+  static final int PAGE = 500;
+
+  /**
+   * Reads a page.
+   *
+   * @param after a file's name, or null for the first page
+   */
+  public record Read(String holder, String after) implements Query<Removals> {
+    @Override
+    public Removals read(Rows rows) {
+      List<Removal> page =
+          FileTable.REMOVALS
+              .after(rows, after, holder)
+              .limit(PAGE)
+              .map(Table.Entry::value)
+              .toList();
+      return new Removals(
+          Terms.read(rows).storeId(),
+          ClusterState.fence(rows),
+          page,
+          page.stream()
+              .map(Removal::file)
+              .filter(file -> FileTable.names(rows, holder, file))
+              .toList());
+    }
+  }
+
+  /** Null on the last page. */
+  String next() {
+    return rows.size() < PAGE ? null : rows.getLast().file();
+  }
+}

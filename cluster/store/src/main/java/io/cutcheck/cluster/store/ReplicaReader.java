@@ -1,0 +1,103 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Optional;
+
+/** Reads slices from this node's disk, or else from a replica. What it misses goes to repair. */
+record ReplicaReader(
+    String node,
+    LocalReplicas disk,
+    ScratchFolder scratch,
+    ReplicaFetcher fetcher,
+    ViewReader views,
+    RepairQueue repairs) {
+  /** A copy that turns bad during the reading is caught by a second check. */
+  <T> T read(FileSlice slice, RunStore.CopyReader<T> reader) throws IOException {
+    FileName file = FileName.parse(slice.file());
+    Optional<Path> local = Slices.isWhole(slice) ? disk.sound(file) : Optional.empty();
+    if (local.isPresent()) {
+      try {
+        T result = reader.read(local.get());
+        if (disk.sound(file).isPresent()) {
+          return result;
+        }
+      } catch (IOException e) {
+        if (disk.sound(file).isPresent()) {
+          throw e;
+        }
+      }
+    }
+    try (HashedFile copy = fetch(slice, Slices.toScratch(slice, scratch))) {
+      T result = reader.read(copy.file());
+      if (!copy.isSound()) {
+        throw new Unavailable("this node's disk damaged its copy of " + file.run());
+      }
+      return result;
+    }
+  }
+
+  <T> T readOnce(FileSlice slice, RunStore.CopyReader<T> reader) throws IOException {
+    FileName file = FileName.parse(slice.file());
+    Optional<Path> local = Slices.isWhole(slice) ? disk.sound(file) : Optional.empty();
+    if (local.isPresent()) {
+      return reader.read(local.get());
+    }
+    try (HashedFile copy = fetch(slice, Slices.toScratch(slice, scratch))) {
+      return reader.read(copy.file());
+    }
+  }
+
+  byte[] bytes(FileSlice slice) throws IOException {
+    return fetch(slice, Slices.toMemory(slice));
+  }
+
+  private <T> T fetch(FileSlice slice, Slices.Sink<T> sink) throws IOException {
+    FileName file = FileName.parse(slice.file());
+    if (fromDisk(file, sink) instanceof T result) {
+      return result;
+    }
+    FileRow row = views.recent(slice.file()).file();
+    if (row == null) {
+      throw new Unavailable("a file of " + file.run() + " has just been replaced or deleted");
+    }
+    if (row.replicas().contains(node)) {
+      repairs.lacking(file);
+    }
+    // The first replica comes last. It had the run's first check, so when another node needs the
+    // file the reason is often that it is busy, or has just died and is not known to have.
+    var sources = new ArrayList<>(row.replicas());
+    Collections.rotate(sources, -1);
+    try {
+      return fetcher.fromPeers(file, sources, false, sink);
+    } catch (Unavailable e) {
+      repairs.lacking(file, Duration.ZERO);
+      throw e;
+    }
+  }
+
+  /** Null if there is no sound copy here. */
+  private <T> T fromDisk(FileName file, Slices.Sink<T> sink) {
+    if (!(disk.unchecked(file).orElse(null) instanceof Path path)) {
+      return null;
+    }
+    T result;
+    try (InputStream in = Files.newInputStream(path)) {
+      result = sink.take(in);
+    } catch (IOException e) {
+      result = null;
+    }
+    if (result == null) {
+      disk.sound(file);
+    }
+    return result;
+  }
+}

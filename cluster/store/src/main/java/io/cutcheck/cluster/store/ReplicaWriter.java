@@ -1,0 +1,146 @@
+package io.cutcheck.cluster.store;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Stores new files on the disks: it chooses their replicas, and discards every other copy that it
+ * has caused. The stamp comes with the drain list that it goes by, and a later drain raises the
+ * fence above it.
+ */
+final class ReplicaWriter {
+  private static final Duration SPARE_FOR = Duration.ofSeconds(10);
+
+  private final Peers peers;
+  private final LocalReplicas disk;
+  private final Replicator replicator;
+  private final ClusterTerms terms;
+  private final Fence fence;
+  private final BackgroundTasks tasks;
+  private final Cache<String, Boolean> spared;
+
+  ReplicaWriter(LocalReplicas disk, Replicator replicator, Fence fence) {
+    this.disk = disk;
+    this.replicator = replicator;
+    this.fence = fence;
+    peers = replicator.peers();
+    terms = replicator.terms();
+    tasks = replicator.tasks();
+    spared =
+        Caffeine.newBuilder()
+            .ticker(tasks.clock()::nanoTime)
+            .expireAfterWrite(SPARE_FOR)
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /** For a while, new runs' copies go elsewhere if they can: the node has other bytes to move. */
+  void spare(String node) {
+    spared.put(node, true);
+  }
+
+  /**
+   * This node comes first, and then the one that has the bytes already, unless that would waste a
+   * zone or a machine.
+   */
+  StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
+      throws IOException, InterruptedException {
+    StoreView view = terms.forWriter(null);
+    if (view.drains(peers.self().id())) {
+      throw new Unavailable("this node is draining");
+    }
+    if (terms.majority() > 1) {
+      KnownMachines.requireTwo(view.terms(), staying(view, peers.workers()), view.drain().nodes());
+    }
+    var first = new ArrayList<>(List.of(peers.self()));
+    hasBytes
+        .flatMap(peers::find)
+        .filter(node -> !peers.isSelf(node.id()))
+        .filter(node -> !Spread.fallsShort(List.of(peers.self(), node), peers.workers(), 2))
+        .ifPresent(first::add);
+    return store(run, trace, view, first, true);
+  }
+
+  StoredFile save(String run, FileSlice logs, HashedFile file)
+      throws IOException, InterruptedException {
+    StoreView view = terms.forWriter(logs.file());
+    FileRow row = view.file();
+    List<Member> near =
+        peers.live(row == null ? List.of() : row.replicas()).stream()
+            .sorted(Comparator.comparing(node -> !peers.isSelf(node.id())))
+            .toList();
+    return store(run, file, view, near, false);
+  }
+
+  private StoredFile store(
+      String run, HashedFile file, StoreView view, List<Member> preferred, boolean isTrace)
+      throws IOException, InterruptedException {
+    var name = FileName.create(run, file.blob(), view.stamp(), tasks.random());
+    List<Member> first = staying(view, preferred);
+    var nodes = new ArrayList<>(first);
+    Set<String> busy = Set.copyOf(spared.asMap().keySet());
+    nodes.addAll(staying(view, ReplicaPlacement.candidates(peers, run, first, busy)));
+    String self = peers.self().id();
+    List<String> sources =
+        Stream.concat(Stream.of(self), nodes.stream().limit(terms.copies()).map(Member::id))
+            .distinct()
+            .toList();
+    var request = Hold.of(name, file.blob(), view.stamp(), sources, Hold.Mode.WRITE);
+    var unneeded = new LinkedHashSet<>(List.of(self));
+    try (var _ = fence.hold(view.stamp())) {
+      keep(name, file);
+      if (isTrace) {
+        CrashPoint.UPLOAD_KEPT.reach();
+      }
+      List<String> replicas;
+      List<Member> cluster = staying(view, peers.workers());
+      try {
+        replicas = replicator.gather(request, nodes, cluster, true, unneeded);
+      } catch (Unavailable e) {
+        if (isTrace || first.isEmpty() || Spread.survivesOneLoss(first, cluster)) {
+          throw e;
+        }
+        // No other machine takes the run now. Its reports are no less safe there than its logs.
+        replicas = replicator.gather(request, first, first, true, unneeded);
+      }
+      replicas.forEach(unneeded::remove);
+      List<String> ownFirst =
+          replicas.stream().sorted(Comparator.comparing(node -> !peers.isSelf(node))).toList();
+      return new StoredFile(name.toString(), file.blob(), ownFirst, view.stamp());
+    } finally {
+      if (unneeded.contains(self) && disk.unchecked(name).isEmpty()) {
+        unneeded.remove(self);
+      }
+      fence.discard(name, file.blob(), List.copyOf(unneeded));
+    }
+  }
+
+  private void keep(FileName name, HashedFile file) throws Unavailable {
+    try {
+      disk.keep(name, file, name.stamp());
+    } catch (IOException e) {
+      throw new Unavailable("this node can't store " + name.run() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static List<Member> staying(StoreView view, List<Member> nodes) {
+    return nodes.stream().filter(node -> !view.drains(node.id())).toList();
+  }
+}

@@ -1,0 +1,76 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.common.Sha256;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Takes a slice out of a whole file's bytes, and accepts only what has the slice's hash. */
+final class Slices {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Null if the bytes were not the ones asked for. */
+  interface Sink<T> {
+    T take(InputStream file) throws IOException;
+  }
+
+  private Slices() {}
+
+  /** Whether the slice is all of its file. */
+  static boolean isWhole(FileSlice slice) {
+    return slice.blob().hash().equals(FileName.parse(slice.file()).hash());
+  }
+
+  static Sink<byte[]> toMemory(FileSlice slice) {
+    return file -> {
+      if (!skip(file, slice.offset())) {
+        return null;
+      }
+      byte[] bytes = file.readNBytes(Math.toIntExact(slice.blob().bytes()));
+      return Sha256.of(bytes).equals(slice.blob()) && ends(file, slice) ? bytes : null;
+    };
+  }
+
+  static Sink<HashedFile> toScratch(FileSlice slice, ScratchFolder scratch) {
+    return file -> {
+      if (!skip(file, slice.offset())) {
+        return null;
+      }
+      HashedFile copy =
+          scratch.write(
+              out -> {
+                var buffer = new byte[(int) Math.min(BUFFER_BYTES, slice.blob().bytes())];
+                long left = slice.blob().bytes();
+                for (int count;
+                    (count = file.readNBytes(buffer, 0, (int) Math.min(left, buffer.length))) > 0;
+                    left -= count) {
+                  out.write(buffer, 0, count);
+                }
+              });
+      boolean sound = false;
+      try {
+        sound = copy.blob().equals(slice.blob()) && ends(file, slice);
+        return sound ? copy : null;
+      } finally {
+        if (!sound) {
+          copy.close();
+        }
+      }
+    };
+  }
+
+  /** Reading a whole file to its end also lets its connection be used again. */
+  private static boolean ends(InputStream file, FileSlice slice) throws IOException {
+    return !isWhole(slice) || file.read() < 0;
+  }
+
+  private static boolean skip(InputStream file, long bytes) throws IOException {
+    try {
+      file.skipNBytes(bytes);
+      return true;
+    } catch (EOFException tooShort) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.ForgetRemovals;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the files that need repair, by the catalog's index of files by replica. Each node holds its
+ * own against its disk. Those of a node that is away or draining are dealt out by a coordinator,
+ * each to its first live replica.
+ */
+record Survey(
+    Catalog catalog,
+    Peers peers,
+    LocalReplicas disk,
+    ClusterTerms terms,
+    RepairQueue repairs,
+    StoreSettings settings,
+    Clock clock) {
+  static final String DEAL = "/peer/repairs";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
+  private static final Duration DEAL_SILENCE = Duration.ofSeconds(5);
+
+  /** After so long, a file's other replicas stop relying on the first. */
+  private static final Duration SECOND_IN_LINE = Duration.ofSeconds(30);
+
+  private static final Duration A_RESTART = Duration.ofMinutes(1);
+
+  /** Files that the receiver is to look after. */
+  record Dealt(List<FileRow> files) {}
+
+  /** Goes through all of this node's files, and rests so long for each. */
+  void ownFiles(Duration restAFile) throws IOException, InterruptedException {
+    String after = null;
+    do {
+      FilePage page = ownPage(after);
+      missingAmong(page);
+      clock.sleep(restAFile.multipliedBy(page.files().size()));
+      after = page.next();
+    } while (after != null);
+  }
+
+  FilePage ownPage(String after) throws IOException {
+    return catalog.readRecent(new FilePage.Read(peers.self().id(), after));
+  }
+
+  /** Queues those that need repair, and returns those that this disk lacks. */
+  List<FileRow> missingAmong(FilePage page) {
+    var missing = new ArrayList<FileRow>();
+    int wanted = terms.copies();
+    for (FileRow row : page.files()) {
+      FileName file = FileName.parse(row.name());
+      if (!disk.seemsSound(file, row.blob())) {
+        missing.add(row);
+        repairs.lacking(file);
+      } else if (isMisplaced(file, row, wanted)) {
+        if (row.replicas().stream().filter(this::isMember).limit(1).allMatch(peers::isSelf)) {
+          accept(row);
+        } else {
+          repairs.suspect(file, SECOND_IN_LINE);
+        }
+      }
+    }
+    return missing;
+  }
+
+  /** Takes a file on. Its repair waits for a node that may only be restarting, if that is safe. */
+  void accept(FileRow row) {
+    boolean mayWait =
+        !Spread.isLastCopy(peers.live(row.replicas()), peers.workers())
+            && row.replicas().stream().noneMatch(peers.draining()::contains)
+            && row.replicas().stream().anyMatch(it -> peers.leftWithin(it, settings.repairAfter()));
+    repairs.lacking(FileName.parse(row.name()), mayWait ? settings.repairAfter() : Duration.ZERO);
+  }
+
+  private boolean isMisplaced(FileName file, FileRow row, int wanted) {
+    List<Member> live = peers.live(row.replicas());
+    return live.size() < Math.max(wanted, row.replicas().size())
+        || row.replicas().stream().anyMatch(peers.draining()::contains)
+        || !ReplicaPlacement.fartherApart(peers, file.run(), live, wanted).isEmpty();
+  }
+
+  /** Deals out the files of all nodes that are away or draining. */
+  void leavingNodes() throws IOException {
+    for (String node : catalog.read(new FilePage.ReadHolders())) {
+      String after = null;
+      while (!isMember(node) || peers.draining().contains(node)) {
+        FilePage page = catalog.readRecent(new FilePage.Read(node, after));
+        deal(page.files());
+        after = page.next();
+        if (after == null) {
+          dropRemovalsIfGone(node);
+          break;
+        }
+      }
+    }
+  }
+
+  private void deal(List<FileRow> rows) {
+    var byNode = new LinkedHashMap<Member, List<FileRow>>();
+    for (FileRow row : rows) {
+      Member first = peers.live(row.replicas()).stream().findFirst().orElse(peers.self());
+      byNode.computeIfAbsent(first, _ -> new ArrayList<>()).add(row);
+    }
+    byNode.forEach(
+        (node, files) -> {
+          if (peers.isSelf(node.id()) || !handsOver(node, files)) {
+            files.forEach(this::accept);
+          }
+        });
+  }
+
+  private boolean handsOver(Member node, List<FileRow> files) {
+    try {
+      return peers.trusts(node.id())
+          && peers.post(node, DEAL, new Dealt(files), Boolean.class, DEAL_SILENCE);
+    } catch (IOException e) {
+      LOG.debug("{} takes no repairs now", node.id(), e);
+      return false;
+    }
+  }
+
+  /** If it returns after all, it sets those copies aside. */
+  private void dropRemovalsIfGone(String node) throws IOException {
+    Duration patience = peers.draining().contains(node) ? A_RESTART : settings.retention();
+    while (!isMember(node) && !peers.leftWithin(node, patience.plus(A_RESTART))) {
+      Removals page = catalog.readRecent(new Removals.Read(node, null));
+      if (page.rows().isEmpty()) {
+        return;
+      }
+      catalog.execute(new ForgetRemovals(node, page.rows()));
+    }
+  }
+
+  private boolean isMember(String node) {
+    return peers.find(node).isPresent();
+  }
+}
