@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.CallArrival;
-import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
@@ -11,11 +9,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
- * Gives each writing call its {@link CallArrival}.
+ * Gives each writing call its position: the state of the catalog that it was meant for.
  *
  * <p>A call may have waited before the node took it up: in the socket of a paused node, or for the
  * catalog. If its client has given up meanwhile, the connection is usually closed, but the close of
@@ -40,20 +38,23 @@ public final class ArrivalClock implements AutoCloseable {
   /** How long a node may take to note the arrival of a call that it has read. */
   static final Duration PROMPT = Duration.ofSeconds(1);
 
-  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
-  private static final int REMEMBERED = 64;
+  /** Half a minute of turns, if the catalog changes in each. */
+  private static final int REMEMBERED = 600;
 
-  private record Sighting(long nanos, CallArrival place) {}
+  /** Asks the catalog for a position that follows all that was acknowledged before. */
+  public interface Barrier {
+    long position() throws Unavailable;
+  }
 
-  private record EarlySighting(long turn, CallArrival place) {}
+  private record Sighting(long nanos, long position) {}
 
-  private record Answer(long nanos, long call) {}
+  private record EarlySighting(long turn, long position) {}
 
-  private final Catalog catalog;
+  private final Barrier barrier;
+  private final LongSupplier known;
   private final Clock clock;
   private final Deque<Sighting> sightings = new ArrayDeque<>();
   private final Deque<EarlySighting> early = new ArrayDeque<>();
-  private final Deque<Answer> answers = new ArrayDeque<>();
   private final Thread ticker =
       Thread.ofPlatform().daemon().name("pauses").unstarted(Vitals.outlastingFullHeap(this::watch));
   private long tickedAtNanos;
@@ -62,8 +63,12 @@ public final class ArrivalClock implements AutoCloseable {
   private int turnsLeft;
   private long caughtUpAtNanos;
 
-  public ArrivalClock(Catalog catalog, Clock clock) {
-    this.catalog = catalog;
+  /**
+   * @param known the newest position that this node has heard of, which may lag
+   */
+  public ArrivalClock(Barrier barrier, LongSupplier known, Clock clock) {
+    this.barrier = barrier;
+    this.known = known;
     this.clock = clock;
     tickedAtNanos = clock.nanoTime();
     tickedAt = clock.now();
@@ -73,45 +78,58 @@ public final class ArrivalClock implements AutoCloseable {
   public void start(BackgroundTasks tasks) {
     ticker.start();
     tasks.repeat("turns", TICK, this::turn);
-    tasks.repeat("arrivals", LOOK_EVERY, this::look);
   }
 
   /** Takes the call up before the handler reads its body, or anything from the catalog. */
   void handle(HttpCall call, Routes.Handler handler) throws IOException, InterruptedException {
-    CallArrival found = arrivalOf(call.beganAtNanos());
-    CallArrival arrival = call.requestHeader(SENT_AT).map(at -> stated(at, found)).orElse(found);
-    call.arrived(arrival, catalog.marks(), () -> answered(arrival));
+    Optional<String> stated = call.requestHeader(SENT_AT);
+    call.arrivedAt(stated.isPresent() ? parse(stated.get()) : positionOf(call.beganAtNanos()));
     handler.handle(call);
   }
 
-  private static CallArrival stated(String position, CallArrival found) {
-    try {
-      return CallArrival.sentAt(position, found.nonce());
-    } catch (NumberFormatException e) {
+  private static long parse(String position) {
+    if (!position.matches("[0-9]{1,18}")) {
       throw new HttpProblem(400, SENT_AT + " must be what GET /v1/cluster/position has answered");
     }
+    return Long.parseLong(position);
   }
 
-  CallArrival arrivalOf(long beganAtNanos) throws Unavailable {
-    catalog.catchUp();
-    catalog.marks().noteConnection();
-    return dated(catalog.marks().arrival(ThreadLocalRandom.current().nextLong()), beganAtNanos);
+  long positionOf(long beganAtNanos) throws Unavailable {
+    return dated(barrier.position(), beganAtNanos);
   }
 
-  void look() throws Unavailable {
-    catalog.marks().noteConnection();
-    sighted(catalog.marks().arrival(0));
+  void turn() {
+    // Read first, so that a pause in between makes it count as early.
+    sighted(known.getAsLong());
   }
 
-  synchronized void turn() {
+  /**
+   * What is seen just after a pause is younger than the calls that are still to be read, so it
+   * counts only once they are. It must count then, or a node that keeps pausing would refuse a call
+   * for ever.
+   */
+  private synchronized void sighted(long position) {
     tick();
-    if (turnsLeft > 0) {
-      turnsLeft--;
-      caughtUpAtNanos = clock.nanoTime();
-    }
     turns++;
-    while (!early.isEmpty() && turns - early.getLast().turn() >= TURNS_TO_CATCH_UP) {
-      remember(sightings, new Sighting(clock.nanoTime(), early.removeLast().place()));
+    if (turnsLeft == 0) {
+      early.clear();
+      remember(position);
+      return;
+    }
+    turnsLeft--;
+    caughtUpAtNanos = clock.nanoTime();
+    early.addFirst(new EarlySighting(turns, position));
+    while (turns - early.getLast().turn() >= TURNS_TO_CATCH_UP) {
+      remember(early.removeLast().position());
+    }
+  }
+
+  private void remember(long position) {
+    if (sightings.isEmpty() || sightings.getFirst().position() != position) {
+      sightings.addFirst(new Sighting(clock.nanoTime(), position));
+    }
+    if (sightings.size() > REMEMBERED) {
+      sightings.removeLast();
     }
   }
 
@@ -125,48 +143,18 @@ public final class ArrivalClock implements AutoCloseable {
     tickedAt = now;
   }
 
-  private synchronized CallArrival dated(CallArrival now, long beganAtNanos) {
+  private synchronized long dated(long now, long beganAtNanos) {
     tick();
     if (turnsLeft == 0
         && beganAtNanos - caughtUpAtNanos >= 0
         && !clock.hasElapsed(PROMPT, beganAtNanos)) {
       return now;
     }
-    CallArrival before =
-        sightings.stream()
-            .filter(sighting -> sighting.nanos() - beganAtNanos < 0)
-            .map(Sighting::place)
-            .findFirst()
-            .orElse(null);
-    List<Long> answered =
-        answers.stream().filter(it -> it.nanos() - beganAtNanos < 0).map(Answer::call).toList();
-    return now.orAsEarlyAs(before, answered);
-  }
-
-  /**
-   * What is seen just after a pause is younger than the calls that are still to be read, so it
-   * counts only once they are. It must count then, or a node that keeps pausing would refuse a call
-   * for ever.
-   */
-  private synchronized void sighted(CallArrival place) {
-    tick();
-    if (turnsLeft == 0) {
-      early.clear();
-      remember(sightings, new Sighting(clock.nanoTime(), place));
-    } else {
-      remember(early, new EarlySighting(turns, place));
-    }
-  }
-
-  private synchronized void answered(CallArrival call) {
-    remember(answers, new Answer(clock.nanoTime(), call.nonce()));
-  }
-
-  private static <T> void remember(Deque<T> newestFirst, T item) {
-    newestFirst.addFirst(item);
-    if (newestFirst.size() > REMEMBERED) {
-      newestFirst.removeLast();
-    }
+    return sightings.stream()
+        .filter(sighting -> sighting.nanos() - beganAtNanos < 0)
+        .mapToLong(sighting -> Math.min(now, sighting.position()))
+        .findFirst()
+        .orElse(0);
   }
 
   private void watch() {

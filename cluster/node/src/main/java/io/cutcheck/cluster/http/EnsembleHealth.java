@@ -25,7 +25,7 @@ record EnsembleHealth(List<ServerHealth> servers, long down) {
     for (ServerAddress address : configured) {
       Optional<Member> node =
           unmatched.stream()
-              .filter(member -> runs(address, member, heard.get(member.id())))
+              .filter(member -> heard.get(member.id()).zookeeperAddress().equals(address.toString()))
               .findFirst();
       node.ifPresent(unmatched::remove);
       servers.add(
@@ -37,10 +37,4 @@ record EnsembleHealth(List<ServerHealth> servers, long down) {
     return new EnsembleHealth(servers, servers.stream().filter(server -> !server.up()).count());
   }
 
-  /** A node of version 1.0 says only that it has a server. */
-  private static boolean runs(ServerAddress address, Member member, NodeStatus status) {
-    return status.zookeeperAddress() == null
-        ? member.runsZooKeeper() && member.url().getHost().equals(address.host())
-        : status.zookeeperAddress().equals(address.toString());
-  }
 }

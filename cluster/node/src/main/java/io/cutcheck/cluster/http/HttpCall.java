@@ -1,12 +1,10 @@
 package io.cutcheck.cluster.http;
+import java.util.OptionalLong;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectReader;
-import io.cutcheck.cluster.catalog.CallArrival;
-import io.cutcheck.cluster.catalog.CallIntent;
-import io.cutcheck.cluster.catalog.MarkTable;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.HttpJson;
@@ -50,11 +48,6 @@ public final class HttpCall implements PeerEndpoint.Request {
     void write(OutputStream out) throws IOException;
   }
 
-  /** Fails if what an answer rests on has changed. */
-  interface Condition {
-    void require() throws Unavailable;
-  }
-
   private final Request request;
   private final Response response;
   private final RequestBody body;
@@ -63,12 +56,8 @@ public final class HttpCall implements PeerEndpoint.Request {
   private boolean isBadlyEncoded;
   private CallerMemory.Share memory;
   private long drainBytes = 64 << 20;
-  private CallArrival arrival;
-  private MarkTable marks;
-  private Runnable onAnswer = () -> {};
+  private OptionalLong arrival = OptionalLong.empty();
   private Runnable onReplyMade = () -> {};
-  private Condition condition = () -> {};
-  private Condition session = () -> {};
   private boolean guarded;
 
   HttpCall(Request request, Response response) {
@@ -247,44 +236,19 @@ public final class HttpCall implements PeerEndpoint.Request {
     }
   }
 
-  /** The state of the catalog that this call, which writes, was meant for. */
-  public CallArrival arrival() {
-    return arrival;
-  }
-
-  /** Whether it says when it was sent, or else may have waited for this node. */
-  boolean mayBeLate() {
-    return requestHeader(ArrivalClock.SENT_AT).isPresent() || arrival.earliest() < arrival.latest();
-  }
-
   /**
-   * Does a writing call's work, unless the call is late. Every writing route must write through
-   * this, or through {@link #store}. The work sees all that older calls will ever do against it.
-   */
-  public <T, E extends Exception> T change(CallIntent intent, MarkTable.Work<T, E> work)
-      throws IOException, E {
-    return store(
-        intent,
-        () -> {
-          marks.announce(arrival, intent);
-          return work.run();
-        });
-  }
-
-  /**
-   * The same for work that succeeds only by a commit, which then leaves the call's marks.
+   * The position that this call, which writes, was meant for. Each of its commands must carry it.
    *
-   * <p>The client is looked for after the arrival was noted. So if it gives up, whatever it does
-   * next comes after that, and this call yields to it.
+   * <p>The client is looked for after the position was noted. So if it gives up, whatever it does
+   * next comes after that, and this call yields to it. Read the body first.
    */
-  public <T, E extends Exception> T store(CallIntent intent, MarkTable.Work<T, E> work)
-      throws IOException, E {
+  public long position() throws IOException {
     if (!body.started()) {
       body.read(); // A client that waits to be asked for its body shows by it that it is there.
     }
     requireClient();
     guarded = true;
-    return marks.guarded(arrival, intent, work);
+    return arrival.orElseThrow();
   }
 
   void requireClient() throws Unavailable {
@@ -373,26 +337,9 @@ public final class HttpCall implements PeerEndpoint.Request {
     return heldBack ? openedAtNanos : request.getBeginNanoTime();
   }
 
-  /** The answer is given only if each of these still holds when it is ready. */
-  void answerOnlyIf(Condition further) {
-    Condition earlier = condition;
-    condition =
-        () -> {
-          earlier.require();
-          further.require();
-        };
-  }
-
-  /** The same, for the session in which all of it must have been read. */
-  void answerOnlyIn(Condition session) {
-    this.session = session;
-  }
-
   /** Makes this a writing call. */
-  void arrived(CallArrival arrival, MarkTable marks, Runnable onAnswer) {
-    this.arrival = arrival;
-    this.marks = marks;
-    this.onAnswer = onAnswer;
+  void arrivedAt(long position) {
+    arrival = OptionalLong.of(position);
   }
 
   /** How much of an unwanted body to read before answering. */
@@ -412,11 +359,7 @@ public final class HttpCall implements PeerEndpoint.Request {
         HttpJson.MAPPER.writeValueAsBytes(problem.json()));
   }
 
-  private void start(int status, String mediaType, long length) throws Unavailable {
-    if (status < 300) {
-      condition.require();
-      session.require();
-    }
+  private void start(int status, String mediaType, long length) {
     setStatus(status);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
     if (length >= 0) {
@@ -426,13 +369,10 @@ public final class HttpCall implements PeerEndpoint.Request {
   }
 
   private void setStatus(int status) {
-    if (arrival != null && !guarded && status < 300) {
-      throw new IllegalStateException("a route that writes must do so through HttpCall.change");
+    if (arrival.isPresent() && !guarded && status < 300) {
+      throw new IllegalStateException("a route that writes must go by HttpCall.position");
     }
     finishReading();
-    if (guarded) {
-      onAnswer.run();
-    }
     response.setStatus(status);
   }
 

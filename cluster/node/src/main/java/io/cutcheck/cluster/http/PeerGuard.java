@@ -17,7 +17,7 @@ public record PeerGuard(Peers peers) implements Routes.Handler {
     call.header(HttpTransport.FROM, name);
     if (!call.requestHeader(HttpTransport.TO)
         .map(to -> to.equals(name) && isFromThisCluster(self, call))
-        .orElseGet(() -> canOnlyMean(self, call))) {
+        .orElse(false)) {
       throw new HttpProblem(
           HttpTransport.MISDIRECTED,
           "this is "
@@ -40,16 +40,4 @@ public record PeerGuard(Peers peers) implements Routes.Handler {
         || peers.all().stream().map(HttpTransport::sessionOf).anyMatch(caller::equals);
   }
 
-  /**
-   * Older versions name nobody. The address that they called must be this node's, and no other's.
-   */
-  private boolean canOnlyMean(Member self, HttpCall call) {
-    URI url = self.url();
-    String called = call.requestHeader("Host").orElse("");
-    boolean usualPort = url.getPort() == ("https".equals(url.getScheme()) ? 443 : 80);
-    return (called.equalsIgnoreCase(url.getAuthority())
-            || usualPort && called.equalsIgnoreCase(url.getHost()))
-        && self.incarnation() != 0
-        && self.rivalAmong(peers.all()).isEmpty();
-  }
 }

@@ -167,15 +167,7 @@ final class RequestDispatcher extends Handler.Abstract {
     }
     try (var _ = GuardedConnector.trustForCall(request, call)) {
       readiness.require(WAIT_FOR_CATCH_UP);
-      if ("GET".equals(route.method())) {
-        call.answerOnlyIn(readiness.sameSession());
-      }
       route.handler().handle(call);
-    } catch (HttpProblem problem) {
-      if (problem.status() == 404) {
-        readiness.require(Duration.ZERO); // The call may have waited its way into another catalog.
-      }
-      throw problem;
     } finally {
       clientCalls.release();
     }

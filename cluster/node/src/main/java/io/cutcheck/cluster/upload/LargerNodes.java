@@ -24,10 +24,6 @@ import java.util.stream.Collectors;
  */
 public final class LargerNodes {
   private static final int MOST_FAILURES = 4;
-  private static final int OLDER_PEERS_TRIED = 4;
-
-  /** Nothing is known of an older node that is away. It may just be being upgraded. */
-  private static final Duration AN_UPGRADE = Duration.ofMinutes(10);
 
   /** Has a peer validate the upload and store it. */
   interface Sender {
@@ -98,7 +94,6 @@ public final class LargerNodes {
   private UploadReceipt appeal(NodeLimits exceeded, UploadReceipt rejection, Sender sender)
       throws IOException, InterruptedException {
     SortedMap<String, NodeLimits> hopeful = others();
-    Set<String> known = catalog.limits().all().keySet();
     var failed = new HashSet<String>();
     UploadReceipt receipt = rejection;
     keepThoseBeyond(exceeded, receipt, hopeful);
@@ -112,20 +107,6 @@ public final class LargerNodes {
         continue;
       }
       keepThoseBeyond(hopeful.get(peer.id()), receipt, hopeful);
-    }
-    // For any other reason an older node is not asked: it lacks some bounds on hostile logs.
-    if (receipt.lacksMemory()) {
-      for (Member peer : older(known)) {
-        UploadReceipt theirs = sender.sendTo(peer);
-        if (theirs.kind() != Kind.REJECTED) {
-          return theirs;
-        }
-      }
-      for (String node : peers.departed()) {
-        if (!known.contains(node) && isExpectedBack(node)) {
-          throw new Unavailable(node + " might take this run, and has just left");
-        }
-      }
     }
     if (!hopeful.isEmpty()) {
       throw new Unavailable(
@@ -168,14 +149,4 @@ public final class LargerNodes {
                 .thenComparingLong(peer -> nodes.get(peer.id()).memoryBytes()));
   }
 
-  private List<Member> older(Set<String> known) {
-    return peers.workers().stream()
-        .filter(peer -> !known.contains(peer.id()) && !peers.isSelf(peer.id()))
-        .limit(OLDER_PEERS_TRIED)
-        .toList();
-  }
-
-  private boolean isExpectedBack(String node) {
-    return peers.leftWithin(node, AN_UPGRADE) && !peers.draining().contains(node);
-  }
 }
