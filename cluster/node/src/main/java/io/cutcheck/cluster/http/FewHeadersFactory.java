@@ -1,4 +1,5 @@
 package io.cutcheck.cluster.http;
+import org.eclipse.jetty.http.HttpVersion;
 
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpField;
@@ -41,6 +42,11 @@ final class FewHeadersFactory extends HttpConnectionFactory {
         public void messageBegin() {
           fields = 0;
           super.messageBegin();
+        }
+
+        @Override
+        public void startRequest(String method, String target, HttpVersion version) {
+          super.startRequest(method, Router.readable(method, target), version);
         }
 
         @Override

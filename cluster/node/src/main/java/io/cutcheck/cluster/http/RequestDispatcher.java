@@ -1,4 +1,6 @@
 package io.cutcheck.cluster.http;
+import io.micrometer.core.instrument.Meter.MeterProvider;
+import io.micrometer.core.instrument.Timer;
 
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.Vitals;
@@ -35,7 +37,7 @@ final class RequestDispatcher extends Handler.Abstract {
   private final Optional<Credentials> credentials;
   private final HostGuard hosts;
   private final Readiness readiness;
-  private final MeterRegistry metrics;
+  private final MeterProvider<Timer> requests;
 
   /** Probes and peers are not counted, so that clients can't crowd them out. */
   private final Semaphore clientCalls = new Semaphore(MOST_CLIENT_CALLS);
@@ -56,7 +58,7 @@ final class RequestDispatcher extends Handler.Abstract {
     this.credentials = credentials;
     this.hosts = hosts;
     this.readiness = readiness;
-    this.metrics = metrics;
+    this.requests = Timer.builder("cutcheck.http.requests").description("calls that this node has answered, by route and status").withRegistry(metrics);
   }
 
   @Override
@@ -86,8 +88,8 @@ final class RequestDispatcher extends Handler.Abstract {
       LOG.debug("{} was not answered", pattern, e);
       callback.failed(new Request.Handler.AbortException(e));
     }
-    metrics
-        .timer("cutcheck.http.requests", "route", pattern, "status", "" + response.getStatus())
+    requests
+        .withTags("route", pattern, "status", "" + response.getStatus())
         .record(Duration.ofNanos(System.nanoTime() - start));
     return true;
   }

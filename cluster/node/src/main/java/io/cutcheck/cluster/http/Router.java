@@ -1,4 +1,7 @@
 package io.cutcheck.cluster.http;
+import org.eclipse.jetty.http.HttpURI;
+import java.net.URLEncoder;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.http.Routes.Route;
@@ -43,6 +46,28 @@ final class Router {
     byPattern.forEach(
         (pattern, byMethod) -> byPath.put(new UriTemplatePathSpec(pattern), byMethod));
     upload = byPattern.getOrDefault(UploadRoutes.PATTERN, Map.of()).get("PUT");
+  }
+
+  /**
+   * A request's target in a form that Jetty reads. It would refuse an upload whose name it can't
+   * decode before any token is seen, and the batch would never hear of that run. Escaped, the name
+   * is as illegal as before, and is refused by the route.
+   */
+  static String readable(String method, String target) {
+    if (!"PUT".equals(method) || !target.startsWith(UploadRoutes.FOLDER) || isReadable(target)) {
+      return target;
+    }
+    int query = target.contains("?") ? target.indexOf('?') : target.length();
+    String name = target.substring(UploadRoutes.FOLDER.length(), query);
+    return UploadRoutes.FOLDER + URLEncoder.encode(name, UTF_8) + target.substring(query);
+  }
+
+  private static boolean isReadable(String target) {
+    try {
+      return HttpURI.from("PUT", target).getViolations().stream().allMatch(PATHS::allows);
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
   }
 
   /** Also gives the call the values of the template's variables. */
