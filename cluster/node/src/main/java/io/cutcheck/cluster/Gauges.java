@@ -1,10 +1,11 @@
 package io.cutcheck.cluster;
+import io.cutcheck.cluster.keeper.CatalogService;
 
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.security.Credentials;
-import io.cutcheck.cluster.services.NodeServices;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.store.RunStore;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 
 /** The metrics that are read off a node's state. Events are counted where they happen. */
 record Gauges(MeterRegistry metrics) {
-  void watch(BooleanSupplier ready, Coordination coordination, RunStore store, NodeServices jobs) {
+  void watch(BooleanSupplier ready, Coordination coordination, CatalogService log, RunStore store, JobServices jobs) {
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     add("ready", "1 while /readyz says 200", () -> ready.getAsBoolean() ? 1 : 0);
@@ -26,6 +27,9 @@ record Gauges(MeterRegistry metrics) {
         "leader",
         "1 while this node leads the ZooKeeper servers",
         () -> coordination.leadsEnsemble() ? 1 : 0);
+    add("catalog.leader", "1 while this node writes the catalog's blocks", () -> log.status().leading() ? 1 : 0);
+    add("catalog.position", "the last block of the catalog that this node has heard of", () -> log.status().position());
+    add("catalog.under.replicated", "1 while the catalog's archive lacks a copy", () -> log.status().underReplicated() ? 1 : 0);
     add("warm", "1 once this node has warmed up", () -> jobs.warmUp().isDone() ? 1 : 0);
     add("members", "nodes in the cluster", () -> coordination.members().list().size());
     add(
@@ -38,15 +42,11 @@ record Gauges(MeterRegistry metrics) {
         coordination::serversDown);
     add(
         "store.set.aside",
-        "acknowledged runs here that the catalog has lost track of",
+        "runs whose files are here, and which the catalog does not name",
         () -> store.status().setAside());
     add(
-        "store.displaced",
-        "1 while another cluster has taken over this one's bucket",
-        () -> store.status().displaced() ? 1 : 0);
-    add(
         "store.unreachable",
-        "1 while the object store fails this node's heartbeats",
+        "1 while the object store fails this node's requests",
         () -> store.status().unreachable() ? 1 : 0);
 
     add("jobs.open", "this node's checks, waiting or running", jobs.dispatcher()::jobs);

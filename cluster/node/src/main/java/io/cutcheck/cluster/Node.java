@@ -1,97 +1,69 @@
 package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CatalogRoom;
-import io.cutcheck.cluster.catalog.RunRecord;
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.coordination.CatalogGauge;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.http.ArrivalClock;
-import io.cutcheck.cluster.http.BatchRoutes;
-import io.cutcheck.cluster.http.CheckRoutes;
 import io.cutcheck.cluster.http.ClusterRoutes;
-import io.cutcheck.cluster.http.DigestRoutes;
 import io.cutcheck.cluster.http.DrainRoutes;
 import io.cutcheck.cluster.http.HttpServer;
-import io.cutcheck.cluster.http.IssueRoutes;
 import io.cutcheck.cluster.http.NodeStatus;
-import io.cutcheck.cluster.http.PageRoutes;
 import io.cutcheck.cluster.http.PeerGuard;
 import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.RecoveryRoutes;
-import io.cutcheck.cluster.http.ResourceLookup;
 import io.cutcheck.cluster.http.Routes;
-import io.cutcheck.cluster.http.RunRoutes;
-import io.cutcheck.cluster.http.SearchRoutes;
-import io.cutcheck.cluster.http.SourceRoutes;
-import io.cutcheck.cluster.http.SuiteRoutes;
-import io.cutcheck.cluster.http.UploadRoutes;
-import io.cutcheck.cluster.jobs.AbandonedDeletions;
-import io.cutcheck.cluster.jobs.PinAndDeleteService;
-import io.cutcheck.cluster.jobs.SuiteVersionTable;
-import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.http.WorkRoutes;
+import io.cutcheck.cluster.keeper.CatalogService;
+import io.cutcheck.cluster.migration.Migration;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.reports.IssueService;
 import io.cutcheck.cluster.s3.S3Service;
 import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.scheduling.Processor;
+import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.services.Handover;
 import io.cutcheck.cluster.services.NodeServices;
-import io.cutcheck.cluster.store.CatalogRebuilder;
-import io.cutcheck.cluster.store.ForeignCatalog;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.Drains;
 import io.cutcheck.cluster.store.RunStore;
-import io.cutcheck.cluster.store.bucket.BucketStore;
-import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.RunSource;
-import io.cutcheck.trace.Trace;
-import io.cutcheck.trace.Traces;
 import io.cutcheck.trace.ZstdLibrary;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Deque;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node: puts the parts together, brings them up in order, and takes them down in reverse. */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final int RETRY_MILLIS = 100;
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
 
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
-  private final Readiness readiness = new Readiness(this::knowsItsCatalog);
+  private final Readiness readiness = new Readiness();
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final NodeSettings settings;
   private final Coordination coordination;
   private final DiskWatchdog disk;
   private final BackgroundTasks tasks;
-  private final Catalog catalog;
   private final Peers peers;
-  private final Optional<S3Service> s3;
+  private final Migration migration;
+  private final CatalogService log;
+  private final Catalog catalog;
   private final RunStore store;
-  private final NodeServices jobs;
+  private final NodeServices services;
   private final Routes routes = new Routes();
-  private volatile long openedInSession;
+  private volatile long joinedInSession;
 
   /** Returns as soon as the node listens. It serves clients after {@link #catchUp}. */
   public Node(NodeSettings settings) throws IOException {
@@ -101,17 +73,29 @@ public final class Node implements AutoCloseable {
       ZstdLibrary.load(settings.data());
       coordination = own(Coordination.connect(settings.place()));
       tasks = own(new BackgroundTasks());
-      catalog = new Catalog(coordination.tree(), tasks.clock());
       peers =
           new Peers(
               coordination, new HttpTransport(settings.place().credentials(), coordination), tasks);
-      s3 =
+      Optional<S3Service> s3 =
           settings.s3().isUsed()
               ? Optional.of(own(new S3Service(settings.s3().endpoint())))
               : Optional.empty();
-      store = openStore();
+      var bucket = settings.s3().store().map(location -> s3.orElseThrow().open(location));
+      migration =
+          new Migration(
+              settings.data(),
+              settings.store().copies(),
+              settings.store().retention(),
+              bucket,
+              coordination.curator(),
+              peers,
+              tasks);
+      log =
+          own(CatalogService.start(settings.data(), peers, coordination, tasks, bucket, migration));
+      catalog = log.catalog();
+      store = RunStore.open(settings.data(), settings.store(), bucket, catalog, peers, tasks);
       disk = new DiskWatchdog(settings.data().resolve("probe"), store, coordination::setMember);
-      jobs =
+      services =
           NodeServices.create(
               settings.jobs(),
               settings.search(),
@@ -121,23 +105,12 @@ public final class Node implements AutoCloseable {
               store,
               metrics,
               tasks);
-      store.limitRepair(
-          settings.repairBytesASecond(), jobs.scheduler()::isBusy, jobs.scheduler()::usesAllCores);
-      new Gauges(metrics).watch(this::ready, coordination, store, jobs);
+      Scheduler scheduler = services.jobs().scheduler();
+      store.limitRepair(settings.repairBytesASecond(), scheduler::isBusy, scheduler::usesAllCores);
+      new Gauges(metrics).watch(this::ready, coordination, log, store, services.jobs());
       settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
-      if (settings.place().server().isPresent()) {
-        own(new CatalogGauge(coordination, this::shareHeap)).start();
-      }
-      addRoutes();
-      var arrivals = own(new ArrivalClock(catalog, tasks.clock()));
-      arrivals.start(tasks);
-      own(
-          new HttpServer(
-              settings.place(),
-              settings.allowedHosts(),
-              routes.timedBy(arrivals),
-              readiness,
-              metrics));
+      addRoutes(new SourceBuckets(s3, settings.s3().sources(), store.scratch()));
+      listen();
       // The node is a member only while its port is open and its disk works.
       own(coordination::leave);
       coordination.setMember(true);
@@ -148,177 +121,100 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Has the checks make way for the catalog, and says how much room that has. */
-  private CatalogRoom shareHeap(long bytes) {
-    HeapShares shares = heapShares();
-    jobs.scheduler().admitUpTo(shares.forChecksBeside(bytes));
-    return new CatalogRoom(
-        (peers.isLarge() ? new HeapShares(shares.heap(), 0) : shares).roomForCatalog());
-  }
-
-  private HeapShares heapShares() {
-    return new HeapShares(Runtime.getRuntime().maxMemory(), settings.jobs().memoryBytes());
-  }
-
-  private RunStore openStore() throws IOException {
-    Optional<S3Location> bucket = settings.s3().store();
-    return bucket.isPresent()
-        ? new BucketStore(
-            s3.orElseThrow().open(bucket.get()),
-            settings.data(),
-            settings.store(),
-            catalog,
-            peers,
-            tasks)
-        : new ReplicatedStore(settings.data(), settings.store(), catalog, peers, tasks);
-  }
-
-  private void addRoutes() {
-    var sources = new SourceBuckets(s3, settings.s3().sources(), store.scratch());
-    long suiteSpace =
-        Math.max(SuiteVersionTable.LEAST_SPACE_BYTES, settings.jobs().querySpaceBytes());
-    var lookup =
-        new ResourceLookup(
-            catalog,
-            jobs.suites(),
-            new SuiteVersionTable(catalog, Math.min(suiteSpace, heapShares().roomForSuites())),
-            settings.jobs().maxBudget());
-    new SuiteRoutes(catalog, lookup).addTo(routes);
-    new SourceRoutes(sources).addTo(routes);
-    var housekeeping = new PinAndDeleteService(catalog, store);
-    new AbandonedDeletions(housekeeping).start(tasks, () -> ready() && peers.isCoordinator());
-    new RunRoutes(lookup, store, housekeeping).addTo(routes);
-    new UploadRoutes(
-            lookup,
-            store,
-            sources,
-            jobs.uploads(),
-            jobs.stages(),
-            settings.jobs().limits().logBytes())
-        .addTo(routes);
-    new CheckRoutes(lookup, jobs.submitter(), jobs.canceller(), jobs.reports()).addTo(routes);
-    new BatchRoutes(lookup, jobs.submitter(), jobs.canceller(), housekeeping).addTo(routes);
-    new PageRoutes(lookup, jobs).addTo(routes);
-    var issues =
-        new IssueService(
-            catalog, jobs.history(), lookup.versions(), lookup::storedSuite, tasks.clock());
-    new IssueRoutes(lookup, issues).addTo(routes);
-    new DigestRoutes(
-            lookup,
-            jobs.digests(),
-            jobs.recentDigests(),
-            jobs.history(),
-            issues,
-            settings.place().url())
-        .addTo(routes);
+  private void addRoutes(SourceBuckets sources) {
     routes.guardPeers(new PeerGuard(peers));
-    new PeerRoutes(store, jobs).addTo(routes);
+    new WorkRoutes(catalog, store, sources, services, settings.jobs(), settings.place().url())
+        .addTo(routes, tasks);
+    PeerRoutes.add(routes, log.endpoints());
+    PeerRoutes.add(routes, migration.endpoints());
+    PeerRoutes.add(routes, store.endpoints());
+    PeerRoutes.add(routes, services.endpoints());
+    new DrainRoutes(new Drains(catalog, peers)).addTo(routes);
+    new RecoveryRoutes(log, store.scratch()).addTo(routes);
+    new ClusterRoutes(log, peers, coordination, store::copies, this::obstacle, this::status, metrics)
+        .addTo(routes);
+  }
 
-    new SearchRoutes(jobs.searches()).addTo(routes);
-    new DrainRoutes(catalog, peers, jobs.uploads().larger(), () -> Math.max(1, store.copies()))
-        .addTo(routes);
-    var rebuilder =
-        new CatalogRebuilder(catalog, peers, store.rebuildSource(), Node::describeTrace);
-    new RecoveryRoutes(catalog, rebuilder, store.scratch()).addTo(routes);
-    new ClusterRoutes(
-            catalog, peers, coordination, store::copies, this::obstacle, this::status, metrics)
-        .addTo(routes);
+  private void listen() throws IOException {
+    var arrivals = own(new ArrivalClock(catalog::barrier, catalog::position, tasks.clock()));
+    arrivals.start(tasks);
+    own(
+        new HttpServer(
+            settings.place(),
+            settings.allowedHosts(),
+            routes.timedBy(arrivals),
+            readiness,
+            metrics));
   }
 
   /** Joins the cluster and fetches what this node should hold, however long the others take. */
   public void catchUp() throws InterruptedException {
-    jobs.standBy(tasks);
-    persist(this::openCatalog);
+    services.jobs().standBy();
+    persist(this::join);
     store.start();
-    own(jobs.start(tasks));
+    services.start(tasks);
     persist(this::requireOwnAddress);
     persist(store::catchUp);
-    persist(() -> jobs.warmUp().start(tasks));
-    reopenIfNeeded(); // A loss may have become known during those steps.
+    persist(() -> services.jobs().warmUp().start(tasks));
     readiness.open();
-    tasks.repeat("reopen", Duration.ofMillis(RETRY_MILLIS), this::reopenIfNeeded);
+    tasks.repeat("rejoin", POLL, this::rejoinIfNeeded);
     LOG.info("{} is ready at {}", peers.self().id(), peers.self().url());
   }
 
   /** Takes no new work, and finishes or gives away what it has. Call it before {@link #close}. */
   public void handOver() throws InterruptedException {
-    readiness.block("this node is stopping");
-    new Handover(jobs, tasks.clock()).run();
+    readiness.close("this node is stopping");
+    new Handover(services, tasks.clock()).run();
   }
 
   /** The other may be this node's last life under another name, whose session will soon end. */
   private void requireOwnAddress() throws Unavailable {
     if (peers.self().rivalAmong(peers.all()).orElse(null) instanceof Member rival) {
-      String reason =
-          "the member "
-              + rival.id()
-              + " has this node's address, "
-              + rival.url()
-              + ". Unless it has just stopped, give each node a --host by which the others reach"
-              + " it";
-      readiness.block(reason);
-      throw new Unavailable(reason);
+      throw new Unavailable(
+          "the member %s has this node's address, %s. Unless it has just stopped, give each node a --host by which the others reach it"
+              .formatted(rival.id(), rival.url()));
     }
   }
 
-  private void openCatalog() throws IOException {
+  /** Sees that the ZooKeeper servers, the catalog and this disk are all of one cluster. */
+  private void join() throws IOException, InterruptedException {
     long session = peers.self().incarnation();
-    Optional<String> stray = coordination.strayServer();
-    if (stray.isPresent()) {
-      readiness.block(stray.get());
-      throw new IOException(stray.get());
+    if (coordination.strayServer().orElse(null) instanceof String stray) {
+      throw new Unavailable(stray);
     }
-    catalog.open();
-    catalog.queues().open(peers.self().id());
-    try {
-      store.bind();
-    } catch (ForeignCatalog e) {
-      readiness.block(e.getMessage());
-      throw e;
-    }
-    jobs.uploads().larger().announce();
-    if (session != openedInSession) {
-      readiness.changeSession();
-    }
-    openedInSession = session;
+    migration.finish(catalog);
+    store.bind();
+    joinedInSession = session;
   }
 
-  private boolean knowsItsCatalog() {
-    return coordination.isInSession(openedInSession);
-  }
-
-  /**
-   * ZooKeeper may have come back with an older catalog, or with none, and another cluster may have
-   * taken the bucket over.
-   */
-  private void reopenIfNeeded() throws InterruptedException {
-    if (peers.self().incarnation() != openedInSession || !store.isBound()) {
-      persist(this::openCatalog, coordination::isMember);
+  /** A new session may be with other servers. */
+  private void rejoinIfNeeded() throws InterruptedException {
+    if (peers.self().incarnation() != joinedInSession && outage().isEmpty()) {
+      persist(this::join);
       readiness.open();
     }
   }
 
+  /** Repeats the step until it succeeds. Meanwhile callers are told what it waits for. */
   private void persist(BackgroundTasks.Task step) throws InterruptedException {
-    persist(step, coordination::ready);
-  }
-
-  private void persist(BackgroundTasks.Task step, BooleanSupplier possible)
-      throws InterruptedException {
-    String lastReason = null;
-    while (true) {
-      try {
-        if (possible.getAsBoolean()) {
-          step.run();
-          return;
-        }
-      } catch (IOException e) {
-        if (!Objects.equals(e.getMessage(), lastReason)) {
-          lastReason = e.getMessage();
-          LOG.warn("not ready yet: {}", lastReason);
-        }
-        Thread.sleep(10 * RETRY_MILLIS);
+    for (String logged = null; ; ) {
+      if (outage().orElse(null) instanceof String reason) {
+        readiness.block(reason);
+        Thread.sleep(POLL);
+        continue;
       }
-      Thread.sleep(RETRY_MILLIS);
+      try {
+        step.run();
+        return;
+      } catch (IOException e) {
+        String reason = Objects.toString(e.getMessage(), e.toString());
+        readiness.block(reason);
+        if (!reason.equals(logged)) {
+          logged = reason;
+          LOG.warn("not ready yet: {}", reason);
+        }
+        Thread.sleep(AFTER_FAILURE);
+      }
     }
   }
 
@@ -326,9 +222,9 @@ public final class Node implements AutoCloseable {
     return obstacle().isEmpty();
   }
 
-  /** Whether it is ready, the catalog takes its writes, and its port is served. */
+  /** Whether it is ready, the catalog answers it, and its port is served. */
   public boolean works() throws IOException {
-    catalog.catchUp();
+    catalog.barrier();
     InetAddress listen = settings.place().listen();
     InetAddress host = listen.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : listen;
     try (var socket = new Socket(host, settings.place().url().getPort())) {
@@ -340,10 +236,14 @@ public final class Node implements AutoCloseable {
   }
 
   private Optional<String> obstacle() {
-    if (disk.fault().orElse(null) instanceof String fault) {
-      return Optional.of(fault);
-    }
-    return coordination.ready() ? readiness.obstacle() : Optional.of(coordination.whyNotReady());
+    return disk.fault().or(this::outage).or(readiness::obstacle);
+  }
+
+  /** Why the catalog is out of this node's reach. */
+  private Optional<String> outage() {
+    return coordination.ready()
+        ? migration.whyNotReady().or(log::whyNotReady)
+        : Optional.of(coordination.whyNotReady());
   }
 
   public Routes routes() {
@@ -351,29 +251,7 @@ public final class Node implements AutoCloseable {
   }
 
   private NodeStatus status() {
-    return NodeStatus.of(ready(), coordination, store, jobs);
-  }
-
-  private static Optional<RunRecord> describeTrace(String run, Blob file, Path copy)
-      throws IOException {
-    try {
-      Trace trace = Traces.read(RunSource.of(run, copy), TraceLoader.ADMITTED);
-      String now = Clock.SYSTEM.now().truncatedTo(ChronoUnit.SECONDS).toString();
-      return Optional.of(
-          new RunRecord(
-              file,
-              List.of(),
-              List.of(),
-              trace.processNames().size(),
-              trace.events().count(),
-              trace.memoryBytes(),
-              trace.sealed(),
-              now,
-              0,
-              new Random().nextLong()));
-    } catch (RejectedRun notLogs) {
-      return Optional.empty();
-    }
+    return NodeStatus.of(ready(), coordination, log.status(), store.status(), services.jobs());
   }
 
   private <T extends AutoCloseable> T own(T part) {

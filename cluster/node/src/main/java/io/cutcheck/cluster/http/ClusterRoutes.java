@@ -1,4 +1,5 @@
 package io.cutcheck.cluster.http;
+import io.cutcheck.cluster.keeper.CatalogService;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
 
 /** The state of the cluster and of this node: for people, probes and Prometheus. */
 public record ClusterRoutes(
-    Catalog catalog,
+    CatalogService log,
     Peers peers,
     Coordination coordination,
     IntSupplier copies,
@@ -44,14 +45,13 @@ public record ClusterRoutes(
     routes.get("/v1/cluster", this::cluster);
     routes.get("/v1/cluster/position", this::position);
     routes.peer("GET", "/peer/status", call -> call.reply(200, status.get()));
+    routes.peer("POST", "/peer/knock", HttpCall::replyEmpty);
     routes.peer("POST", "/peer/survey", this::survey);
   }
 
   private void position(HttpCall call) throws IOException {
-    catalog.catchUp();
-    catalog.marks().noteConnection();
     call.header("Cache-Control", "no-store")
-        .reply(200, Map.of("position", catalog.marks().arrival(0).position()));
+        .reply(200, Map.of("position", Long.toString(log.catalog().barrier())));
   }
 
   private void ready(HttpCall call) throws IOException {
@@ -60,6 +60,9 @@ public record ClusterRoutes(
     }
     if (call.flag("warm") && !status.get().warm()) {
       throw new HttpProblem(503, "this node is still warming up");
+    }
+    if (call.flag("warm") && log.status().underReplicated()) {
+      throw new HttpProblem(503, "the catalog's archive still lacks a copy");
     }
     call.reply(200, Map.of("status", "ready"));
   }

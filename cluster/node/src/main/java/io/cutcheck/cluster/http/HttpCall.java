@@ -1,4 +1,5 @@
 package io.cutcheck.cluster.http;
+import io.cutcheck.cluster.catalog.call.Call;
 import java.util.OptionalLong;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -237,18 +238,18 @@ public final class HttpCall implements PeerEndpoint.Request {
   }
 
   /**
-   * The position that this call, which writes, was meant for. Each of its commands must carry it.
+   * This writing call as its commands must carry it, with the position that it was meant for.
    *
    * <p>The client is looked for after the position was noted. So if it gives up, whatever it does
    * next comes after that, and this call yields to it. Read the body first.
    */
-  public long position() throws IOException {
+  public Call asSent() throws IOException {
     if (!body.started()) {
       body.read(); // A client that waits to be asked for its body shows by it that it is there.
     }
     requireClient();
     guarded = true;
-    return arrival.orElseThrow();
+    return Call.at(arrival.orElseThrow());
   }
 
   void requireClient() throws Unavailable {
@@ -370,7 +371,7 @@ public final class HttpCall implements PeerEndpoint.Request {
 
   private void setStatus(int status) {
     if (arrival.isPresent() && !guarded && status < 300) {
-      throw new IllegalStateException("a route that writes must go by HttpCall.position");
+      throw new IllegalStateException("a route that writes must go by HttpCall.asSent");
     }
     finishReading();
     response.setStatus(status);

@@ -1,9 +1,10 @@
 package io.cutcheck.cluster.http;
+import io.cutcheck.cluster.keeper.LogStatus;
 
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
-import io.cutcheck.cluster.services.NodeServices;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.StoreStatus;
 import java.util.List;
@@ -13,17 +14,23 @@ import java.util.List;
  *
  * @param warm whether it has warmed up, and takes its full share of uploads
  * @param leader whether its ZooKeeper server leads the ensemble
+ * @param catalogLeader whether it writes the catalog's blocks
+ * @param position the last of those that it has heard of
+ * @param archiveLacking whether it knows that the catalog's archive lacks a copy
  * @param jobs its checks, waiting or running
  * @param lacking how many of its runs may have too few copies; {@code lackingRuns} names some
  * @param damaged how many bad copies it has found on its disk since it started
- * @param setAside how many acknowledged runs it has that the catalog has lost track of
- * @param zookeeperAddress of its ZooKeeper server, or empty if it has none; null from version 1.0
- * @param stages where its last uploads have spent their time; null from version 1.0
+ * @param setAside how many runs it has files of that the catalog does not name
+ * @param zookeeperAddress of its ZooKeeper server, or empty if it has none
+ * @param stages where its last uploads have spent their time
  */
 public record NodeStatus(
     boolean ready,
     boolean warm,
     boolean leader,
+    boolean catalogLeader,
+    long position,
+    boolean archiveLacking,
     int cores,
     double cpuSeconds,
     int jobs,
@@ -42,14 +49,13 @@ public record NodeStatus(
   static final int MOST_NAMED = 100;
 
   public static NodeStatus of(
-      boolean ready, Coordination coordination, RunStore store, NodeServices jobs) {
+      boolean ready, Coordination coordination, LogStatus log, StoreStatus stored, JobServices jobs) {
     Scheduler.Load load = jobs.scheduler().load();
-    StoreStatus stored = store.status();
     List<String> lacking = stored.underReplicated();
     return new NodeStatus(
         ready,
         jobs.warmUp().isDone(),
-        coordination.leadsEnsemble(),
+        coordination.leadsEnsemble(), log.leading(), log.position(), log.underReplicated(),
         jobs.scheduler().cores(),
         ProcessHandle.current().info().totalCpuDuration().map(t -> t.toMillis() / 1e3).orElse(0.0),
         jobs.dispatcher().jobs(),

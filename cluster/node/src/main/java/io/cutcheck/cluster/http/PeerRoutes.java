@@ -1,4 +1,5 @@
 package io.cutcheck.cluster.http;
+import java.util.List;
 
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.PeerEndpoint.Download;
@@ -10,17 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 
 /** The calls that nodes make to each other. They are no part of the public API. */
-public record PeerRoutes(RunStore store, NodeServices jobs) {
+public final class PeerRoutes {
   private static final int BUFFER_BYTES = 128 << 10;
 
-  public void addTo(Routes routes) {
-    store.endpoints().forEach(endpoint -> add(routes, endpoint));
-    jobs.endpoints().forEach(endpoint -> add(routes, endpoint));
-    routes.peer("POST", "/peer/knock", HttpCall::replyEmpty);
-  }
+  private PeerRoutes() {}
 
-  static void add(Routes routes, PeerEndpoint endpoint) {
-    routes.peer(endpoint.method(), endpoint.pattern(), call -> answer(endpoint, call));
+  public static void add(Routes routes, List<PeerEndpoint> endpoints) {
+    for (PeerEndpoint endpoint : endpoints) {
+      routes.peer(endpoint.method(), endpoint.pattern(), call -> answer(endpoint, call));
+    }
   }
 
   private static void answer(PeerEndpoint endpoint, HttpCall call)

@@ -10,14 +10,21 @@ import java.util.concurrent.CountDownLatch;
 public final class Readiness {
   private final CountDownLatch firstReady = new CountDownLatch(1);
   private volatile String obstacle = "this node is still catching up";
+  private boolean closed;
 
-  public void block(String reason) {
-    obstacle = reason;
+  public synchronized void block(String reason) {
+    obstacle = closed ? obstacle : reason;
   }
 
-  public void open() {
-    obstacle = null;
+  public synchronized void open() {
+    obstacle = closed ? obstacle : null;
     firstReady.countDown();
+  }
+
+  /** Blocks for good. */
+  public synchronized void close(String reason) {
+    block(reason);
+    closed = true;
   }
 
   public Optional<String> obstacle() {

@@ -17,13 +17,15 @@ record ReplicaHealth(int wanted, long underReplicated, int unheard, List<String>
     heard.forEach(node -> named.addAll(node.lackingRuns()));
     List<String> examples = named.stream().limit(NodeStatus.MOST_NAMED).toList();
     int mostOnOne = heard.stream().mapToInt(NodeStatus::lacking).max().orElse(0);
+    // The catalog's own copies count as one run more.
+    int archive = heard.stream().anyMatch(NodeStatus::archiveLacking) ? 1 : 0;
     if (wanted == 0) {
       // The runs are in a bucket, and only those whose logs are missing there count.
-      return new ReplicaHealth(0, Math.max(named.size(), mostOnOne), unheard, examples);
+      return new ReplicaHealth(0, archive + Math.max(named.size(), mostOnOne), unheard, examples);
     }
     long unseenCopies = wanted * runs - heard.stream().mapToLong(NodeStatus::runs).sum();
     long unseen = Math.max(Math.ceilDiv(unseenCopies, wanted), unheard > 0 && runs > 0 ? 1 : 0);
     return new ReplicaHealth(
-        wanted, Math.max(Math.max(named.size(), mostOnOne), unseen), unheard, examples);
+        wanted, archive + Math.max(Math.max(named.size(), mostOnOne), unseen), unheard, examples);
   }
 }

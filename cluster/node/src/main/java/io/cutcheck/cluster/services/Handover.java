@@ -27,7 +27,7 @@ public record Handover(NodeServices node, Clock clock) {
 
   public void run() throws InterruptedException {
     long start = clock.nanoTime();
-    node.dispatcher().stop();
+    node.jobs().dispatcher().stop();
     node.uploads().admission().stop();
     boolean inTouch = giveAwayWaitingJobs();
     while (inTouch && hasWorkToFinish(start) && !clock.hasElapsed(TO_FINISH, start)) {
@@ -35,9 +35,9 @@ public record Handover(NodeServices node, Clock clock) {
       inTouch = giveAwayWaitingJobs();
     }
     node.uploads().forwarder().leave();
-    node.executor().stopAll();
+    node.jobs().executor().stopAll();
     for (long stoppedAt = clock.nanoTime();
-        (node.dispatcher().hasAnyUnderWay() || node.uploads().forwarder().open() > 0)
+        (node.jobs().dispatcher().hasAnyUnderWay() || node.uploads().forwarder().open() > 0)
             && !clock.hasElapsed(TO_PUBLISH, stoppedAt); ) {
       clock.sleep(POLL);
     }
@@ -49,15 +49,15 @@ public record Handover(NodeServices node, Clock clock) {
 
   private boolean hasWorkToFinish(long start) {
     return node.uploads().hasOwnUploads()
-        || node.dispatcher().isAtFirstCheck()
+        || node.jobs().dispatcher().isAtFirstCheck()
         || node.uploads().hasOpenUploads() && !clock.hasElapsed(FOR_PEERS, start);
   }
 
   /** False if the catalog is out of reach. Then nothing could be finished either. */
   private boolean giveAwayWaitingJobs() throws InterruptedException {
     try {
-      if (node.dispatcher().jobs() > 0) {
-        node.takeover().giveAwayWaitingJobs(node.dispatcher()::isUnderWay);
+      if (node.jobs().dispatcher().jobs() > 0) {
+        node.jobs().takeover().giveAwayWaitingJobs(node.jobs().dispatcher()::isUnderWay);
       }
       return true;
     } catch (Unavailable e) {

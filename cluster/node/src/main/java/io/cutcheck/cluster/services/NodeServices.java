@@ -1,38 +1,19 @@
 package io.cutcheck.cluster.services;
 
-import io.cutcheck.check.CheckOptions;
-import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckId;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.jobs.CheckpointCensus;
-import io.cutcheck.cluster.jobs.CheckpointStore;
-import io.cutcheck.cluster.jobs.JobCanceller;
-import io.cutcheck.cluster.jobs.JobDispatcher;
-import io.cutcheck.cluster.jobs.JobExecutor;
-import io.cutcheck.cluster.jobs.JobStealer;
-import io.cutcheck.cluster.jobs.JobSubmitter;
-import io.cutcheck.cluster.jobs.JobTakeover;
-import io.cutcheck.cluster.jobs.OwnerSelector;
+import io.cutcheck.cluster.jobs.CheckingSettings;
+import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.jobs.SuccessorBids;
-import io.cutcheck.cluster.jobs.SuiteCache;
-import io.cutcheck.cluster.jobs.TraceLoader;
-import io.cutcheck.cluster.jobs.VerdictPublisher;
-import io.cutcheck.cluster.jobs.WarmUp;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.reports.BatchHistory;
-import io.cutcheck.cluster.reports.DigestBuilder;
-import io.cutcheck.cluster.reports.DigestCache;
 import io.cutcheck.cluster.reports.OnDemandViews;
 import io.cutcheck.cluster.reports.OnDemandWork;
 import io.cutcheck.cluster.reports.ProofService;
 import io.cutcheck.cluster.reports.ReportReader;
 import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
-import io.cutcheck.cluster.scheduling.StageTimes;
-import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.UploadAdmission;
@@ -43,29 +24,12 @@ import io.cutcheck.cluster.upload.UploadRecorder;
 import io.cutcheck.cluster.upload.UploadRouter;
 import io.cutcheck.cluster.upload.UploadValidator;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.Closeable;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The parts of a node that take uploads, check runs and answer reads. */
 public record NodeServices(
-    Scheduler scheduler,
-    StageTimes stages,
-    SuiteCache suites,
-    UploadRouter uploads,
-    JobSubmitter submitter,
-    JobCanceller canceller,
-    JobDispatcher dispatcher,
-    JobExecutor executor,
-    JobTakeover takeover,
-    JobStealer stealer,
-    CheckpointCensus census,
-    WarmUp warmUp,
-    SearchService searches,
-    ReportReader reports,
-    OnDemandViews views,
-    DigestBuilder digests,
-    DigestCache recentDigests,
-    BatchHistory history) {
+    JobServices jobs, UploadRouter uploads, ReportReader reports, OnDemandViews views) {
   private static final int MOST_BYTES = 2 << 20;
 
   public static NodeServices create(
@@ -78,112 +42,53 @@ public record NodeServices(
       MeterRegistry metrics,
       BackgroundTasks tasks) {
     Clock clock = tasks.clock();
-    var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), processor, clock);
-    var stages = new StageTimes(metrics, clock);
-    // Cached traces are softly held: they give way to checks, so they need no share of their own.
-    var loader = new TraceLoader(store, settings.memoryBytes() / 7);
-    var suites = new SuiteCache(catalog);
-    var owners = new OwnerSelector(peers, store::nodesFor, tasks.random());
-    var publisher = new VerdictPublisher(catalog, store, metrics);
-    // A node may have no temporary folder that it can write to.
-    CheckOptions options =
-        settings
-            .options()
-            .withSpill(
-                DiskSpill.in(store.scratch().folder()).leaving(store.scratch().reserveBytes()));
-    // Each checkpoint is on three disks, so a disk has about as much at any size of cluster.
-    var checkpoints =
-        new CheckpointStore(
-            catalog,
-            store,
-            () ->
-                Math.min(settings.querySpaceBytes(), 1L << 40)
-                    * Math.max(1, peers.workers().size() / 3));
-    var searches =
-        new SearchService(search, options, catalog, peers, checkpoints, scheduler, loader, tasks);
-    var executor =
-        new JobExecutor(catalog, peers, publisher, searches::optionsFor, owners, metrics, tasks);
-    var dispatcher =
-        new JobDispatcher(catalog, peers, scheduler, loader, suites, executor, stages, tasks);
-    var submitter = new JobSubmitter(catalog, suites, owners, settings.querySpaceBytes(), clock);
-    var validator = new UploadValidator(scheduler, loader, settings.limits(), stages);
-    var recorder = new UploadRecorder(catalog, peers, store, validator, submitter, clock);
+    var jobs =
+        JobServices.create(settings, search, processor, catalog, peers, store, metrics, tasks);
+    Scheduler scheduler = jobs.scheduler();
+    var validator = new UploadValidator(scheduler, jobs.loader(), settings.limits(), jobs.stages());
     var pipeline =
         new UploadPipeline(
             validator,
             new UploadCompressor(store.scratch(), scheduler),
-            recorder,
-            dispatcher,
-            stages);
-    var warmUp = new WarmUp(catalog, peers, scheduler, loader, suites, settings.options());
+            new UploadRecorder(catalog, peers, store, validator, clock),
+            jobs.dispatcher(),
+            jobs.stages());
     var admission =
         new UploadAdmission(
-            peers, store.scratch(), scheduler, dispatcher, validator, warmUp::isDone, clock);
-    var uploads = new UploadRouter(catalog, peers, store, admission, pipeline, metrics, tasks);
-    var onDemand = new OnDemandWork(scheduler, loader, options, clock);
-    var proofs = new ProofService(suites, publisher, onDemand);
-    var digests = new DigestBuilder(catalog, publisher, clock);
-    return new NodeServices(
-        scheduler,
-        stages,
-        suites,
-        uploads,
-        submitter,
-        new JobCanceller(catalog, peers, suites),
-        dispatcher,
-        executor,
-        new JobTakeover(catalog, peers, owners, metrics),
-        new JobStealer(
-            catalog,
             peers,
-            tasks,
-            () -> dispatcher.jobs() < settings.cores() && admission.isFree(),
-            scheduler::hasRoomFor,
-            store::nodesFor,
-            settings.cores()),
-        new CheckpointCensus(catalog, peers, checkpoints, clock),
-        warmUp,
-        searches,
-        new ReportReader(catalog, peers, publisher, suites, executor, proofs, clock),
-        new OnDemandViews(onDemand),
-        digests,
-        new DigestCache(clock),
-        new BatchHistory(catalog, digests, clock));
+            store.scratch(),
+            scheduler,
+            jobs.dispatcher(),
+            validator,
+            jobs.warmUp()::isDone,
+            clock);
+    var onDemand = new OnDemandWork(scheduler, jobs.loader(), jobs.options(), clock);
+    var proofs = new ProofService(jobs.suites(), jobs.verdicts(), onDemand);
+    return new NodeServices(
+        jobs,
+        new UploadRouter(catalog, peers, store, admission, pipeline, metrics, tasks),
+        new ReportReader(catalog, jobs, proofs),
+        new OnDemandViews(onDemand));
   }
 
-  /** Sees that no job waits for this node until {@link #start}. */
-  public void standBy(BackgroundTasks tasks) {
-    takeover.passOnJobsUntil(dispatcher::hasStarted, tasks);
-  }
-
-  /** Starts on this node's queue. Closing the result ends the watch on it. */
-  public Closeable start(BackgroundTasks tasks) {
-    takeover.start(tasks);
-    stealer.start();
-    census.start(tasks);
-    return dispatcher.start();
+  /** Starts on this node's jobs. It can read files by now. */
+  public void start(BackgroundTasks tasks) {
+    jobs.start(uploads.admission()::isFree);
+    uploads.larger().start(tasks);
   }
 
   /** The calls of other nodes that these parts answer. */
   public List<PeerEndpoint> endpoints() {
-    return List.of(
-        PeerEndpoint.get(SuccessorBids.PATH, _ -> uploads.admission().backlogWithOneMoreRun()),
-        PeerEndpoint.get("/peer/backlog", _ -> uploads.admission().backlog()),
-        PeerEndpoint.post(
-            "/peer/uploads",
-            call -> uploads.accept(call.json(Offer.class, MOST_BYTES), call::clientHasGone)),
-        PeerEndpoint.get(
-            "/peer/uploads/{upload}", call -> uploads.forwarder().offered(call.name("upload"))),
-        PeerEndpoint.post(
-            "/peer/progress", call -> reports.progressHere(call.json(CheckId.class, MOST_BYTES))),
-        PeerEndpoint.post(
-            JobStealer.ACTIVITY_PATH,
-            call -> executor.activities(List.of(call.json(CheckId[].class, MOST_BYTES)))),
-        PeerEndpoint.post(
-            JobCanceller.REVIEW_PATH,
-            _ -> {
-              dispatcher.review();
-              return null;
-            }));
+    Stream<PeerEndpoint> own =
+        Stream.of(
+            PeerEndpoint.get(SuccessorBids.PATH, _ -> uploads.admission().backlogWithOneMoreRun()),
+            PeerEndpoint.get("/peer/backlog", _ -> uploads.admission().backlog()),
+            PeerEndpoint.post(
+                "/peer/uploads",
+                call -> uploads.accept(call.json(Offer.class, MOST_BYTES), call::clientHasGone)),
+            PeerEndpoint.get(
+                "/peer/uploads/{upload}",
+                call -> uploads.forwarder().offered(call.name("upload"))));
+    return Stream.concat(own, jobs.endpoints().stream()).toList();
   }
 }
