@@ -124,7 +124,7 @@ public final class Node implements AutoCloseable {
   private void addRoutes(SourceBuckets sources) {
     routes.guardPeers(new PeerGuard(peers));
     new WorkRoutes(catalog, store, sources, services, settings.jobs(), settings.place().url())
-        .addTo(routes, tasks);
+        .addTo(routes, tasks.clock());
     PeerRoutes.add(routes, log.endpoints());
     PeerRoutes.add(routes, migration.endpoints());
     PeerRoutes.add(routes, store.endpoints());
@@ -184,6 +184,7 @@ public final class Node implements AutoCloseable {
     }
     migration.finish(catalog);
     store.bind();
+    services.uploads().larger().announce();
     joinedInSession = session;
   }
 

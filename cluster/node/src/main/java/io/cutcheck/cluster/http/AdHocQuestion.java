@@ -36,7 +36,7 @@ record AdHocQuestion(Question question, String toml) {
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   static AdHocQuestion read(HttpCall call, ResourceLookup lookup) throws IOException {
-    JsonNode body = call.json(EXACT_JSON, 4 * JobSubmitter.MAX_QUESTION_BYTES);
+    JsonNode body = call.json(EXACT_JSON, 4 * AskQuery.MAX_QUESTION_BYTES);
     if (!(body instanceof ObjectNode object) || !object.path("query").isTextual()) {
       throw new HttpProblem(400, "the body must be like {\"query\": \"possibly ...\"}");
     }
@@ -81,9 +81,9 @@ record AdHocQuestion(Question question, String toml) {
           422,
           "the body has a value that a suite could not have: %.200s".formatted(e.getMessage()));
     }
-    if (toml.getBytes(UTF_8).length > JobSubmitter.MAX_QUESTION_BYTES) {
+    if (toml.getBytes(UTF_8).length > AskQuery.MAX_QUESTION_BYTES) {
       throw new HttpProblem(
-          413, "an ad-hoc query may have " + JobSubmitter.MAX_QUESTION_BYTES + " bytes");
+          413, "an ad-hoc query may have " + AskQuery.MAX_QUESTION_BYTES + " bytes");
     }
     return toml;
   }

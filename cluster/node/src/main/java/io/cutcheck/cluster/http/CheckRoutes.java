@@ -18,90 +18,79 @@ import java.util.Map;
 
 /** A run's checks against suites, and its ad-hoc queries. */
 public record CheckRoutes(
-    ResourceLookup lookup, JobSubmitter submitter, JobCanceller canceller, ReportReader reports) {
+    Catalog catalog, ResourceLookup lookup, ReportReader reports, long querySpaceBytes) {
   /** The {@code sha256} of the run that an answer is about, since its name may pass to another. */
   static final String LOGS_HEADER = "Cutcheck-Run-Sha256";
 
   public void addTo(Routes routes) {
     routes.put("/v1/runs/{run}/checks/{suite}", this::check);
     routes.get("/v1/runs/{run}/checks/{suite}", this::report);
-    routes.delete("/v1/runs/{run}/checks/{suite}", this::cancelCheck);
+    routes.delete("/v1/runs/{run}/checks/{suite}", call -> cancel(call, call.name("suite")));
     // Asking changes nothing that anyone has stored, so a read-only token may.
     routes.add("POST", "/v1/runs/{run}/queries", Role.READ, this::ask);
     routes.get("/v1/runs/{run}/queries/{query}", this::verdict);
-    routes.delete("/v1/runs/{run}/queries/{query}", this::cancelQuery);
+    routes.delete("/v1/runs/{run}/queries/{query}", call -> cancel(call, CheckId.adHocName(call.name("query"))));
   }
 
   private void check(HttpCall call) throws IOException {
-    String run = lookup.run(call).name();
-    String suite = lookup.suiteToCheck(call.name("suite")).storedName();
-    var intent = CallIntent.ask(run, SuiteVersion.bareName(suite));
-    new BatchSuites(lookup.catalog()).beforeAsking(List.of(run), suite, null);
-    if (call.change(intent, () -> submitter.check(List.of(run), suite)) == 0) {
-      throw HttpProblem.notFound("run " + run);
+    String run = call.name("run");
+    String suite = call.name("suite");
+    CheckTarget.Target target = catalog.read(new CheckTarget(run, null, suite));
+    if (target.run() == null) {
+      throw ResourceLookup.noRun(run);
     }
-    String location = "/v1/runs/" + run + "/checks/" + lookup.versions().displayName(suite);
+    lookup.requireSuite(target, suite);
+    CheckRow check =
+        catalog
+            .execute(new AskCheck(call.asSent(), run, suite))
+            .orElseThrow(() -> HttpProblem.notFound("run " + run + " or suite " + suite));
+    String location = "/v1/runs/" + run + "/checks/" + target.nameOf(check.id().name());
     call.header("Location", location).reply(202, Map.of("run", run, "report", location));
   }
 
-  private void cancelCheck(HttpCall call) throws IOException {
-    String run = lookup.run(call).name();
-    String name = call.name("suite");
-    lookup.catalog().missing().requireNotLost(run);
-    cancel(call, SuiteVersion.bareName(name), lookup.checksOf(List.of(run), name));
-  }
-
-  private void cancelQuery(HttpCall call) throws IOException {
-    CheckId id = lookup.query(call);
-    cancel(call, CallIntent.subjectOf(id), List.of(id));
-  }
-
-  private void cancel(HttpCall call, String subject, List<CheckId> ids) throws IOException {
-    var intent = CallIntent.cancel(call.name("run"), subject);
-    if (call.change(intent, () -> canceller.cancel(ids)) == 0) {
-      throw HttpProblem.notFound("such check of " + call.name("run"));
+  private void cancel(HttpCall call, String check) throws IOException {
+    String run = call.name("run");
+    if (catalog.execute(new CancelCheck(call.asSent(), run, check)) == 0) {
+      throw HttpProblem.notFound("such check of " + run);
     }
     call.replyEmpty();
   }
 
   private void report(HttpCall call) throws IOException, InterruptedException {
     Duration wait = call.waitTime();
-    RunEntry run = lookup.run(call);
-    CheckId id = lookup.check(call, run.name());
-    Report report = await(call, id, wait, "check of " + id.run() + " against " + id.name());
-    lookup.requireStill(run);
-    send(call.header(LOGS_HEADER, run.record().trace().hash()), report);
+    CheckByName.Found found = lookup.check(call);
+    Report report = await(call, found, wait);
+    send(call.header(LOGS_HEADER, found.run().facts().tar().hash()), report);
   }
 
   private void ask(HttpCall call) throws IOException, InterruptedException {
     Duration wait = call.waitTime();
     String question = AdHocQuestion.read(call, lookup).toml();
-    String run = lookup.run(call).name();
-    CheckId asked = JobSubmitter.idOf(run, question);
-    lookup.catalog().missing().requireChecks(List.of(asked));
-    var intent = CallIntent.ask(run, CallIntent.subjectOf(asked));
+    String run = call.name("run");
     CheckId id =
-        call.change(intent, () -> submitter.ask(run, question))
-            .orElseThrow(() -> HttpProblem.notFound("run " + run));
+        catalog
+            .execute(new AskQuery(call.asSent(), run, question, querySpaceBytes))
+            .orElseThrow(() -> ResourceLookup.noRun(run))
+            .id();
     call.header("Location", "/v1/runs/" + run + "/queries/" + id.key());
-    send(call, await(call, id, wait, "run " + run).verdicts().getFirst());
+    CheckByName.Found found = reports.find(id).orElseThrow(() -> ResourceLookup.noRun(run));
+    send(call, await(call, found, wait).verdicts().getFirst());
   }
 
   private void verdict(HttpCall call) throws IOException, InterruptedException {
     Duration wait = call.waitTime();
-    CheckId id = lookup.query(call);
-    send(call, await(call, id, wait, "such query").verdicts().getFirst());
+    send(call, await(call, lookup.query(call), wait).verdicts().getFirst());
   }
 
-  private Report await(HttpCall call, CheckId id, Duration wait, String what)
+  private Report await(HttpCall call, CheckByName.Found found, Duration wait)
       throws IOException, InterruptedException {
+    Supplier<HttpProblem> gone = () -> ResourceLookup.noRun(found.run().name());
     if (!call.flag("proofs")) {
-      return reports.await(id, wait).orElseThrow(() -> HttpProblem.notFound(what));
+      return reports.await(found, wait).orElseThrow(gone);
     }
-    try (var _ = call.hold(lookup.heldBytes(id))) {
-      return reports
-          .awaitWithProofs(id, wait, call::clientHasGone)
-          .orElseThrow(() -> HttpProblem.notFound(what));
+    ResourceLookup.withLogs(found.run());
+    try (var _ = call.hold(ResourceLookup.heldBytes(found.check()))) {
+      return reports.awaitWithProofs(found, wait, call::clientHasGone).orElseThrow(gone);
     }
   }
 

@@ -77,8 +77,9 @@ public record ClusterRoutes(
 
   /** The only call that touches every node, and only when a person asks. */
   private void cluster(HttpCall call) throws IOException, InterruptedException {
-    long runs = catalog.runs().count(); // First, so that each run counted is on the disks already.
-    List<String> alarms = catalog.checks().alarms();
+    // First, so that each run counted is on the disks already.
+    ClusterOverview.Figures figures = log.catalog().read(new ClusterOverview());
+    long runs = figures.runs();
     List<Member> members = peers.all();
     Map<String, NodeStatus> heard =
         new NodeStatusCollector(peers, status).ofAll(members).statuses();
@@ -97,7 +98,7 @@ public record ClusterRoutes(
             .put(
                 "set_aside", heard.values().stream().mapToInt(NodeStatus::setAside).max().orElse(0))
             .put("jobs", heard.values().stream().mapToInt(NodeStatus::jobs).sum())
-            .putPOJO("alarms", alarms)
+            .putPOJO("alarms", figures.alarms())
             .putPOJO(
                 "replicas", ReplicaHealth.of(copies.getAsInt(), runs, heard.values(), unheard));
     call.reply(200, answer);

@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The web page, and the calls with which it looks into one run. */
-public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
+public record PageRoutes(ResourceLookup lookup, NodeServices services) {
   /** All calls share one copy of each file, so a client that does not read holds none. */
   private static final Map<String, PageFile> FILES = new ConcurrentHashMap<>();
 
@@ -47,7 +47,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
         "/v1/runs/{run}/queries/{query}/diagnosis", call -> diagnosis(call, lookup.query(call)));
     routes.get(
         "/v1/runs/{run}/vocabulary",
-        call -> call.reply(200, jobs.views().vocabulary(lookup.run(call), call::clientHasGone)));
+        call -> call.reply(200, services.views().vocabulary(lookup.run(call), call::clientHasGone)));
     routes.readWithBody("/v1/runs/{run}/plans", this::plan);
   }
 
@@ -64,14 +64,14 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
         .reply(200, file.mediaType(), gzip ? file.gzipped() : file.plain());
   }
 
-  private void diagram(HttpCall call, CheckId id) throws IOException, InterruptedException {
+  private void diagram(HttpCall call, CheckByName.Found found) throws IOException, InterruptedException {
     DiagramRequest request = request(call);
-    RunEntry run = lookup.run(call);
-    try (var _ = hold(call, id)) {
-      AnsweredQuestion asked = answeredQuestion(call, run, id);
+    RunRow run = ResourceLookup.withLogs(found.run());
+    try (var _ = hold(call, found.check())) {
+      AnsweredQuestion asked = answeredQuestion(call, found);
       call.reply(
           200,
-          jobs.views()
+          services.views()
               .window(
                   run,
                   asked.question(),
@@ -84,39 +84,37 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
     }
   }
 
-  private void diagnosis(HttpCall call, CheckId id) throws IOException, InterruptedException {
+  private void diagnosis(HttpCall call, CheckByName.Found found) throws IOException, InterruptedException {
     boolean withMargin = call.flag("margin");
-    RunEntry run = lookup.run(call);
-    try (var _ = hold(call, id)) {
-      AnsweredQuestion asked = answeredQuestion(call, run, id);
+    RunRow run = ResourceLookup.withLogs(found.run());
+    try (var _ = hold(call, found.check())) {
+      AnsweredQuestion asked = answeredQuestion(call, found);
       call.reply(
           200,
-          jobs.views()
+          services.views()
               .diagnosis(run, asked.question(), asked.verdict(), withMargin, call::clientHasGone));
     }
   }
 
   /** Of a suite's check, these calls keep one verdict, and share the questions. */
-  private Closeable hold(HttpCall call, CheckId id) throws IOException {
-    return call.hold(id.isAdHoc() ? lookup.heldBytes(id) : 0);
+  private static Closeable hold(HttpCall call, CheckRow check) throws IOException {
+    return call.hold(check.id().isAdHoc() ? ResourceLookup.heldBytes(check) : 0);
   }
 
   private record AnsweredQuestion(Question question, Verdict verdict) {}
 
   /** The query that the call names, or else the check's first. */
-  private AnsweredQuestion answeredQuestion(HttpCall call, RunEntry run, CheckId id)
+  private AnsweredQuestion answeredQuestion(HttpCall call, CheckByName.Found found)
       throws IOException, InterruptedException {
-    HttpProblem missing = HttpProblem.notFound("such check of " + id.run());
-    CheckEntry check = lookup.catalog().checks().read(id).orElseThrow(() -> missing);
-    List<Question> questions = lookup.questions().of(check).questions();
+    CheckId id = found.check().id();
+    List<Question> questions = lookup.questions().of(found.check()).questions();
     List<String> names = questions.stream().map(Question::name).toList();
     int index = names.indexOf(call.parameter("name").orElse(names.getFirst()));
     if (index < 0) {
       throw HttpProblem.notFound("query of that name in " + id.name());
     }
     Verdict verdict =
-        jobs.reports().await(id, Duration.ZERO).orElseThrow(() -> missing).verdicts().get(index);
-    lookup.requireStill(run);
+        services.reports().await(found, Duration.ZERO).orElseThrow(() -> ResourceLookup.noRun(id.run())).verdicts().get(index);
     return new AnsweredQuestion(questions.get(index), verdict);
   }
 
@@ -142,7 +140,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices jobs) {
   private void plan(HttpCall call) throws IOException, InterruptedException {
     Question question = AdHocQuestion.read(call, lookup).question();
     try (var _ = call.hold(AdHocQuestion.treeBytes(question.query().text()))) {
-      call.reply(200, jobs.views().plan(lookup.run(call), question, call::clientHasGone));
+      call.reply(200, services.views().plan(lookup.run(call), question, call::clientHasGone));
     } catch (QueryError e) {
       throw HttpProblem.pointingAt(e);
     }

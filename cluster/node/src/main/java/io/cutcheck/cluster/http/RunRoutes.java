@@ -1,4 +1,5 @@
 package io.cutcheck.cluster.http;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.CallIntent;
@@ -25,7 +26,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** {@code /v1/runs}: listing, describing, fetching, pinning and deleting stored runs. */
-public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteService housekeeping) {
+public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store) {
   private static final String TAR = "application/x-tar";
   private static final int PAGE = 1000;
 
@@ -43,130 +44,91 @@ public record RunRoutes(ResourceLookup lookup, RunStore store, PinAndDeleteServi
   }
 
   private void list(HttpCall call) throws IOException {
-    String after = call.parameter("after").orElse("");
+    var filter =
+        new RunFilter(
+            call.nameParameter("batch").orElse(null),
+            call.parameter("prefix").orElse(""),
+            call.tags(),
+            call.parameter("pinned").map(_ -> call.flag("pinned")).orElse(null));
     int limit = call.limit(PAGE);
-    List<String> names = matching(call);
-    List<String> page =
-        names.stream().filter(name -> name.compareTo(after) > 0).limit(limit).toList();
-    ObjectNode answer =
-        HttpJson.MAPPER.createObjectNode().put("count", names.size()).putPOJO("runs", page);
-    if (call.flag("details")) {
-      var details = answer.putArray("details");
-      long tagBytes = 0;
-      for (var scan = lookup.catalog().runs().scan(page); scan.next() instanceof RunEntry run; ) {
-        if (run.exists()) {
-          tagBytes += run.record().annotations().tagBytes();
-          if (tagBytes > MOST_TAG_BYTES && !details.isEmpty()) {
-            throw new HttpProblem(
-                400,
-                "these runs' tags are too long for one answer; set limit to " + details.size());
-          }
-          details.add(outline(run));
+    boolean detailed = call.flag("details");
+    String after = call.parameter("after").orElse("");
+    ListRuns.Page page = catalog.read(new ListRuns(filter, after, limit, detailed, true));
+    ObjectNode answer = HttpJson.MAPPER.createObjectNode().put("count", page.count());
+    var names = new ArrayList<String>();
+    answer.putPOJO("runs", names);
+    ArrayNode details = detailed ? answer.putArray("details") : null;
+    for (long tagBytes = 0; ; ) {
+      names.addAll(page.names());
+      for (RunOutline run : page.outlines()) {
+        tagBytes += HttpJson.MAPPER.writeValueAsBytes(run.tags()).length;
+        if (tagBytes > MOST_TAG_BYTES && !details.isEmpty()) {
+          throw new HttpProblem(
+              400, "these runs' tags are too long for one answer; set limit to " + details.size());
         }
+        details.add(outline(run));
       }
+      if (!page.cut()) {
+        call.reply(200, answer);
+        return;
+      }
+      page =
+          catalog.read(new ListRuns(filter, names.getLast(), limit - names.size(), detailed, false));
     }
-    call.reply(200, answer);
   }
 
-  private List<String> matching(HttpCall call) throws Unavailable {
-    Optional<String> batch = call.nameParameter("batch");
-    String prefix = call.parameter("prefix").orElse("");
-    Map<String, String> tags = call.tags();
-    Optional<Boolean> pinned = call.parameter("pinned").map(_ -> call.flag("pinned"));
-    Catalog catalog = lookup.catalog();
-    catalog.catchUp();
-    catalog.missing().requireAllRuns();
-    if (batch.isPresent()) {
-      lookup.requireNoDeletion(call, batch.get());
-    }
-    List<String> all =
-        batch.isPresent() ? catalog.batches().runs(batch.get()) : catalog.runs().names();
-    Stream<String> named = all.stream().filter(name -> name.startsWith(prefix));
-    if (tags.isEmpty() && pinned.isEmpty()) {
-      return named.toList();
-    }
-    var found = new ArrayList<String>();
-    for (List<String> some : named.gather(Gatherers.windowFixed(RunTable.READS_AT_ONCE)).toList()) {
-      for (RunEntry run : catalog.runs().readAll(some)) {
-        RunAnnotations has = run.exists() ? run.record().annotations() : null;
-        if (has != null
-            && has.tags().entrySet().containsAll(tags.entrySet())
-            && pinned.orElse(has.pinned()) == has.pinned()) {
-          found.add(run.name());
-        }
-      }
-    }
-    return found;
-  }
-
-  private static ObjectNode outline(RunEntry run) {
-    RunRecord record = run.record();
+  private static ObjectNode outline(RunOutline run) {
+    RunFacts facts = run.facts();
     return HttpJson.MAPPER
         .createObjectNode()
         .put("run", run.name())
-        .put("uploaded", record.uploaded())
-        .put("processes", record.processes())
-        .put("events", record.events())
-        .put("sealed", record.sealed())
-        .put("bytes", record.trace().bytes())
-        .put("sha256", record.trace().hash())
-        .putPOJO("holders", record.replicas())
-        .putPOJO("batches", record.batches())
-        .putPOJO("tags", record.annotations().tags())
-        .put("pinned", record.annotations().pinned());
+        .put("uploaded", run.uploaded())
+        .put("processes", facts.processes())
+        .put("events", facts.events())
+        .put("sealed", facts.sealed())
+        .put("bytes", facts.tar().bytes())
+        .put("sha256", facts.tar().hash())
+        .putPOJO("holders", run.holders())
+        .putPOJO("batches", run.batches())
+        .putPOJO("tags", run.tags())
+        .put("pinned", run.pinned());
   }
 
   private void describe(HttpCall call) throws IOException {
-    RunEntry run = lookup.wholeRun(call.name("run"));
-    ObjectNode answer = outline(run);
+    String name = call.name("run");
+    DescribeRun.Description found =
+        catalog.read(new DescribeRun(name)).orElseThrow(() -> ResourceLookup.noRun(name));
+    ObjectNode answer = outline(found.run());
     var checks = answer.putArray("checks");
-    var queries = answer.putArray("running_queries");
-    for (CheckEntry check : lookup.catalog().checks().of(run.name())) {
-      CheckRecord state = check.record();
-      if (check.id().isSuite()) {
-        var json =
-            checks.addObject().put("suite", lookup.versions().displayName(check.id().name()));
-        json.put("finished", state.isFinal());
-        json.put("cancelled", state.hasCancelledVerdicts());
-        if (!state.finished()) {
-          json.put("owner", state.claim().owner());
-        }
-      } else if (!state.finished()) {
-        queries.add(check.id().key());
+    for (DescribeRun.CheckState check : found.checks()) {
+      var json = checks.addObject().put("suite", check.suite());
+      json.put("finished", check.finished()).put("cancelled", check.cancelled());
+      if (check.owner() != null) {
+        json.put("owner", check.owner());
       }
     }
-    lookup.requireStill(run);
-    call.reply(200, answer);
+    call.reply(200, answer.putPOJO("running_queries", found.runningQueries()));
   }
 
   private void delete(HttpCall call) throws IOException {
     String run = call.name("run");
-    call.change(
-        CallIntent.deleteRun(run),
-        () -> {
-          // The rebuild would bring a lost one back.
-          lookup.catalog().missing().requireCurrent(lookup.catalog().runs().read(run));
-          store.requireLastingDeletions();
-          store.delete(run);
-          return null;
-        });
+    catalog.execute(new DeleteRun(call.asSent(), run));
     call.replyEmpty();
   }
 
-  private void pin(HttpCall call, boolean pinned) throws IOException, InterruptedException {
-    String run = lookup.run(call).name();
-    if (!call.change(CallIntent.pin(run, pinned), () -> housekeeping.setPinned(run, pinned))) {
-      throw HttpProblem.notFound("run " + call.name("run"));
+  private void pin(HttpCall call, boolean pinned) throws IOException {
+    String run = call.name("run");
+    if (!catalog.execute(new Pin(call.asSent(), run, pinned))) {
+      throw ResourceLookup.noRun(run);
     }
     call.replyEmpty();
   }
 
   private void logs(HttpCall call) throws IOException {
-    RunEntry run = lookup.run(call);
-    Blob tar = run.record().trace();
+    FileSlice logs = lookup.run(call).logs();
+    Blob tar = logs.blob();
     store.readOnce(
-        run,
-        tar,
+        logs,
         file -> {
           // Each compressed frame has a checksum of its own, which is checked before it is sent.
           if (!TarCompression.decompress(

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** {@code /v1/suites}, with their versions. */
-public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
+public record SuiteRoutes(Catalog catalog, ResourceLookup lookup, long spaceBytes) {
   public void addTo(Routes routes) {
     routes.get("/v1/suites", this::list);
     routes.put("/v1/suites/{suite}", this::put);
@@ -29,25 +29,13 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   }
 
   private void list(HttpCall call) throws IOException {
-    catalog.catchUp();
-    catalog.missing().requireHeard();
-    var versions = new TreeMap<String, Integer>();
-    lookup
-        .versions()
-        .current(call.parameter("prefix").orElse(""))
-        .forEach(newest -> versions.put(newest.suite(), newest.number()));
+    var versions = catalog.read(new ListSuites(call.parameter("prefix").orElse("")));
     call.reply(200, Map.of("suites", versions.keySet(), "versions", versions));
   }
 
   private void put(HttpCall call) throws IOException {
     String name = call.name("suite");
-    String text = call.text(SuiteTable.MAX_BYTES);
-    int queries = countQueries(text);
-    var intent = CallIntent.storeSuite(SuiteVersion.bareName(name));
-    var stored =
-        call.change(intent, () -> lookup.versions().put(name, text))
-            .orElseThrow(() -> conflict(name));
-    reply(call, name, stored, queries);
+    store(call, StoreSuite.Mode.PUT, name, () -> conflict(name));
   }
 
   /** A version that is put by its name may not exist at all, and has no /versions of its own. */
@@ -62,31 +50,37 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
   }
 
   private void addVersion(HttpCall call) throws IOException {
-    String name = editableName(call);
-    String text = call.text(SuiteTable.MAX_BYTES);
-    int queries = countQueries(text);
-    SuiteVersionTable.Stored stored =
-        call.change(CallIntent.editSuite(name), () -> lookup.versions().add(name, text));
-    reply(call, stored.version().exactName(), stored, queries);
+    store(call, StoreSuite.Mode.EDIT, editableName(call), IllegalStateException::new);
   }
 
   private void addDraft(HttpCall call) throws IOException {
-    String name = editableName(call);
+    store(
+        call,
+        StoreSuite.Mode.DRAFT,
+        editableName(call),
+        () -> new HttpProblem(409, "another draft has this one's name; add a comment to it"));
+  }
+
+  private void store(
+      HttpCall call, StoreSuite.Mode mode, String name, Supplier<RuntimeException> ifTaken)
+      throws IOException {
     String text = call.text(SuiteTable.MAX_BYTES);
     int queries = countQueries(text);
-    SuiteVersionTable.Stored stored =
-        call.change(CallIntent.storeSuite(name), () -> lookup.versions().draft(name, text))
-            .orElseThrow(
-                () ->
-                    new HttpProblem(409, "another draft has this one's name; add a comment to it"));
-    reply(call, stored.version().exactName(), stored, queries);
+    StoreSuite.Stored stored =
+        catalog
+            .execute(new StoreSuite(call.asSent(), mode, name, text, queries, spaceBytes))
+            .orElseThrow(ifTaken);
+    String shown = mode == StoreSuite.Mode.PUT ? name : stored.version();
+    int number = SuiteVersion.parse(stored.version()).orElseThrow().number();
+    call.header("Location", "/v1/suites/" + shown)
+        .reply(
+            stored.created() ? 201 : 200,
+            Map.of("suite", shown, "version", number, "queries", queries));
   }
 
   private void listVersions(HttpCall call) throws IOException {
     String name = call.name("suite");
-    catalog.catchUp();
-    catalog.missing().requireHeard();
-    List<String> names = lookup.versions().exactNames(name);
+    List<String> names = catalog.read(new ListVersions(name));
     if (names.isEmpty()) {
       throw HttpProblem.notFound("suite " + name);
     }
@@ -95,25 +89,14 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
 
   private void get(HttpCall call) throws IOException {
     String name = call.name("suite");
-    catalog.catchUp();
-    catalog.missing().requireHeard();
-    Optional<SuiteVersion> version = lookup.versions().meaning(name);
-    Optional<String> text =
-        version.isEmpty() ? Optional.empty() : lookup.versions().text(version.get());
-    call.reply(
-        200,
-        "application/toml",
-        text.orElseThrow(() -> HttpProblem.notFound("suite " + name)).getBytes(UTF_8));
+    String text =
+        catalog.read(new SuiteByName(name)).orElseThrow(() -> HttpProblem.notFound("suite " + name));
+    call.reply(200, "application/toml", text.getBytes(UTF_8));
   }
 
   private void delete(HttpCall call) throws IOException {
     String name = editableName(call);
-    call.change(
-        CallIntent.deleteSuite(name),
-        () -> {
-          lookup.versions().delete(name);
-          return null;
-        });
+    catalog.execute(new DeleteSuite(call.asSent(), name));
     call.replyEmpty();
   }
 
@@ -138,11 +121,4 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup) {
     }
   }
 
-  private static void reply(
-      HttpCall call, String name, SuiteVersionTable.Stored stored, int queries) throws IOException {
-    call.header("Location", "/v1/suites/" + name)
-        .reply(
-            stored.created() ? 201 : 200,
-            Map.of("suite", name, "version", stored.version().number(), "queries", queries));
-  }
 }

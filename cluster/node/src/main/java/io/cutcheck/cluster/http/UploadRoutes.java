@@ -84,43 +84,23 @@ public final class UploadRoutes {
   private void upload(HttpCall call, String run, String batch)
       throws IOException, InterruptedException {
     long arrivedAt = stages.now();
-    lookup.catalog().requireRoom();
     String asked = call.nameParameter("suite").orElse(null);
+    SuiteChoice suite = asked == null ? null : ResourceLookup.choice(call, asked);
     Map<String, String> tags = call.tags();
-    lookup.catalog().missing().repeatDeletion(run);
-    String likely = asked == null ? null : lookup.likelySuite(asked, batch).storedName();
+    CheckTarget.Target target = lookup.catalog().read(new CheckTarget(run, batch, asked));
+    if (asked != null) {
+      lookup.requireSuite(target, asked);
+    }
     if (call.length() > mostTarBytes) {
       throw rejectedUnread(call, run, batch, tooLarge(call.length()));
     }
-    var found = StateOnArrival.read(lookup.catalog(), run, likely, call.arrival());
     takePlace();
     UploadReceipt receipt;
-    String reportName;
     try (ReceivedUpload received = receive(call)) {
       stages.end(Stage.RECEIVING, arrivedAt);
-      // Only now is the name bound in the batch, since a late call must not do that either.
-      String suite =
-          asked == null || batch == null
-              ? likely
-              : call.store(CallIntent.bind(run, batch), () -> lookup.suiteToCheck(asked, batch))
-                  .storedName();
-      // The answer must not need the catalog, which may fail once the run is safe.
-      reportName = suite == null ? null : lookup.versions().displayName(suite);
-      StateOnArrival state =
-          Objects.equals(suite, likely)
-              ? found
-              : StateOnArrival.read(lookup.catalog(), run, suite, call.arrival());
-      if (suite != null) {
-        new BatchSuites(lookup.catalog()).beforeAsking(List.of(run), suite, batch);
-      }
-      if (batch != null) {
-        new BatchSuites(lookup.catalog()).beforeJoining(run, batch, suite);
-      }
-      var upload = new UploadRequest(run, suite, batch, tags, call.arrival().nonce(), state, null);
-      receipt =
-          call.store(
-              CallIntent.upload(run, batch),
-              () -> router.accept(upload, received, call::clientHasGone, call.mayBeLate()));
+      long nonce = ThreadLocalRandom.current().nextLong();
+      var upload = new UploadRequest(call.asSent(), run, suite, batch, tags, nonce, null);
+      receipt = router.accept(upload, target.run(), received, call::clientHasGone);
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw rejectedUnread(call, run, batch, tooLarge(mostTarBytes + 1));
@@ -133,20 +113,26 @@ public final class UploadRoutes {
         switch (receipt.kind()) {
           case CREATED -> 201;
           case SAME -> 200;
-          case CONFLICT -> throw new HttpProblem(409, "the run " + run + " has other logs");
+          case CONFLICT -> throw conflict(run, target.run());
           case REJECTED -> throw rejected(run, receipt);
         };
     var answer = HttpJson.MAPPER.createObjectNode().put("run", run);
-    if (reportName != null) {
-      answer.put("report", "/v1/runs/" + run + "/checks/" + reportName);
+    if (receipt.suite() != null) {
+      answer.put("report", "/v1/runs/" + run + "/checks/" + target.nameOf(receipt.suite()));
     }
     if (!receipt.warnings().isEmpty()) {
       answer.putPOJO("warnings", receipt.warnings());
     }
-    if (receipt.sha256() != null) {
-      call.header(CheckRoutes.LOGS_HEADER, receipt.sha256());
-    }
+    call.header(CheckRoutes.LOGS_HEADER, receipt.sha256());
     call.header("Location", "/v1/runs/" + run).reply(status, answer);
+  }
+
+  private static HttpProblem conflict(String run, RunRow found) {
+    return new HttpProblem(
+        409,
+        found != null && found.isLost()
+            ? "the run %s has lost its logs, and this is not the tar that it had; send that, or delete the run".formatted(run)
+            : "the run " + run + " has other logs");
   }
 
   private void takePlace() throws Unavailable {
@@ -159,12 +145,7 @@ public final class UploadRoutes {
   private void tellBatchOfIllegalName(HttpCall call, String batch) throws IOException {
     takePlace();
     try (ReceivedUpload received = receiveIfPossible(call)) {
-      call.store(
-          CallIntent.misnamed(batch).unlessMended(batch, UploadRouter.nameOfLogs(received)),
-          () -> {
-            router.recordMisnamed(call.uncheckedName("run"), batch, received);
-            return null;
-          });
+      router.refusals().misnamed(call.asSent(), batch, call.uncheckedName("run"), received);
     } finally {
       uploads.release();
     }
@@ -208,16 +189,11 @@ public final class UploadRoutes {
   private void tellBatch(HttpCall call, String run, String batch, UploadReceipt receipt)
       throws IOException {
     if (batch != null) {
-      call.store(
-          CallIntent.refusal(run, batch, call.mayBeLate()).rejecting(batch, run),
-          () -> {
-            router.recordRejection(run, batch, receipt);
-            return null;
-          });
+      router.refusals().rejected(call.asSent(), batch, run, receipt);
     }
   }
 
-  private RejectedRun tooLarge(long leastBytes) throws Unavailable {
+  private RejectedRun tooLarge(long leastBytes) throws IOException {
     router.larger().requireNoneTakes(leastBytes);
     String message = "the tar is longer than " + mostTarBytes + " bytes";
     return new RejectedRun(List.of(new Problem(Problem.Code.TOO_LARGE, message, null, 0)));

@@ -6,7 +6,7 @@ import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.check.diagnosis.Diagnoser;
 import io.cutcheck.check.diagnosis.Diagnosis;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRow;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Question;
@@ -59,14 +59,14 @@ public final class OnDemandViews {
 
   /** See {@link SpaceTimeDiagram#window}. */
   public DiagramWindow window(
-      RunEntry run,
+      RunRow run,
       Question question,
       Verdict verdict,
       boolean aroundNearMiss,
       DiagramRequest request,
       BooleanSupplier clientGone)
       throws IOException, InterruptedException {
-    Key key = new Key(run.record().trace(), verdict.withoutStats(), aroundNearMiss);
+    Key key = new Key(run.facts().tar(), verdict.withoutStats(), aroundNearMiss);
     Optional<Diagnosis.NearMiss> miss =
         aroundNearMiss
             ? diagnosis(run, question, verdict, false, clientGone).nearest()
@@ -104,13 +104,13 @@ public final class OnDemandViews {
 
   /** See {@link Diagnoser#diagnose}. */
   public Diagnosis diagnosis(
-      RunEntry run,
+      RunRow run,
       Question question,
       Verdict verdict,
       boolean withMargin,
       BooleanSupplier clientGone)
       throws IOException, InterruptedException {
-    var key = new DiagnosisKey(run.record().trace(), verdict.withoutStats(), withMargin);
+    var key = new DiagnosisKey(run.facts().tar(), verdict.withoutStats(), withMargin);
     Diagnosis diagnosis = diagnoses.getIfPresent(key);
     if (diagnosis == null) {
       diagnosis =
@@ -127,13 +127,13 @@ public final class OnDemandViews {
   }
 
   /** See {@link RunVocabulary}. */
-  public RunVocabulary vocabulary(RunEntry run, BooleanSupplier clientGone)
+  public RunVocabulary vocabulary(RunRow run, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
     return work.call(run, clientGone, RunVocabulary::of);
   }
 
   /** See {@link Checker#explain}. */
-  public Checker.Explanation plan(RunEntry run, Question question, BooleanSupplier clientGone)
+  public Checker.Explanation plan(RunRow run, Question question, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
     return work.call(
         run,

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.reports;
 
 import io.cutcheck.check.CheckOptions;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRow;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.QuestionMemory;
@@ -46,19 +46,19 @@ public record OnDemandWork(
     return usualOptions.withSafePoint(WorkerThread.SAFE_POINT);
   }
 
-  <T> T call(RunEntry run, BooleanSupplier clientGone, TraceReader<T> reader)
+  <T> T call(RunRow run, BooleanSupplier clientGone, TraceReader<T> reader)
       throws IOException, InterruptedException {
     return call(run, List.of(), clientGone, reader);
   }
 
   /** The same, for a reader that decides these questions, one after another. */
-  <T> T call(RunEntry run, List<Question> asked, BooleanSupplier clientGone, TraceReader<T> reader)
+  <T> T call(RunRow run, List<Question> asked, BooleanSupplier clientGone, TraceReader<T> reader)
       throws IOException, InterruptedException {
     var history = new ServiceHistory(clock.nanoTime());
     long memory =
-        TraceLoader.memoryToCheck(run.record())
+        TraceLoader.memoryToCheck(run)
             + asked.stream()
-                .mapToLong(question -> QuestionMemory.of(question, run.record().processes()))
+                .mapToLong(question -> QuestionMemory.of(question, run.facts().processes()))
                 .max()
                 .orElse(0);
     int mostWaiting = Math.min(MOST_WAITING, MOST_WAITING_A_CORE * scheduler.cores());
@@ -82,11 +82,11 @@ public record OnDemandWork(
     }
   }
 
-  private <T> Callable<T> attempt(RunEntry run, Permit permit, int turns, TraceReader<T> reader) {
+  private <T> Callable<T> attempt(RunRow run, Permit permit, int turns, TraceReader<T> reader) {
     return () -> {
       Trace trace = loader.load(run, true);
       permit.beginQuestion(
-          permit.workClass(), TimeLimits.forQuestion(WorkClass.READ, run.record().events(), turns));
+          permit.workClass(), TimeLimits.forQuestion(WorkClass.READ, run.facts().events(), turns));
       return reader.read(trace);
     };
   }

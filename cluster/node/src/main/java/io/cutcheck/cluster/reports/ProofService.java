@@ -2,9 +2,9 @@ package io.cutcheck.cluster.reports;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
-import io.cutcheck.cluster.catalog.CheckEntry;
+import io.cutcheck.cluster.catalog.CheckRow;
 import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRow;
 import io.cutcheck.cluster.jobs.AmpleBudget;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
@@ -51,7 +51,7 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
           var checker = new Checker(trace);
           for (; !unproved.isEmpty(); unproved.remove()) {
             int at = unproved.element();
-            String engine = check.record().engine();
+            String engine = check.findings().engine();
             Verdict proved = prove(checker, asked.get(at), engine, work.options());
             verdicts.set(at, withEvidence(check.id(), engine, verdicts.get(at), proved));
           }
@@ -74,7 +74,7 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
   /**
    * Evidence states facts about the run, so this engine's serves for another's verdict too.
    *
-   * @param engine as the record has it, since an older node adds to a report under its first name
+   * @param engine that which gave all the final verdicts, or null if several did
    */
   Verdict withEvidence(CheckId id, String engine, Verdict stored, Verdict proved)
       throws IOException {

@@ -34,14 +34,15 @@ import java.util.function.BooleanSupplier;
  * recorded, so every node gives the same answer, and never an older one.
  */
 public final class ReportReader {
-  private static final Duration ASK_OWNER_EVERY = Duration.ofSeconds(1);
+  private static final int ATTEMPTS = 2;
   private static final int CHARACTERS_A_PLACE = 8 << 10;
   private static final JobProgress QUEUED = new JobProgress(-1, "queued");
 
+  private static final Outcome LOGS_LOST = new Outcome.Failed("every copy of the logs is lost; upload them again");
   private static final Outcome ERROR_LOST =
       new Outcome.Failed("the report with the error was lost");
 
-  private record Snapshot(RunEntry run, CheckEntry check, Report report) {}
+  private record Snapshot(CheckByName.Found found, Report report) {}
 
   /**
    * A client that has gone is not noticed until its wait is over. Such must not block all calls.
@@ -49,136 +50,104 @@ public final class ReportReader {
   private final Semaphore waits = new Semaphore(2048);
 
   private final Catalog catalog;
-  private final Peers peers;
-  private final VerdictPublisher publisher;
-  private final SuiteCache questions;
-  private final JobExecutor executor;
+  private final JobServices jobs;
   private final ProofService proofs;
-  private final Clock clock;
 
-  public ReportReader(
-      Catalog catalog,
-      Peers peers,
-      VerdictPublisher publisher,
-      SuiteCache questions,
-      JobExecutor executor,
-      ProofService proofs,
-      Clock clock) {
+  public ReportReader(Catalog catalog, JobServices jobs, ProofService proofs) {
     this.catalog = catalog;
-    this.peers = peers;
-    this.publisher = publisher;
-    this.questions = questions;
-    this.executor = executor;
+    this.jobs = jobs;
     this.proofs = proofs;
-    this.clock = clock;
+  }
+
+  /** The check as it is now. Empty if its run has gone, though the name may have other logs. */
+  public Optional<CheckByName.Found> find(CheckId id) throws Unavailable {
+    return catalog
+        .read(new CheckByName(id.run(), id.name()))
+        .filter(found -> found.run().id() == id.runId());
   }
 
   /**
    * The report as soon as nothing in it is running, or as it stands when the time is up. Empty if
-   * there is no such check. The caller has caught up with the catalog.
+   * the run has gone meanwhile.
+   *
+   * @param found as it was read during the client's call
    */
-  public Optional<Report> await(CheckId id, Duration wait)
+  public Optional<Report> await(CheckByName.Found found, Duration wait)
       throws IOException, InterruptedException {
-    return read(id, wait).map(Snapshot::report);
+    return read(found, wait).map(Snapshot::report);
   }
 
   /** The same with proofs, which are computed for as long as the client is there. */
-  public Optional<Report> awaitWithProofs(CheckId id, Duration wait, BooleanSupplier clientGone)
+  public Optional<Report> awaitWithProofs(
+      CheckByName.Found found, Duration wait, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
-    Snapshot found = read(id, wait).orElse(null);
-    return found == null
+    Snapshot last = read(found, wait).orElse(null);
+    return last == null
         ? Optional.empty()
-        : Optional.of(proofs.withProofs(found.run(), found.check(), found.report(), clientGone));
+        : Optional.of(
+            proofs.withProofs(last.found().run(), last.found().check(), last.report(), clientGone));
   }
 
-  private Optional<Snapshot> read(CheckId id, Duration wait)
+  private Optional<Snapshot> read(CheckByName.Found first, Duration wait)
       throws IOException, InterruptedException {
-    if (wait.isPositive()) {
-      int places = placesToWait(id);
-      if (waits.tryAcquire(places)) {
-        try {
-          awaitFinal(id, clock.nanoTime() + wait.toNanos());
-        } finally {
-          waits.release(places);
-        }
-      } else if (isOpen(catalog.checks().read(id))) {
-        // Only then, or those who wait would keep everybody else from their finished reports.
-        throw new Unavailable("too many calls are waiting on this node");
-      }
-    }
-    for (int attempt = 1; ; attempt++) {
-      RunEntry run = catalog.runs().read(id.run());
-      Optional<CheckEntry> check = catalog.checks().read(id);
-      // If the name has passed to another run, there was a moment at which it had no check.
-      if (check.isEmpty() || !run.exists() || !catalog.runs().isStill(run)) {
-        return Optional.empty();
-      }
+    Optional<CheckByName.Found> found =
+        awaitEnd(first.check(), wait).map(check -> new CheckByName.Found(first.run(), check));
+    for (int attempt = 1; found.isPresent(); attempt++) {
       try {
-        return Optional.of(new Snapshot(run, check.get(), report(run, check.get())));
+        return Optional.of(new Snapshot(found.get(), report(found.get().run(), found.get().check())));
       } catch (Unavailable e) {
-        // A newer report may have replaced the file, or the run may have moved to other replicas.
-        if (attempt == 2) {
+        // A newer report may have replaced the file, or the run may have been deleted.
+        if (attempt == ATTEMPTS) {
           throw e;
         }
+        found = find(first.check().id());
       }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<CheckRow> awaitEnd(CheckRow check, Duration wait)
+      throws IOException, InterruptedException {
+    if (!check.hasJob() || !wait.isPositive()) {
+      return Optional.of(check);
+    }
+    // A call holds the row while it waits, so one for a long query counts as several.
+    int places = 1 + (check.question() == null ? 0 : check.question().length() / CHARACTERS_A_PLACE);
+    if (!waits.tryAcquire(places)) {
+      throw new Unavailable("too many calls are waiting on this node");
+    }
+    try {
+      return jobs.waits().awaitEnd(check.id(), wait);
+    } finally {
+      waits.release(places);
     }
   }
 
-  /** A call holds the record while it waits, so one for a long query counts as several. */
-  private int placesToWait(CheckId id) throws Unavailable {
-    Optional<CheckEntry> check = id.isAdHoc() ? catalog.checks().read(id) : Optional.empty();
-    return 1
-        + check.map(found -> found.record().question().length() / CHARACTERS_A_PLACE).orElse(0);
-  }
-
-  private void awaitFinal(CheckId id, long deadline) throws Unavailable, InterruptedException {
-    Optional<CheckEntry> check = catalog.checks().read(id);
-    for (long left; isOpen(check) && (left = deadline - clock.nanoTime()) > 0; ) {
-      try {
-        Duration slice = Duration.ofNanos(Math.min(left, ASK_OWNER_EVERY.toNanos()));
-        check = catalog.checks().awaitChange(check.get(), slice);
-      } catch (Unavailable election) {
-        if (deadline - clock.nanoTime() <= 0 || Thread.currentThread().isInterrupted()) {
-          throw election;
-        }
-      }
-      if (isOpen(check)) {
-        // A closed port, or silence, starts the takeover.
-        peers.find(check.get().record().claim().owner()).ifPresent(peers::knock);
-      }
+  private Report report(RunRow run, CheckRow check) throws IOException {
+    Optional<Report> stored = jobs.verdicts().stored(check);
+    if (stored.isEmpty() && check.results().anyFinal()) {
+      throw new Unavailable(
+          run.isLost()
+              ? "every copy of the report and of the logs was lost; upload those again"
+              : "every copy of the report was lost; it is being computed again");
     }
-  }
-
-  private static boolean isOpen(Optional<CheckEntry> check) {
-    return check.isPresent() && !check.get().record().finished();
-  }
-
-  private Report report(RunEntry run, CheckEntry check) throws IOException {
-    Optional<Report> stored = publisher.stored(run, check);
-    if (check.record().isFinal()) {
+    if (check.isFinal()) {
       return stored.orElseThrow();
     }
-    if (stored.isEmpty() && StatusLetters.anyFinal(check.record().statuses())) {
-      throw new Unavailable("every copy of the report was lost; it is being computed again");
-    }
-    JobProgress progress =
-        check.record().finished() ? QUEUED : progress(check.id(), check.record().claim());
-    List<Question> asked = questions.of(check).questions();
+    JobProgress progress = check.hasJob() ? jobs.waits().progress(check) : QUEUED;
+    List<Question> asked = jobs.suites().of(check).questions();
     var verdicts = new ArrayList<Verdict>();
     for (int i = 0; i < asked.size(); i++) {
       boolean waits = progress.question() >= 0 && progress.question() != i;
       verdicts.add(
-          switch (StatusLetters.status(check.record().statuses(), i)) {
+          switch (StatusLetters.status(check.statuses(), i)) {
             case RUNNING -> Verdict.running(asked.get(i), waits ? "queued" : progress.text());
             case CANCELLED -> Verdict.of(asked.get(i), new Outcome.Cancelled(), List.of());
-            case FAILED ->
-                stored.isPresent()
-                    ? stored.get().verdicts().get(i)
-                    : Verdict.of(asked.get(i), ERROR_LOST, List.of());
+            case FAILED -> failure(run, asked.get(i), stored.map(Report::verdicts).orElse(null), i);
             default -> stored.orElseThrow().verdicts().get(i);
           });
     }
-    RunRecord r = run.record();
+    RunFacts r = run.facts();
     List<String> warnings = stored.map(Report::warnings).orElse(List.of());
     return new Report(
         run.name(),
@@ -192,23 +161,10 @@ public final class ReportReader {
         Map.of());
   }
 
-  private JobProgress progress(CheckId id, JobClaim claim) {
-    JobProgress progress;
-    try {
-      Member owner = peers.find(claim.owner()).orElseThrow(() -> new Unavailable("it has left"));
-      progress =
-          peers.isSelf(owner.id())
-              ? progressHere(id)
-              : peers.post(owner, "/peer/progress", id, JobProgress.class, ASK_OWNER_EVERY);
-    } catch (IOException e) {
-      progress = new JobProgress(-1, "waiting for " + claim.owner() + ", or for its successor");
-    }
-    boolean idle = progress.question() < 0 && RetryPolicy.isSetAside(claim);
-    return idle ? new JobProgress(-1, RetryPolicy.describe(claim)) : progress;
-  }
-
-  /** What this node is doing about the check, for a peer that is asked about it. */
-  public JobProgress progressHere(CheckId id) {
-    return executor.progress(id).orElse(QUEUED);
+  /** Only the tool's own failures are in a report. Those of a loss are just letters. */
+  private static Verdict failure(RunRow run, Question question, List<Verdict> stored, int at) {
+    return stored != null && stored.get(at).status() == Status.FAILED
+        ? stored.get(at)
+        : Verdict.of(question, run.isLost() ? LOGS_LOST : ERROR_LOST, List.of());
   }
 }

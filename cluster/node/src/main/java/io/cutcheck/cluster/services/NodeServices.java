@@ -50,7 +50,7 @@ public record NodeServices(
         new UploadPipeline(
             validator,
             new UploadCompressor(store.scratch(), scheduler),
-            new UploadRecorder(catalog, peers, store, validator, clock),
+            new UploadRecorder(catalog, peers, store, clock),
             jobs.dispatcher(),
             jobs.stages());
     var admission =
@@ -74,7 +74,7 @@ public record NodeServices(
   /** Starts on this node's jobs. It can read files by now. */
   public void start(BackgroundTasks tasks) {
     jobs.start(uploads.admission()::isFree);
-    uploads.larger().start(tasks);
+    uploads.larger().announceOnceFounded(tasks);
   }
 
   /** The calls of other nodes that these parts answer. */
@@ -82,6 +82,7 @@ public record NodeServices(
     Stream<PeerEndpoint> own =
         Stream.of(
             PeerEndpoint.get(SuccessorBids.PATH, _ -> uploads.admission().backlogWithOneMoreRun()),
+            PeerEndpoint.get(LargerNodes.PATH, _ -> uploads.larger().own()),
             PeerEndpoint.get("/peer/backlog", _ -> uploads.admission().backlog()),
             PeerEndpoint.post(
                 "/peer/uploads",

@@ -23,7 +23,11 @@ import java.util.stream.Collectors;
  * run is too large only if it is for every node, also for those that are down.
  */
 public final class LargerNodes {
+  /** Where a node tells its limits to a peer that finds none in the catalog. */
+  public static final String PATH = "/peer/limits";
+
   private static final int MOST_FAILURES = 4;
+  private static final Duration POLL = Duration.ofMillis(200);
 
   /** Has a peer validate the upload and store it. */
   interface Sender {
@@ -33,6 +37,7 @@ public final class LargerNodes {
   private final Catalog catalog;
   private final Peers peers;
   private final NodeLimits own;
+  private volatile boolean announced;
 
   LargerNodes(Catalog catalog, Peers peers, Limits limits) {
     this.catalog = catalog;
@@ -46,21 +51,31 @@ public final class LargerNodes {
             limits.memoryBytes());
   }
 
-  /** Tells the catalog this node's limits. Call it whenever that has been opened. */
-  public void announce() throws Unavailable {
-    catalog.limits().record(peers.self().id(), own, node -> peers.find(node).isEmpty());
+  public NodeLimits own() {
+    return own;
   }
 
-  /** The absent nodes for which some uploads would have to wait. */
-  public Set<String> awaited() throws Unavailable {
-    SortedMap<String, NodeLimits> others = others();
-    return others.keySet().stream()
-        .filter(node -> peers.find(node).isEmpty() && !own.covers(others.get(node)))
-        .collect(Collectors.toSet());
+  /** Tells the catalog this node's limits, unless that would found a blank cluster. */
+  public void announce() throws Unavailable {
+    if (catalog.barrier() > 0) {
+      catalog.execute(new NodeLimits.Announce(peers.self().id(), own));
+      announced = true;
+    }
+  }
+
+  public void announceOnceFounded(BackgroundTasks tasks) {
+    tasks.repeat(
+        "limits",
+        POLL,
+        () -> {
+          if (!announced && catalog.position() > 0) {
+            announce();
+          }
+        });
   }
 
   /** Fails if another node takes a tar of this length, which this one does not even receive. */
-  public void requireNoneTakes(long tarBytes) throws Unavailable {
+  public void requireNoneTakes(long tarBytes) throws IOException {
     for (var other : others().entrySet()) {
       if (other.getValue().logBytes() >= tarBytes) {
         throw new Unavailable(
@@ -130,8 +145,13 @@ public final class LargerNodes {
   }
 
   /** Those that take runs, or would if they were there. */
-  private SortedMap<String, NodeLimits> others() throws Unavailable {
-    SortedMap<String, NodeLimits> all = catalog.limits().all();
+  private SortedMap<String, NodeLimits> others() throws IOException {
+    SortedMap<String, NodeLimits> all = catalog.read(new NodeLimits.OfAll());
+    for (Member peer : peers.workers()) {
+      if (!all.containsKey(peer.id()) && !peers.isSelf(peer.id())) {
+        all.put(peer.id(), peers.get(peer, PATH, NodeLimits.class, Peers.POLL_TIMEOUT));
+      }
+    }
     Set<String> workers = peers.workers().stream().map(Member::id).collect(Collectors.toSet());
     all.keySet().removeAll(peers.draining());
     all.keySet()

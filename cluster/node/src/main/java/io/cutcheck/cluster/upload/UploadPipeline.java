@@ -1,22 +1,14 @@
 package io.cutcheck.cluster.upload;
 
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.common.CrashPoint;
-import io.cutcheck.cluster.common.ProtocolLog;
-import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobDispatcher.Reservation;
-import io.cutcheck.cluster.jobs.TraceLoader;
-import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
-import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.upload.UploadReceipt.Kind;
+import io.cutcheck.cluster.upload.UploadRecorder.Logs;
 import io.cutcheck.cluster.upload.UploadValidator.ValidatedRun;
-import io.cutcheck.trace.RejectedRun;
-import java.io.IOException;
-import java.util.Optional;
 
 /**
- * Validates a new run and records it. Its first check is then a job like any other, but for the
- * trace, which is handed over in memory.
+ * Validates a run and records it. Its first check is then a job like any other, but for the trace,
+ * which is handed over in memory.
  *
  * <p>No client repeats an upload that was rejected or in conflict, so those answers are given only
  * if the file still has the bytes that the client sent.
@@ -30,54 +22,90 @@ public record UploadPipeline(
   /**
    * Returns once the run is durable. The caller may delete the tar then.
    *
+   * @param found the run that had the name at some time during the client's call, or null
    * @param queued is called once the scheduler's backlog counts this upload
-   * @return empty if another upload has taken the name meanwhile
    */
-  Optional<UploadReceipt> create(
-      UploadRequest upload, HashedFile tar, long estimate, Runnable queued)
+  UploadReceipt take(
+      UploadRequest upload, HashedFile tar, RunRow found, long estimate, Runnable queued)
+      throws RejectedRun, IOException, InterruptedException {
+    try {
+      if (found != null && !found.isLost()) {
+        return repeat(upload, tar, found);
+      }
+      UploadOutcome outcome = create(upload, tar, found, estimate, queued).orElse(null);
+      if (outcome == null) {
+        return UploadReceipt.of(Kind.CONFLICT);
+      }
+      return outcome.kind() == UploadOutcome.Kind.NAME_TAKEN && !outcome.run().isLost()
+          ? repeat(upload, tar, outcome.run())
+          : acknowledge(outcome, List.of());
+    } catch (RejectedRun rejected) {
+      tar.requireSound();
+      throw rejected;
+    }
+  }
+
+  /**
+   * Empty if the name is that of a run which has lost other logs. Those can be compared only by
+   * their hash, and the run's verdicts must not pass for those of any others.
+   */
+  private Optional<UploadOutcome> create(
+      UploadRequest upload, HashedFile tar, RunRow lost, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
     try (ValidatedRun valid =
             validator.validate(TraceLoader.logs(upload.run(), tar.file()), estimate, queued);
-        Reservation job = upload.check().flatMap(check -> dispatcher.reserve(check)).orElse(null)) {
+        Reservation job = dispatcher.reserve(upload.run())) {
       CrashPoint.UPLOAD_VALIDATED.reach();
       long validatedAt = stages.now();
-      RunEntry run = record(upload, tar, valid).orElse(null);
-      if (run == null) {
-        return Optional.empty();
+      UploadOutcome outcome;
+      try (HashedFile stored = compressor.storedForm(tar, valid.permit())) {
+        if (lost != null && !lost.facts().tar().equals(stored.blob())) {
+          stored.requireSound();
+          return Optional.empty();
+        }
+        var logs = new Logs(tar.blob().hash(), stored, List.of());
+        outcome = recorder.create(upload, logs, valid.trace(), lost == null ? 0 : lost.id());
       }
-      CrashPoint.UPLOAD_RECORDED.reach();
-      ProtocolLog.acknowledged(run.name(), run.record().trace());
-      stages.end(Stage.STORING, validatedAt);
-      if (job != null) {
-        job.recorded(run.record(), valid.trace());
+      if (outcome.kind() != UploadOutcome.Kind.NAME_TAKEN) {
+        CrashPoint.UPLOAD_RECORDED.reach();
+        stages.end(Stage.STORING, validatedAt);
       }
-      String stored = run.record().trace().hash();
-      return Optional.of(new UploadReceipt(UploadReceipt.Kind.CREATED, null, null, stored));
-    } catch (RejectedRun rejected) {
-      tar.requireSound();
-      throw rejected;
+      if (outcome.check() != null) {
+        job.recorded(outcome.run(), outcome.check().id(), valid.trace());
+      }
+      return Optional.of(outcome);
     }
   }
 
-  private Optional<RunEntry> record(UploadRequest upload, HashedFile tar, ValidatedRun valid)
-      throws RejectedRun, IOException, InterruptedException {
-    try (HashedFile stored = compressor.storedForm(tar, valid.permit())) {
-      return recorder.create(upload, stored, valid.trace());
-    }
-  }
-
-  /** Answers an upload whose name is taken. */
-  UploadReceipt repeat(UploadRequest upload, HashedFile tar)
+  private UploadReceipt repeat(UploadRequest upload, HashedFile tar, RunRow run)
       throws RejectedRun, IOException, InterruptedException {
     try (HashedFile stored = compressor.storedForm(tar)) {
-      UploadReceipt receipt = recorder.repeat(upload, stored);
-      if (receipt.kind() == UploadReceipt.Kind.CONFLICT) {
-        stored.requireSound();
+      List<String> warnings = List.of();
+      if (!run.facts().tar().equals(stored.blob())) {
+        RunSource logs = TraceLoader.logs(upload.run(), stored.file());
+        if (!validator.sameLogs(logs, run)) {
+          stored.requireSound();
+          return UploadReceipt.of(Kind.CONFLICT);
+        }
+        warnings = validator.validateRepeat(logs, run);
       }
-      return receipt;
-    } catch (RejectedRun rejected) {
-      tar.requireSound();
-      throw rejected;
+      var logs = new Logs(tar.blob().hash(), stored, warnings);
+      return acknowledge(recorder.repeat(upload, logs, run), warnings);
     }
+  }
+
+  private static UploadReceipt acknowledge(UploadOutcome outcome, List<String> warnings)
+      throws Unavailable {
+    RunRow run = outcome.run();
+    if (outcome.kind() == UploadOutcome.Kind.NAME_TAKEN) {
+      throw new Unavailable(run.name() + " has passed to another run during the upload");
+    }
+    ProtocolLog.acknowledged(run.name(), run.facts().tar());
+    return new UploadReceipt(
+        outcome.kind() == UploadOutcome.Kind.CREATED ? Kind.CREATED : Kind.SAME,
+        null,
+        warnings,
+        run.facts().tar().hash(),
+        outcome.check() == null ? null : outcome.check().id().name());
   }
 }

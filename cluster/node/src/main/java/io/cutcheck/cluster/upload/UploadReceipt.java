@@ -12,11 +12,12 @@ import java.util.List;
  *
  * @param problems for a rejected one, the contract's list of them
  * @param warnings of a repeated one, which the stored run and its reports may lack
- * @param sha256 of the stored run's tar; null if there is none, or an older version has answered
+ * @param sha256 of the stored run's tar; null if there is none
+ * @param suite the exact name of the version that it is checked against, or null
  */
-public record UploadReceipt(Kind kind, JsonNode problems, List<String> warnings, String sha256) {
+public record UploadReceipt(Kind kind, JsonNode problems, List<String> warnings, String sha256, String suite) {
   public UploadReceipt(Kind kind, JsonNode problems, List<String> warnings) {
-    this(kind, problems, warnings, null);
+    this(kind, problems, warnings, null, null);
   }
 
   public UploadReceipt {

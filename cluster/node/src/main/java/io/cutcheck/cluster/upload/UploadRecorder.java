@@ -1,241 +1,97 @@
 package io.cutcheck.cluster.upload;
 
-import io.cutcheck.cluster.catalog.CallArrival;
-import io.cutcheck.cluster.catalog.CallIntent;
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.RunAnnotations;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
-import io.cutcheck.cluster.catalog.RunTransaction;
-import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.common.CrashPoint;
-import io.cutcheck.cluster.common.ProtocolLog;
-import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.JobSubmitter;
-import io.cutcheck.cluster.jobs.SuiteVersion;
-import io.cutcheck.cluster.jobs.TraceLoader;
-import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.store.HashedFile;
-import io.cutcheck.cluster.store.RunStore;
-import io.cutcheck.cluster.upload.UploadReceipt.Kind;
-import io.cutcheck.trace.Problem;
-import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.RunSource;
-import io.cutcheck.trace.RunTags;
-import io.cutcheck.trace.Trace;
-import java.io.IOException;
-import java.time.temporal.ChronoUnit;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-
 /**
- * Makes uploads durable. A first upload and a repeated one keep the same order: read the run's
- * entry, have the store confirm the trace, then commit run, batch and job at once.
+ * Makes uploads durable. A first upload and a repeated one keep the same order: the store confirms
+ * the logs, and then one command records run, batch and job.
  */
-public record UploadRecorder(
-    Catalog catalog,
-    Peers peers,
-    RunStore store,
-    UploadValidator validator,
-    JobSubmitter submitter,
-    Clock clock) {
-  private static final int MOST_BATCHES_A_RUN = 100;
-  private static final int MOST_TAGS_A_RUN = 100;
-
-  /** As they are stored. One transaction writes them twice. */
-  private static final int MOST_TAG_BYTES = 128 << 10;
-
-  /** Records a new run, with its job claimed by this node. Empty if another upload has the name. */
-  Optional<RunEntry> create(UploadRequest upload, HashedFile tar, Trace trace)
-      throws RejectedRun, IOException, InterruptedException {
-    try {
-      return storeAndRecord(upload, tar, trace);
-    } catch (IOException failure) {
-      // Its files may have been stored, and a rebuild would make a run of them.
-      if (upload.batch() != null && upload.arrival().orElse(null) instanceof CallArrival arrival) {
-        catalog.marks().noteIfDeletedWithBatch(arrival, upload.run(), upload.batch());
-      }
-      throw failure;
-    }
-  }
-
-  private Optional<RunEntry> storeAndRecord(UploadRequest upload, HashedFile tar, Trace trace)
-      throws RejectedRun, IOException, InterruptedException {
-    RunAnnotations tags =
-        RunAnnotations.NONE
-            .withTags(RunTags.of(RunSource.of(tar.file()), TraceLoader.ADMITTED))
-            .withTags(upload.tags());
-    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
-      RunEntry run = catalog.runs().read(upload.run());
-      if (run.exists()) {
-        // The commit of an earlier attempt may have succeeded, and only its reply been lost.
-        return attempt > 0 && run.record().nonce() == upload.nonce()
-            ? Optional.of(run)
-            : Optional.empty();
-      }
-      List<Long> lost = catalog.missing().requireNoOtherLogs(upload.run(), tar.blob().hash());
-      List<String> replicas =
-          store.storeTrace(upload.run(), tar, Optional.ofNullable(upload.hasBytes()));
-      CrashPoint.UPLOAD_REPLICATED.reach();
-      if (upload.found() != null) {
-        upload.found().requireNoDeletionSince(catalog, upload.run());
-      }
-      RunRecord record = recordOf(upload, tar, replicas, trace).with(tags).following(lost);
-      RunTransaction change = catalog.change(run).put(record);
-      var claim = new JobClaim(peers.self().id(), JobOrigin.UPLOAD, 0, null);
-      if (upload.check().orElse(null) instanceof CheckId check) {
-        submitter.addNew(change, check, claim);
-      }
-      if (commit(change, upload, CallIntent.upload(upload.run(), upload.batch()))) {
-        return Optional.of(
-            new RunEntry(run.name(), record, 0, run.fence(), upload.check().isEmpty() ? 0 : 1));
-      }
-    }
-    throw Catalog.contended(upload.run());
-  }
-
-  private RunRecord recordOf(
-      UploadRequest upload, HashedFile tar, List<String> replicas, Trace trace) throws Unavailable {
-    return new RunRecord(
-        tar.blob(),
-        replicas,
-        upload.batch() == null ? List.of() : List.of(upload.batch()),
-        trace.processNames().size(),
-        trace.events().count(),
-        trace.memoryBytes(),
-        trace.sealed(),
-        clock.now().truncatedTo(ChronoUnit.SECONDS).toString(),
-        catalog.clock().now(),
-        upload.nonce());
-  }
+public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock clock) {
+  /** Clean-up overtakes a writer only if that has stood still. */
+  private static final int ATTEMPTS = 3;
 
   /**
-   * Answers an upload whose name is taken. If it has the same logs, adds its batch, tags and check.
+   * What an upload's tar has shown.
+   *
+   * @param receivedHash that of the tar as the client sent it
+   * @param stored the form in which it is kept
+   * @param warnings those that no report of the run will have
    */
-  UploadReceipt repeat(UploadRequest upload, HashedFile tar)
+  record Logs(String receivedHash, HashedFile stored, List<String> warnings) {}
+
+  /**
+   * Stores the logs, and records a run whose job this node claims.
+   *
+   * @param sameAs the id of the run that has lost these very logs, or zero
+   */
+  UploadOutcome create(UploadRequest upload, Logs logs, Trace trace, long sameAs)
       throws RejectedRun, IOException, InterruptedException {
-    Blob sameLogs = tar.blob();
-    List<String> warnings = List.of();
-    var tags = new TreeMap<>(upload.tags());
-    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
-      catalog.catchUp();
-      RunEntry run = catalog.runs().read(upload.run());
-      if (!run.exists()) {
-        throw new Unavailable(upload.run() + " was deleted during the upload");
-      }
-      if (!run.record().trace().equals(sameLogs)) {
-        RunSource logs = TraceLoader.logs(upload.run(), tar.file());
-        if (!validator.sameLogs(logs, run)) {
-          return UploadReceipt.of(Kind.CONFLICT);
+    var facts =
+        new RunFacts(
+            logs.stored().blob(),
+            trace.processNames().size(),
+            trace.events().count(),
+            trace.memoryBytes(),
+            trace.sealed());
+    Map<String, String> tags = manifestTags(logs);
+    for (int attempt = 1; ; attempt++) {
+      StoredFile file =
+          store.storeTrace(upload.run(), logs.stored(), Optional.ofNullable(upload.hasBytes()));
+      CrashPoint.UPLOAD_REPLICATED.reach();
+      try {
+        return commit(file, entry(upload, sameAs, file.whole(), facts, logs, tags));
+      } catch (Unavailable e) {
+        store.discard(file);
+        if (attempt == ATTEMPTS || !Refusal.is(Refusal.Kind.STALE_FILE, e)) {
+          throw e;
         }
-        warnings = validator.validateRepeat(logs, run);
-        RunTags.of(RunSource.of(tar.file()), TraceLoader.ADMITTED)
-            .forEach(
-                (key, value) -> {
-                  // The one that it has may be a parameter's, which wins.
-                  if (!run.record().annotations().tags().containsKey(key)) {
-                    tags.putIfAbsent(key, value);
-                  }
-                });
-        sameLogs = run.record().trace();
-      }
-      RunRecord confirmed = store.confirmTrace(run, tar);
-      if (upload.found() != null) {
-        upload.found().requireNoDeletionSince(catalog, upload.run());
-      }
-      if (renew(run, confirmed, upload, tags)) {
-        ProtocolLog.acknowledged(upload.run(), run.record().trace());
-        Kind kind = run.record().nonce() == upload.nonce() ? Kind.CREATED : Kind.SAME;
-        return new UploadReceipt(kind, null, warnings, run.record().trace().hash());
       }
     }
-    throw Catalog.contended(upload.run());
   }
 
-  private boolean renew(
-      RunEntry run, RunRecord confirmed, UploadRequest upload, Map<String, String> tags)
-      throws IOException {
-    long millis = clock.now().toEpochMilli();
-    RunRecord record =
-        catalog.missing().uploadedAgain(run.name(), confirmed, millis, upload.batch(), tags);
-    if (limitPassed(run, record).orElse(null) instanceof String why) {
-      tellBatch(upload, why);
-      throw new Unavailable(why);
-    }
-    var intent = CallIntent.upload(upload.run(), upload.batch());
-    if (!record
-        .annotations()
-        .tags()
-        .entrySet()
-        .containsAll(run.record().annotations().tags().entrySet())) {
-      intent = intent.replacingTag(upload.run());
-    }
-    RunTransaction change = catalog.change(run).put(record, upload.batch(), upload.suite());
-    if (upload.suite() != null
-        && submitter.addCheck(
-            change,
-            run,
-            upload.suite(),
-            check -> upload.found() == null || upload.found().hasSeen(check))) {
-      intent = intent.resuming(SuiteVersion.bareName(upload.suite()));
-    }
-    return commit(change, upload, intent);
+  /** Adds the upload's batch, tags and check to a run that has the same logs. */
+  UploadOutcome repeat(UploadRequest upload, Logs logs, RunRow run)
+      throws RejectedRun, IOException, InterruptedException {
+    store.confirmTrace(run.logs(), logs.stored());
+    return commit(null, entry(upload, run.id(), null, null, logs, manifestTags(logs)));
   }
 
-  private static Optional<String> limitPassed(RunEntry run, RunRecord record) {
-    if (record.annotations().tags().size() > MOST_TAGS_A_RUN) {
-      return Optional.of(run.name() + " has " + MOST_TAGS_A_RUN + " tags already");
-    }
-    if (record.annotations().tagBytes()
-        > Math.max(MOST_TAG_BYTES, run.record().annotations().tagBytes())) {
-      return Optional.of(
-          "the tags of %s would take more than %d bytes; send fewer or shorter ones"
-              .formatted(run.name(), MOST_TAG_BYTES));
-    }
-    return record.batches().size() > MOST_BATCHES_A_RUN
-        ? Optional.of(run.name() + " is in " + MOST_BATCHES_A_RUN + " batches already")
-        : Optional.empty();
+  private static Map<String, String> manifestTags(Logs logs) throws RejectedRun, IOException {
+    return RunTags.of(RunSource.of(logs.stored().file()), TraceLoader.ADMITTED);
   }
 
-  /** No repetition gets past a run's limits, and the batch must not pass without that run. */
-  private void tellBatch(UploadRequest upload, String why) throws IOException {
-    String run = upload.run();
-    String batch = upload.batch();
-    if (batch == null
-        || catalog.batches().has(batch, run)
-        || !catalog.batches().rejectionVersions(batch, List.of(run)).isEmpty()) {
-      return;
-    }
-    var problem = new Problem(Problem.Code.TOO_LARGE, why, null, 0);
-    UploadReceipt receipt = UploadReceipt.rejected(run, new RejectedRun(List.of(problem)));
-    catalog
-        .marks()
-        .guarded(
-            arrivalOf(upload),
-            CallIntent.refusal(run, batch, true).rejecting(batch, run),
-            () -> {
-              new BatchRefusals(catalog).rejected(run, batch, receipt);
-              return null;
-            });
+  private RunUpload entry(
+      UploadRequest upload,
+      long sameAs,
+      FileSlice slice,
+      RunFacts facts,
+      Logs logs,
+      Map<String, String> manifestTags) {
+    return new RunUpload(
+        upload.call(),
+        upload.run(),
+        upload.nonce(),
+        sameAs,
+        slice,
+        facts,
+        logs.receivedHash(),
+        BatchRefusals.timeOfDay(clock),
+        upload.batch(),
+        upload.suite(),
+        upload.tags(),
+        manifestTags,
+        logs.warnings());
   }
 
-  private boolean commit(RunTransaction change, UploadRequest upload, CallIntent intent)
-      throws IOException {
-    return catalog.marks().guarded(arrivalOf(upload), intent, change::commit);
-  }
-
-  /** An upload from an older node counts as arriving now. It still leaves its marks. */
-  private CallArrival arrivalOf(UploadRequest upload) throws IOException {
-    if (upload.arrival().orElse(null) instanceof CallArrival arrival) {
-      return arrival;
-    }
-    catalog.catchUp();
-    return catalog.marks().arrival(upload.nonce());
+  /** An acknowledgement, or word that another run has the name. */
+  private UploadOutcome commit(StoredFile file, RunUpload upload) throws Unavailable {
+    UploadOutcome outcome =
+        catalog.execute(new Upload(file, peers.self().id(), List.of(upload))).getFirst();
+    return switch (outcome.kind()) {
+      case CREATED, SAME, NAME_TAKEN -> outcome;
+      case NEEDS_LOGS ->
+          throw new Unavailable(upload.run() + " has lost its logs or gone during the upload");
+      case NO_SUITE ->
+          throw new Unavailable(upload.suite().name() + " was deleted during the upload");
+      case REFUSED -> throw new Unavailable(outcome.why());
+    };
   }
 }

@@ -1,4 +1,6 @@
 package io.cutcheck.cluster.upload;
+import io.micrometer.core.instrument.Meter.MeterProvider;
+import io.micrometer.core.instrument.Counter;
 
 import io.cutcheck.cluster.catalog.CallArrival;
 import io.cutcheck.cluster.catalog.CallIntent;
@@ -31,8 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class UploadRouter {
   private static final Logger LOG = LoggerFactory.getLogger(UploadRouter.class);
 
-  private interface TarSupplier {
-    HashedFile get() throws IOException;
+  private interface Source<T> {
+    T get() throws IOException;
   }
 
   private final Catalog catalog;
@@ -44,7 +46,8 @@ public final class UploadRouter {
   private final UploadForwarder forwarder;
   private final LargerNodes larger;
   private final ForwardingLoad forwardingLoad;
-  private final MeterRegistry metrics;
+  private final MeterProvider<Counter> outcomes;
+  private final Counter passedOn;
   private final StageTimes stages;
   private final AtomicInteger open = new AtomicInteger();
 
@@ -57,7 +60,7 @@ public final class UploadRouter {
       MeterRegistry metrics,
       BackgroundTasks tasks) {
     this.catalog = catalog;
-    this.refusals = new BatchRefusals(catalog);
+    this.refusals = new BatchRefusals(catalog, tasks.clock());
     this.peers = peers;
     this.store = store;
     this.admission = admission;
@@ -65,7 +68,8 @@ public final class UploadRouter {
     this.forwardingLoad = admission.forwardingLoad();
     this.forwarder = new UploadForwarder(peers, forwardingLoad, tasks);
     this.larger = new LargerNodes(catalog, peers, pipeline.validator().limits());
-    this.metrics = metrics;
+    this.outcomes = Counter.builder("cutcheck.uploads").description("uploads that clients have sent to this node, by their outcome").withRegistry(metrics);
+    this.passedOn = Counter.builder("cutcheck.uploads.passed.on").description("uploads that this node has had a less busy one validate").register(metrics);
     this.stages = pipeline.stages();
   }
 
@@ -75,6 +79,10 @@ public final class UploadRouter {
 
   public UploadAdmission admission() {
     return admission;
+  }
+
+  public BatchRefusals refusals() {
+    return refusals;
   }
 
   public LargerNodes larger() {
@@ -92,83 +100,40 @@ public final class UploadRouter {
   }
 
   /**
-   * Takes an upload from a client.
+   * Takes an upload from a client, and tells its batch if it is refused.
    *
-   * @param mayBeLate as for {@link CallIntent#refusal}, unless the client has gone
+   * @param found the run that had its name when it arrived, or null
    */
   public UploadReceipt accept(
-      UploadRequest upload,
-      ReceivedUpload received,
-      BooleanSupplier clientHasGone,
-      boolean mayBeLate)
+      UploadRequest upload, RunRow found, ReceivedUpload received, BooleanSupplier clientHasGone)
       throws IOException, InterruptedException {
     CrashPoint.UPLOAD_RECEIVED.reach();
-    String batch = upload.batch();
-    CallArrival arrival = upload.arrival().orElse(null);
-    Map<String, Integer> mended =
-        batch == null ? Map.of() : refusals.mendedBy(upload.run(), batch, received, arrival);
     UploadReceipt receipt;
     open.incrementAndGet();
     try {
-      receipt = WaitingClient.serve(clientHasGone, () -> answer(upload, received));
+      receipt = WaitingClient.serve(clientHasGone, () -> answer(upload, found, received));
     } finally {
       open.decrementAndGet();
     }
     String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
-    metrics.counter("cutcheck.uploads", "outcome", outcome).increment();
+    outcomes.withTag("outcome", outcome).increment();
     LOG.info("upload of {}, {} bytes: {}", upload.run(), received.bytes(), outcome);
-    if (batch != null) {
-      String run = upload.run();
-      BooleanSupplier isLate = () -> mayBeLate || clientHasGone.getAsBoolean();
-      CallIntent intent =
-          switch (receipt.kind()) {
-            case REJECTED ->
-                CallIntent.refusal(run, batch, isLate.getAsBoolean()).rejecting(batch, run);
-            case CONFLICT ->
-                CallIntent.refusal(run, batch, isLate.getAsBoolean())
-                    .unlessMended(batch, nameOfLogs(received));
-            case CREATED, SAME -> CallIntent.mending(run, batch, mended.keySet());
-          };
-      catalog
-          .marks()
-          .guarded(
-              arrival,
-              intent,
-              () -> {
-                switch (receipt.kind()) {
-                  case REJECTED -> refusals.rejected(run, batch, receipt);
-                  case CONFLICT -> refusals.nameTaken(run, batch, received);
-                  case CREATED, SAME -> refusals.accepted(run, batch, receipt, mended);
-                }
-                return null;
-              });
+    if (upload.batch() != null) {
+      switch (receipt.kind()) {
+        case REJECTED -> refusals.rejected(upload.call(), upload.batch(), upload.run(), receipt);
+        case CONFLICT -> refusals.nameTaken(upload.call(), upload.batch(), upload.run(), received);
+        case CREATED, SAME -> {}
+      }
     }
     return receipt;
   }
 
-  /** Tells the batch, which must not pass without that run. */
-  public void recordRejection(String run, String batch, UploadReceipt receipt) throws Unavailable {
-    refusals.rejected(run, batch, receipt);
-  }
-
-  /** What a batch calls refused logs that can't go by their run's name. They may be null. */
-  public static String nameOfLogs(ReceivedUpload received) throws IOException {
-    return BatchRefusals.otherLogs(received);
-  }
-
-  /**
-   * The same as {@link #recordRejection} for logs that came under an illegal name. They are null if
-   * they could not be had.
-   */
-  public void recordMisnamed(String name, String batch, ReceivedUpload received)
-      throws IOException {
-    refusals.misnamed(name, batch, received);
-  }
-
-  private UploadReceipt answer(UploadRequest upload, ReceivedUpload received)
+  private UploadReceipt answer(UploadRequest upload, RunRow found, ReceivedUpload received)
       throws IOException, InterruptedException {
     try {
-      return route(upload, received);
+      return found == null || found.isLost()
+          ? route(upload, found, received)
+          : repeat(upload, found, received);
     } catch (RejectedRun e) {
       UploadReceipt receipt = UploadReceipt.rejected(upload.run(), e);
       return receipt.isTooLarge() ? larger.appeal(receipt, senderOf(upload, received)) : receipt;
@@ -187,40 +152,36 @@ public final class UploadRouter {
     };
   }
 
-  private UploadReceipt route(UploadRequest upload, ReceivedUpload received)
+  private UploadReceipt route(UploadRequest upload, RunRow lost, ReceivedUpload received)
       throws RejectedRun, IOException, InterruptedException {
     long receivedAt = stages.now();
-    RunEntry run = catalog.runs().read(upload.run());
-    if (run.exists()) {
-      return repeat(upload, received, run.record());
-    }
     long estimate = estimate(upload, received);
     long reluctance = admission.reluctance(estimate);
     if (!admission.reserve(
         estimate, backlog -> backlog + reluctance < UploadForwarder.FORWARD_FROM)) {
       Optional<UploadReceipt> receipt = forward(upload, received, estimate);
       if (receipt.isPresent() && receipt.get().kind() != UploadReceipt.Kind.REJECTED) {
-        metrics.counter("cutcheck.uploads.passed.on").increment();
+        passedOn.increment();
         return receipt.get();
       }
-      // That peer may have lower limits, or an earlier version, so this node looks for itself.
+      // That peer may have lower limits, so this node looks for itself.
       if (receipt.isPresent() && !peers.isWorker()) {
-        // It may not, and asks a peer of its own version instead.
+        // It may not, and asks the largest peer instead.
         return larger.askAny(receipt.get(), senderOf(upload, received));
       }
       admission.awaitRoom(estimate);
     }
     stages.end(Stage.ROUTING, receivedAt);
     // Validating removes its file, and a larger peer may still need the bytes.
-    return validateHere(upload, estimate, () -> store.scratch().duplicate(received.hashed()));
+    return validateHere(upload, () -> lost, estimate, () -> store.scratch().duplicate(received.hashed()));
   }
 
   /** Other bytes than the stored ones must be read, which takes memory as a first upload does. */
-  private UploadReceipt repeat(UploadRequest upload, ReceivedUpload received, RunRecord stored)
+  private UploadReceipt repeat(UploadRequest upload, RunRow stored, ReceivedUpload received)
       throws RejectedRun, IOException, InterruptedException {
-    long estimate = stored.memoryBytes();
+    long estimate = stored.facts().memoryBytes();
     if (admission.wouldWaitForProtectedWork(estimate)
-        && !received.hashed().blob().equals(stored.trace())) {
+        && !received.hashed().blob().equals(stored.facts().tar())) {
       Optional<UploadReceipt> receipt =
           forwarder.pass(
               upload,
@@ -229,11 +190,11 @@ public final class UploadRouter {
               admission.cost(estimate),
               () -> admission.backlog() + admission.reluctance(estimate));
       if (receipt.isPresent() && receipt.get().kind() != UploadReceipt.Kind.REJECTED) {
-        metrics.counter("cutcheck.uploads.passed.on").increment();
+        passedOn.increment();
         return receipt.get();
       }
     }
-    return pipeline.repeat(upload, received.hashed());
+    return pipeline.take(upload, received.hashed(), stored, estimate, () -> {});
   }
 
   /**
@@ -284,7 +245,7 @@ public final class UploadRouter {
     }
     open.incrementAndGet();
     try {
-      return validateHere(offer.upload(), offer.estimate(), () -> fetch(offer));
+      return validateHere(offer.upload(), () -> catalog.read(new RunByName(offer.upload().run())).orElse(null), offer.estimate(), () -> fetch(offer));
     } catch (RejectedRun e) {
       return UploadReceipt.rejected(offer.upload().run(), e);
     } finally {
@@ -300,16 +261,12 @@ public final class UploadRouter {
   }
 
   /** The upload counts as reserved until the scheduler knows of it. */
-  private UploadReceipt validateHere(UploadRequest upload, long estimate, TarSupplier tar)
+  private UploadReceipt validateHere(UploadRequest upload, Source<RunRow> found, long estimate, Source<HashedFile> tar)
       throws RejectedRun, IOException, InterruptedException {
     forwardingLoad.recordOwnUpload();
     Runnable release = admission.releaser(estimate);
     try (HashedFile file = tar.get()) {
-      Optional<UploadReceipt> created =
-          catalog.runs().read(upload.run()).exists()
-              ? Optional.empty()
-              : pipeline.create(upload, file, estimate, release);
-      return created.isPresent() ? created.get() : pipeline.repeat(upload, file);
+      return pipeline.take(upload, file, found.get(), estimate, release);
     } finally {
       release.run();
     }

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.upload;
 
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.RunRow;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
@@ -158,9 +158,9 @@ public final class UploadValidator {
   }
 
   /** Digests cost a tenth of a whole check, so they are made only here, when two tars differ. */
-  boolean sameLogs(RunSource logs, RunEntry stored)
+  boolean sameLogs(RunSource logs, RunRow stored)
       throws RejectedRun, IOException, InterruptedException {
-    long cost = scheduler.cost(stored.record().memoryBytes() / 2);
+    long cost = scheduler.cost(stored.facts().memoryBytes() / 2);
     try (Permit permit = scheduler.requestToAcknowledge(SLACK_BYTES, cost)) {
       return read(
           permit,
@@ -175,7 +175,7 @@ public final class UploadValidator {
    * Validates an upload that has the stored run's logs, unless it also has the same files beside
    * them. Returns its warnings, or none if they must be those of the stored run.
    */
-  List<String> validateRepeat(RunSource logs, RunEntry stored)
+  List<String> validateRepeat(RunSource logs, RunRow stored)
       throws RejectedRun, IOException, InterruptedException {
     try (Permit permit = scheduler.requestToAcknowledge(SLACK_BYTES, 0)) {
       TraceLoader.LogsReader<List<String>> beside =

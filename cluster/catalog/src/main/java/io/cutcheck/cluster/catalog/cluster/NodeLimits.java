@@ -1,0 +1,67 @@
+package io.cutcheck.cluster.catalog.cluster;
+import java.util.TreeMap;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.Table;
+import java.util.SortedMap;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Query;
+import java.util.Optional;
+import io.cutcheck.cluster.catalog.Command;
+
+/**
+ * How large a run one node takes: its {@code --max-*} options, and the memory that a run may have
+ * there. That is remembered while it is away, until it is drained.
+ */
+public record NodeLimits(
+    long lineBytes, long processes, long events, long logBytes, long memoryBytes) {
+  /** By node. */
+  public static final Table<NodeLimits> TABLE = new Table<>("node-limits", NodeLimits.class);
+
+  /**
+   * Replaces what was known of a node. Where names keep changing, the absent nodes that it can
+   * stand in for make way.
+   */
+  public record Announce(String node, NodeLimits limits) implements Command<Void> {
+    /** Twice the nodes of the largest cluster. */
+    private static final int CROWDED = 2000;
+
+    @Override
+    public Void apply(Transaction tx) {
+      if (!TABLE.has(tx, node) && TABLE.scan(tx).count() >= CROWDED) {
+        TABLE.scan(tx).toList().stream()
+            .filter(other -> !NodeRow.isUp(tx, other.text(0)) && limits.covers(other.value()))
+            .forEach(other -> tx.write(other.key(), null));
+      }
+      if (!TABLE.get(tx, node).equals(Optional.of(limits))) {
+        TABLE.put(tx, limits, node);
+      }
+      return null;
+    }
+  }
+
+  /** Those of all nodes, by their ids. */
+  public record OfAll() implements Query<SortedMap<String, NodeLimits>> {
+    @Override
+    public SortedMap<String, NodeLimits> read(Rows rows) {
+      var all = new TreeMap<String, NodeLimits>();
+      TABLE.scan(rows).forEach(entry -> all.put(entry.text(0), entry.value()));
+      return all;
+    }
+  }
+
+  public boolean hasMoreMemoryThan(NodeLimits other) {
+    return memoryBytes > other.memoryBytes;
+  }
+
+  /** Whether it has a higher limit on anything but memory. */
+  public boolean allowsMoreThan(NodeLimits other) {
+    return lineBytes > other.lineBytes
+        || processes > other.processes
+        || events > other.events
+        || logBytes > other.logBytes;
+  }
+
+  private boolean covers(NodeLimits other) {
+    return !other.hasMoreMemoryThan(this) && !other.allowsMoreThan(this);
+  }
+}

@@ -1,0 +1,17 @@
+package io.cutcheck.cluster.catalog.lookup;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Query;
+import java.util.List;
+import io.cutcheck.cluster.catalog.check.Alarms;
+
+/** What the catalog adds to the nodes' own words about the cluster. */
+public record ClusterOverview() implements Query<ClusterOverview.Figures> {
+  /** How many runs are stored, and the checks for which two results have differed. */
+  public record Figures(long runs, List<String> alarms) {}
+
+  @Override
+  public Figures read(Rows rows) {
+    return new Figures(RunTable.count(rows), Alarms.all(rows));
+  }
+}

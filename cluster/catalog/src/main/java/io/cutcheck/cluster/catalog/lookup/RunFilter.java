@@ -1,0 +1,87 @@
+package io.cutcheck.cluster.catalog.lookup;
+import java.util.TreeMap;
+import io.cutcheck.cluster.catalog.run.Tags;
+import io.cutcheck.cluster.catalog.run.TagIndex;
+import io.cutcheck.cluster.catalog.Table;
+import java.util.stream.Stream;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.Rows;
+import java.util.Optional;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
+import java.util.Map;
+import java.util.List;
+import io.cutcheck.cluster.catalog.Key;
+import java.util.Collections;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+
+/**
+ * Which stored runs a listing means. The narrowest index that it allows is walked.
+ *
+ * @param batch or null. Within a batch, the tags are those that it was sent
+ * @param pinned or null for either
+ */
+public record RunFilter(String batch, String prefix, Map<String, String> tags, Boolean pinned) {
+  /** Sorts after every character of a name. */
+  private static final String BEYOND_NAMES = "\u007f";
+
+  long count(Rows rows) {
+    if (batch != null || !prefix.isEmpty() || !tags.isEmpty() || Boolean.TRUE.equals(pinned)) {
+      return names(rows, "").count();
+    }
+    return RunTable.count(rows) - (pinned == null ? 0 : RunTable.PINNED.scan(rows).count());
+  }
+
+  /** In order, from the first that sorts after the given text. */
+  Stream<String> names(Rows rows, String after) {
+    return candidates(rows, after)
+        .filter(run -> pinned == null || RunTable.PINNED.has(rows, run) == pinned);
+  }
+
+  Tags tagsOf(Rows rows, RunRow run) {
+    return batch == null
+        ? run.tags()
+        : batchId(rows).flatMap(id -> MemberTable.MEMBERS.get(rows, id, run.name())).orElseThrow().tags();
+  }
+
+  private Stream<String> candidates(Rows rows, String after) {
+    if (batch != null) {
+      return batchId(rows).stream().flatMap(id -> members(rows, id, after));
+    }
+    if (!tags.isEmpty()) {
+      return tagged(rows, after);
+    }
+    Table<?> table = Boolean.TRUE.equals(pinned) ? RunTable.PINNED : RunTable.RUNS;
+    return rows.stream(from(table.key(), after), table.key(prefix + BEYOND_NAMES))
+        .map(row -> (String) row.key().parts().getLast());
+  }
+
+  private Stream<String> members(Rows rows, long id, String after) {
+    Key all = MemberTable.MEMBERS.key(id);
+    return MemberTable.MEMBERS
+        .between(rows, from(all, after), all.with(prefix + BEYOND_NAMES))
+        .map(Table.Entry::value)
+        .filter(member -> !member.expired())
+        .filter(member -> member.tags().values().entrySet().containsAll(tags.entrySet()))
+        .map(MemberRow::run);
+  }
+
+  private Stream<String> tagged(Rows rows, String after) {
+    Map.Entry<String, String> first = new TreeMap<>(tags).firstEntry();
+    return TagIndex.runs(rows, first.getKey(), first.getValue(), after)
+        .filter(run -> run.startsWith(prefix))
+        .filter(
+            run ->
+                tags.entrySet().stream()
+                    .allMatch(tag -> TagIndex.has(rows, run, tag.getKey(), tag.getValue())));
+  }
+
+  private Key from(Key all, String after) {
+    return Collections.max(List.of(all.with(prefix), all.with(after).end()));
+  }
+
+  private Optional<Long> batchId(Rows rows) {
+    return BatchTable.BATCHES.get(rows, batch).map(row -> row.readable().id());
+  }
+}

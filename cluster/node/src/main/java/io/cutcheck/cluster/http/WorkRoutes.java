@@ -1,0 +1,30 @@
+package io.cutcheck.cluster.http;
+
+/** The calls by which clients store runs and suites, have them checked, and read the results. */
+public record WorkRoutes(
+    Catalog catalog,
+    RunStore store,
+    SourceBuckets sources,
+    NodeServices services,
+    CheckingSettings settings,
+    URI self) {
+  /** For the suites' texts, however little the ad-hoc queries are given. */
+  private static final long LEAST_SUITE_BYTES = 256 << 20;
+
+  public void addTo(Routes routes, Clock clock) {
+    JobServices jobs = services.jobs();
+    var lookup = new ResourceLookup(catalog, jobs.suites(), settings.maxBudget());
+    long space = settings.querySpaceBytes();
+    new SuiteRoutes(catalog, lookup, Math.max(LEAST_SUITE_BYTES, space)).addTo(routes);
+    new SourceRoutes(sources).addTo(routes);
+    new RunRoutes(catalog, lookup, store).addTo(routes);
+    new UploadRoutes(
+            lookup, store, sources, services.uploads(), jobs.stages(), settings.limits().logBytes())
+        .addTo(routes);
+    new CheckRoutes(catalog, lookup, services.reports(), space).addTo(routes);
+    new BatchOrderRoutes(catalog, lookup, clock).addTo(routes);
+    new PageRoutes(lookup, services).addTo(routes);
+    new SearchRoutes(jobs.searches()).addTo(routes);
+    GateRoutes.addTo(routes, catalog, self);
+  }
+}
