@@ -1,11 +1,9 @@
 package io.cutcheck.cluster;
-import io.cutcheck.cluster.keeper.CatalogService;
 
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.security.Credentials;
-import io.cutcheck.cluster.jobs.JobServices;
 import io.cutcheck.cluster.store.RunStore;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -19,7 +17,12 @@ import java.util.function.Supplier;
 
 /** The metrics that are read off a node's state. Events are counted where they happen. */
 record Gauges(MeterRegistry metrics) {
-  void watch(BooleanSupplier ready, Coordination coordination, CatalogService log, RunStore store, JobServices jobs) {
+  void watch(
+      BooleanSupplier ready,
+      Coordination coordination,
+      CatalogService log,
+      RunStore store,
+      JobServices jobs) {
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     add("ready", "1 while /readyz says 200", () -> ready.getAsBoolean() ? 1 : 0);
@@ -27,9 +30,18 @@ record Gauges(MeterRegistry metrics) {
         "leader",
         "1 while this node leads the ZooKeeper servers",
         () -> coordination.leadsEnsemble() ? 1 : 0);
-    add("catalog.leader", "1 while this node writes the catalog's blocks", () -> log.status().leading() ? 1 : 0);
-    add("catalog.position", "the last block of the catalog that this node has heard of", () -> log.status().position());
-    add("catalog.under.replicated", "1 while the catalog's archive lacks a copy", () -> log.status().underReplicated() ? 1 : 0);
+    add(
+        "catalog.leader",
+        "1 while this node writes the catalog's blocks",
+        () -> log.status().leading() ? 1 : 0);
+    add(
+        "catalog.position",
+        "the last block of the catalog that this node has heard of",
+        () -> log.status().position());
+    add(
+        "catalog.under.replicated",
+        "1 while the catalog's archive lacks a copy",
+        () -> log.status().underReplicated() ? 1 : 0);
     add("warm", "1 once this node has warmed up", () -> jobs.warmUp().isDone() ? 1 : 0);
     add("members", "nodes in the cluster", () -> coordination.members().list().size());
     add(

@@ -15,8 +15,6 @@ import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.RecoveryRoutes;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.WorkRoutes;
-import io.cutcheck.cluster.keeper.CatalogService;
-import io.cutcheck.cluster.migration.Migration;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -26,7 +24,6 @@ import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.services.Handover;
 import io.cutcheck.cluster.services.NodeServices;
-import io.cutcheck.cluster.store.Drains;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.ZstdLibrary;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -131,7 +128,8 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, services.endpoints());
     new DrainRoutes(new Drains(catalog, peers)).addTo(routes);
     new RecoveryRoutes(log, store.scratch()).addTo(routes);
-    new ClusterRoutes(log, peers, coordination, store::copies, this::obstacle, this::status, metrics)
+    new ClusterRoutes(
+            log, peers, coordination, store::copies, this::obstacle, this::status, metrics)
         .addTo(routes);
   }
 

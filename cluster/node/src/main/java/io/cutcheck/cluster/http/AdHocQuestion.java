@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.cutcheck.check.CheckOptions;
-import io.cutcheck.cluster.jobs.JobSubmitter;
+import io.cutcheck.cluster.catalog.check.AskQuery;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Queries;

@@ -1,6 +1,24 @@
 package io.cutcheck.cluster.http;
 
-/** The calls that check, cancel or delete a whole batch. Each is one order, and waits for its end. */
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.lookup.CheckTarget;
+import io.cutcheck.cluster.catalog.lookup.ListVersions;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.Orders;
+import io.cutcheck.cluster.catalog.order.StartOrder;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.HttpJson;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The calls that check, cancel or delete a whole batch. Each is one order, and waits for its end.
+ */
 public record BatchOrderRoutes(Catalog catalog, ResourceLookup lookup, Clock clock) {
   private static final String CHECK = "/v1/batches/{batch}/checks/{suite}";
 

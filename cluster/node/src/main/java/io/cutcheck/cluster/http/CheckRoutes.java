@@ -1,20 +1,21 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.CallIntent;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.jobs.JobCanceller;
-import io.cutcheck.cluster.jobs.JobSubmitter;
-import io.cutcheck.cluster.jobs.SuiteVersion;
-import io.cutcheck.cluster.reports.BatchSuites;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.check.AskCheck;
+import io.cutcheck.cluster.catalog.check.AskQuery;
+import io.cutcheck.cluster.catalog.check.CancelCheck;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.lookup.CheckByName;
+import io.cutcheck.cluster.catalog.lookup.CheckTarget;
 import io.cutcheck.cluster.reports.ReportReader;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Report;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** A run's checks against suites, and its ad-hoc queries. */
 public record CheckRoutes(
@@ -29,7 +30,9 @@ public record CheckRoutes(
     // Asking changes nothing that anyone has stored, so a read-only token may.
     routes.add("POST", "/v1/runs/{run}/queries", Role.READ, this::ask);
     routes.get("/v1/runs/{run}/queries/{query}", this::verdict);
-    routes.delete("/v1/runs/{run}/queries/{query}", call -> cancel(call, CheckId.adHocName(call.name("query"))));
+    routes.delete(
+        "/v1/runs/{run}/queries/{query}",
+        call -> cancel(call, CheckId.adHocName(call.name("query"))));
   }
 
   private void check(HttpCall call) throws IOException {

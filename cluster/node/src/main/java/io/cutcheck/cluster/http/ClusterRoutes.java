@@ -1,10 +1,9 @@
 package io.cutcheck.cluster.http;
-import io.cutcheck.cluster.keeper.CatalogService;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.lookup.ClusterOverview;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.Member;

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.security.Role;
-import io.cutcheck.cluster.store.Drains;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

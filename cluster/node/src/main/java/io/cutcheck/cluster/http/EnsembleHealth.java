@@ -25,7 +25,8 @@ record EnsembleHealth(List<ServerHealth> servers, long down) {
     for (ServerAddress address : configured) {
       Optional<Member> node =
           unmatched.stream()
-              .filter(member -> heard.get(member.id()).zookeeperAddress().equals(address.toString()))
+              .filter(
+                  member -> heard.get(member.id()).zookeeperAddress().equals(address.toString()))
               .findFirst();
       node.ifPresent(unmatched::remove);
       servers.add(
@@ -36,5 +37,4 @@ record EnsembleHealth(List<ServerHealth> servers, long down) {
     }
     return new EnsembleHealth(servers, servers.stream().filter(server -> !server.up()).count());
   }
-
 }

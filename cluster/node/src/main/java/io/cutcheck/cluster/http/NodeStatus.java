@@ -1,11 +1,8 @@
 package io.cutcheck.cluster.http;
-import io.cutcheck.cluster.keeper.LogStatus;
 
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
-import io.cutcheck.cluster.jobs.JobServices;
-import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.StoreStatus;
 import java.util.List;
 
@@ -49,13 +46,20 @@ public record NodeStatus(
   static final int MOST_NAMED = 100;
 
   public static NodeStatus of(
-      boolean ready, Coordination coordination, LogStatus log, StoreStatus stored, JobServices jobs) {
+      boolean ready,
+      Coordination coordination,
+      LogStatus log,
+      StoreStatus stored,
+      JobServices jobs) {
     Scheduler.Load load = jobs.scheduler().load();
     List<String> lacking = stored.underReplicated();
     return new NodeStatus(
         ready,
         jobs.warmUp().isDone(),
-        coordination.leadsEnsemble(), log.leading(), log.position(), log.underReplicated(),
+        coordination.leadsEnsemble(),
+        log.leading(),
+        log.position(),
+        log.underReplicated(),
         jobs.scheduler().cores(),
         ProcessHandle.current().info().totalCpuDuration().map(t -> t.toMillis() / 1e3).orElse(0.0),
         jobs.dispatcher().jobs(),

@@ -1,8 +1,9 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.lookup.CheckByName;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
@@ -47,7 +48,8 @@ public record PageRoutes(ResourceLookup lookup, NodeServices services) {
         "/v1/runs/{run}/queries/{query}/diagnosis", call -> diagnosis(call, lookup.query(call)));
     routes.get(
         "/v1/runs/{run}/vocabulary",
-        call -> call.reply(200, services.views().vocabulary(lookup.run(call), call::clientHasGone)));
+        call ->
+            call.reply(200, services.views().vocabulary(lookup.run(call), call::clientHasGone)));
     routes.readWithBody("/v1/runs/{run}/plans", this::plan);
   }
 
@@ -64,14 +66,16 @@ public record PageRoutes(ResourceLookup lookup, NodeServices services) {
         .reply(200, file.mediaType(), gzip ? file.gzipped() : file.plain());
   }
 
-  private void diagram(HttpCall call, CheckByName.Found found) throws IOException, InterruptedException {
+  private void diagram(HttpCall call, CheckByName.Found found)
+      throws IOException, InterruptedException {
     DiagramRequest request = request(call);
     RunRow run = ResourceLookup.withLogs(found.run());
     try (var _ = hold(call, found.check())) {
       AnsweredQuestion asked = answeredQuestion(call, found);
       call.reply(
           200,
-          services.views()
+          services
+              .views()
               .window(
                   run,
                   asked.question(),
@@ -84,14 +88,16 @@ public record PageRoutes(ResourceLookup lookup, NodeServices services) {
     }
   }
 
-  private void diagnosis(HttpCall call, CheckByName.Found found) throws IOException, InterruptedException {
+  private void diagnosis(HttpCall call, CheckByName.Found found)
+      throws IOException, InterruptedException {
     boolean withMargin = call.flag("margin");
     RunRow run = ResourceLookup.withLogs(found.run());
     try (var _ = hold(call, found.check())) {
       AnsweredQuestion asked = answeredQuestion(call, found);
       call.reply(
           200,
-          services.views()
+          services
+              .views()
               .diagnosis(run, asked.question(), asked.verdict(), withMargin, call::clientHasGone));
     }
   }
@@ -114,7 +120,12 @@ public record PageRoutes(ResourceLookup lookup, NodeServices services) {
       throw HttpProblem.notFound("query of that name in " + id.name());
     }
     Verdict verdict =
-        services.reports().await(found, Duration.ZERO).orElseThrow(() -> ResourceLookup.noRun(id.run())).verdicts().get(index);
+        services
+            .reports()
+            .await(found, Duration.ZERO)
+            .orElseThrow(() -> ResourceLookup.noRun(id.run()))
+            .verdicts()
+            .get(index);
     return new AnsweredQuestion(questions.get(index), verdict);
   }
 

@@ -3,7 +3,6 @@ package io.cutcheck.cluster.http;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
-import java.net.URI;
 
 /**
  * Lets a node answer only its own cluster, and only under its own name, so that no disk is counted
@@ -39,5 +38,4 @@ public record PeerGuard(Peers peers) implements Routes.Handler {
     return called.equals(HttpTransport.sessionOf(self))
         || peers.all().stream().map(HttpTransport::sessionOf).anyMatch(caller::equals);
   }
-
 }

@@ -1,14 +1,12 @@
 package io.cutcheck.cluster.http;
-import java.util.List;
 
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.PeerEndpoint.Download;
-import io.cutcheck.cluster.services.NodeServices;
-import io.cutcheck.cluster.store.RunStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 
 /** The calls that nodes make to each other. They are no part of the public API. */
 public final class PeerRoutes {

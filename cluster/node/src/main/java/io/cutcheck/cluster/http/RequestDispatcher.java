@@ -1,6 +1,4 @@
 package io.cutcheck.cluster.http;
-import io.micrometer.core.instrument.Meter.MeterProvider;
-import io.micrometer.core.instrument.Timer;
 
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.Vitals;
@@ -8,7 +6,9 @@ import io.cutcheck.cluster.http.Routes.Route;
 import io.cutcheck.cluster.jobs.SuiteLoans;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.security.Role;
+import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -58,7 +58,10 @@ final class RequestDispatcher extends Handler.Abstract {
     this.credentials = credentials;
     this.hosts = hosts;
     this.readiness = readiness;
-    this.requests = Timer.builder("cutcheck.http.requests").description("calls that this node has answered, by route and status").withRegistry(metrics);
+    this.requests =
+        Timer.builder("cutcheck.http.requests")
+            .description("calls that this node has answered, by route and status")
+            .withRegistry(metrics);
   }
 
   @Override

@@ -1,5 +1,15 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.lookup.CheckByName;
+import io.cutcheck.cluster.catalog.lookup.CheckTarget;
+import io.cutcheck.cluster.catalog.lookup.RunByName;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
 
@@ -13,7 +23,8 @@ public record ResourceLookup(Catalog catalog, SuiteCache questions, long maxBudg
 
   static RunRow withLogs(RunRow run) throws Unavailable {
     if (run.isLost()) {
-      throw new Unavailable("every copy of the logs of " + run.name() + " is lost; upload them again");
+      throw new Unavailable(
+          "every copy of the logs of " + run.name() + " is lost; upload them again");
     }
     return run;
   }

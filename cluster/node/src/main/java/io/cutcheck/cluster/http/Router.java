@@ -1,16 +1,17 @@
 package io.cutcheck.cluster.http;
-import org.eclipse.jetty.http.HttpURI;
-import java.net.URLEncoder;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.http.Routes.Route;
+import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.http.UriCompliance.Violation;
 import org.eclipse.jetty.http.pathmap.MappedResource;

@@ -1,29 +1,23 @@
 package io.cutcheck.cluster.http;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.RunAnnotations;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
-import io.cutcheck.cluster.catalog.RunTable;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.lookup.DescribeRun;
+import io.cutcheck.cluster.catalog.lookup.ListRuns;
+import io.cutcheck.cluster.catalog.lookup.RunFilter;
+import io.cutcheck.cluster.catalog.lookup.RunOutline;
+import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
-import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.PinAndDeleteService;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.TarCompression;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** {@code /v1/runs}: listing, describing, fetching, pinning and deleting stored runs. */
 public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store) {
@@ -73,7 +67,8 @@ public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store) 
         return;
       }
       page =
-          catalog.read(new ListRuns(filter, names.getLast(), limit - names.size(), detailed, false));
+          catalog.read(
+              new ListRuns(filter, names.getLast(), limit - names.size(), detailed, false));
     }
   }
 

@@ -2,19 +2,22 @@ package io.cutcheck.cluster.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.SuiteTable;
+import io.cutcheck.cluster.catalog.lookup.ListSuites;
+import io.cutcheck.cluster.catalog.lookup.ListVersions;
+import io.cutcheck.cluster.catalog.lookup.SuiteByName;
+import io.cutcheck.cluster.catalog.suite.DeleteSuite;
+import io.cutcheck.cluster.catalog.suite.StoreSuite;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.common.NameRule;
-import io.cutcheck.cluster.jobs.SuiteVersion;
-import io.cutcheck.cluster.jobs.SuiteVersionTable;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.SuiteError;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** {@code /v1/suites}, with their versions. */
 public record SuiteRoutes(Catalog catalog, ResourceLookup lookup, long spaceBytes) {
@@ -90,7 +93,9 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup, long spaceByte
   private void get(HttpCall call) throws IOException {
     String name = call.name("suite");
     String text =
-        catalog.read(new SuiteByName(name)).orElseThrow(() -> HttpProblem.notFound("suite " + name));
+        catalog
+            .read(new SuiteByName(name))
+            .orElseThrow(() -> HttpProblem.notFound("suite " + name));
     call.reply(200, "application/toml", text.getBytes(UTF_8));
   }
 
@@ -120,5 +125,4 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup, long spaceByte
       throw new HttpProblem(422, e.getMessage());
     }
   }
-
 }

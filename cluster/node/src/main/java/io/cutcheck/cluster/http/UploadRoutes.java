@@ -1,18 +1,18 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.CallIntent;
+import io.cutcheck.cluster.catalog.lookup.CheckTarget;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.HttpJson;
-import io.cutcheck.cluster.reports.BatchSuites;
 import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
-import io.cutcheck.cluster.upload.StateOnArrival;
 import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.cluster.upload.UploadRouter;
@@ -21,9 +21,9 @@ import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** {@code PUT /v1/runs/{run}}. */
 public final class UploadRoutes {
@@ -131,7 +131,8 @@ public final class UploadRoutes {
     return new HttpProblem(
         409,
         found != null && found.isLost()
-            ? "the run %s has lost its logs, and this is not the tar that it had; send that, or delete the run".formatted(run)
+            ? "the run %s has lost its logs, and this is not the tar that it had; send that, or delete the run"
+                .formatted(run)
             : "the run " + run + " has other logs");
   }
 

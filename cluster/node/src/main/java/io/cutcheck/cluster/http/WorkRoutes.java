@@ -1,5 +1,13 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.jobs.CheckingSettings;
+import io.cutcheck.cluster.s3.SourceBuckets;
+import io.cutcheck.cluster.services.NodeServices;
+import io.cutcheck.cluster.store.RunStore;
+import java.net.URI;
+
 /** The calls by which clients store runs and suites, have them checked, and read the results. */
 public record WorkRoutes(
     Catalog catalog,

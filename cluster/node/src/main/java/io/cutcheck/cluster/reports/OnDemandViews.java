@@ -6,7 +6,7 @@ import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.check.diagnosis.Diagnoser;
 import io.cutcheck.check.diagnosis.Diagnosis;
-import io.cutcheck.cluster.catalog.RunRow;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Question;

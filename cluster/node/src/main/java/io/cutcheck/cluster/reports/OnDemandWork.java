@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.reports;
 
 import io.cutcheck.check.CheckOptions;
-import io.cutcheck.cluster.catalog.RunRow;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.QuestionMemory;

@@ -2,9 +2,7 @@ package io.cutcheck.cluster.reports;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
-import io.cutcheck.cluster.catalog.CheckRow;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.RunRow;
+import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.jobs.AmpleBudget;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.VerdictPublisher;

@@ -1,24 +1,18 @@
 package io.cutcheck.cluster.reports;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
-import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.lookup.CheckByName;
+import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.JobExecutor;
 import io.cutcheck.cluster.jobs.JobProgress;
-import io.cutcheck.cluster.jobs.RetryPolicy;
 import io.cutcheck.cluster.jobs.StatusLetters;
-import io.cutcheck.cluster.jobs.SuiteCache;
-import io.cutcheck.cluster.jobs.VerdictPublisher;
-import io.cutcheck.cluster.peer.Member;
-import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +32,8 @@ public final class ReportReader {
   private static final int CHARACTERS_A_PLACE = 8 << 10;
   private static final JobProgress QUEUED = new JobProgress(-1, "queued");
 
-  private static final Outcome LOGS_LOST = new Outcome.Failed("every copy of the logs is lost; upload them again");
+  private static final Outcome LOGS_LOST =
+      new Outcome.Failed("every copy of the logs is lost; upload them again");
   private static final Outcome ERROR_LOST =
       new Outcome.Failed("the report with the error was lost");
 
@@ -94,7 +89,8 @@ public final class ReportReader {
         awaitEnd(first.check(), wait).map(check -> new CheckByName.Found(first.run(), check));
     for (int attempt = 1; found.isPresent(); attempt++) {
       try {
-        return Optional.of(new Snapshot(found.get(), report(found.get().run(), found.get().check())));
+        return Optional.of(
+            new Snapshot(found.get(), report(found.get().run(), found.get().check())));
       } catch (Unavailable e) {
         // A newer report may have replaced the file, or the run may have been deleted.
         if (attempt == ATTEMPTS) {
@@ -112,7 +108,8 @@ public final class ReportReader {
       return Optional.of(check);
     }
     // A call holds the row while it waits, so one for a long query counts as several.
-    int places = 1 + (check.question() == null ? 0 : check.question().length() / CHARACTERS_A_PLACE);
+    int places =
+        1 + (check.question() == null ? 0 : check.question().length() / CHARACTERS_A_PLACE);
     if (!waits.tryAcquire(places)) {
       throw new Unavailable("too many calls are waiting on this node");
     }

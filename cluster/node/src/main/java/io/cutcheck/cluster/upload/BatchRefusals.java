@@ -1,5 +1,18 @@
 package io.cutcheck.cluster.upload;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.batch.Reject;
+import io.cutcheck.cluster.catalog.batch.Rejections;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import java.io.IOException;
+import java.time.temporal.ChronoUnit;
+
 /**
  * Tells a batch of the uploads that were meant for it and were refused, since it must not pass
  * without them.

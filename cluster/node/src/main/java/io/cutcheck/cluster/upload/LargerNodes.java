@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.LimitsTable.NodeLimits;
+import io.cutcheck.cluster.catalog.cluster.NodeLimits;
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.upload.UploadReceipt.Kind;
 import io.cutcheck.trace.Limits;
 import java.io.IOException;
 import java.time.Duration;
@@ -168,5 +168,4 @@ public final class LargerNodes {
             Comparator.<Member, Boolean>comparing(peer -> peers.trusts(peer.id()))
                 .thenComparingLong(peer -> nodes.get(peer.id()).memoryBytes()));
   }
-
 }

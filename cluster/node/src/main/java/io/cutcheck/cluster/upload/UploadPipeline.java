@@ -1,10 +1,24 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.ProtocolLog;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobDispatcher.Reservation;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
+import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.upload.UploadReceipt.Kind;
 import io.cutcheck.cluster.upload.UploadRecorder.Logs;
 import io.cutcheck.cluster.upload.UploadValidator.ValidatedRun;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Validates a run and records it. Its first check is then a job like any other, but for the trace,

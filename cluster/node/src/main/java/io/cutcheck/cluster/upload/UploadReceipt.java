@@ -15,7 +15,8 @@ import java.util.List;
  * @param sha256 of the stored run's tar; null if there is none
  * @param suite the exact name of the version that it is checked against, or null
  */
-public record UploadReceipt(Kind kind, JsonNode problems, List<String> warnings, String sha256, String suite) {
+public record UploadReceipt(
+    Kind kind, JsonNode problems, List<String> warnings, String sha256, String suite) {
   public UploadReceipt(Kind kind, JsonNode problems, List<String> warnings) {
     this(kind, problems, warnings, null, null);
   }

@@ -1,5 +1,30 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunUpload;
+import io.cutcheck.cluster.catalog.run.Upload;
+import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.RunTags;
+import io.cutcheck.trace.Trace;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
 /**
  * Makes uploads durable. A first upload and a repeated one keep the same order: the store confirms
  * the logs, and then one command records run, batch and job.

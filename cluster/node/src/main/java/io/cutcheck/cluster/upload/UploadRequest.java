@@ -1,5 +1,10 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.common.NameRule;
+import java.util.Map;
+
 /**
  * A client's request to store a run.
  *

@@ -1,12 +1,8 @@
 package io.cutcheck.cluster.upload;
-import io.micrometer.core.instrument.Meter.MeterProvider;
-import io.micrometer.core.instrument.Counter;
 
-import io.cutcheck.cluster.catalog.CallArrival;
-import io.cutcheck.cluster.catalog.CallIntent;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.lookup.RunByName;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
@@ -19,10 +15,11 @@ import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.UploadForwarder.Offer;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -68,8 +65,14 @@ public final class UploadRouter {
     this.forwardingLoad = admission.forwardingLoad();
     this.forwarder = new UploadForwarder(peers, forwardingLoad, tasks);
     this.larger = new LargerNodes(catalog, peers, pipeline.validator().limits());
-    this.outcomes = Counter.builder("cutcheck.uploads").description("uploads that clients have sent to this node, by their outcome").withRegistry(metrics);
-    this.passedOn = Counter.builder("cutcheck.uploads.passed.on").description("uploads that this node has had a less busy one validate").register(metrics);
+    this.outcomes =
+        Counter.builder("cutcheck.uploads")
+            .description("uploads that clients have sent to this node, by their outcome")
+            .withRegistry(metrics);
+    this.passedOn =
+        Counter.builder("cutcheck.uploads.passed.on")
+            .description("uploads that this node has had a less busy one validate")
+            .register(metrics);
     this.stages = pipeline.stages();
   }
 
@@ -173,7 +176,8 @@ public final class UploadRouter {
     }
     stages.end(Stage.ROUTING, receivedAt);
     // Validating removes its file, and a larger peer may still need the bytes.
-    return validateHere(upload, () -> lost, estimate, () -> store.scratch().duplicate(received.hashed()));
+    return validateHere(
+        upload, () -> lost, estimate, () -> store.scratch().duplicate(received.hashed()));
   }
 
   /** Other bytes than the stored ones must be read, which takes memory as a first upload does. */
@@ -245,7 +249,11 @@ public final class UploadRouter {
     }
     open.incrementAndGet();
     try {
-      return validateHere(offer.upload(), () -> catalog.read(new RunByName(offer.upload().run())).orElse(null), offer.estimate(), () -> fetch(offer));
+      return validateHere(
+          offer.upload(),
+          () -> catalog.read(new RunByName(offer.upload().run())).orElse(null),
+          offer.estimate(),
+          () -> fetch(offer));
     } catch (RejectedRun e) {
       return UploadReceipt.rejected(offer.upload().run(), e);
     } finally {
@@ -261,7 +269,8 @@ public final class UploadRouter {
   }
 
   /** The upload counts as reserved until the scheduler knows of it. */
-  private UploadReceipt validateHere(UploadRequest upload, Source<RunRow> found, long estimate, Source<HashedFile> tar)
+  private UploadReceipt validateHere(
+      UploadRequest upload, Source<RunRow> found, long estimate, Source<HashedFile> tar)
       throws RejectedRun, IOException, InterruptedException {
     forwardingLoad.recordOwnUpload();
     Runnable release = admission.releaser(estimate);

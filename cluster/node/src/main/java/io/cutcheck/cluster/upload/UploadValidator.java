@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.upload;
 
-import io.cutcheck.cluster.catalog.RunRow;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;

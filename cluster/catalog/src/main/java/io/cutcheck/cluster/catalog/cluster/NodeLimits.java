@@ -1,12 +1,13 @@
 package io.cutcheck.cluster.catalog.cluster;
-import java.util.TreeMap;
-import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.Table;
-import java.util.SortedMap;
-import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.Query;
-import java.util.Optional;
+
 import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * How large a run one node takes: its {@code --max-*} options, and the memory that a run may have

@@ -1,14 +1,15 @@
 package io.cutcheck.cluster.catalog.lookup;
-import io.cutcheck.cluster.catalog.suite.SuiteVersion;
-import io.cutcheck.cluster.catalog.suite.SuiteTable;
-import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.Rows;
+
 import io.cutcheck.cluster.catalog.Query;
-import java.util.Optional;
-import java.util.Comparator;
-import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import java.util.Comparator;
+import java.util.Optional;
 
 /**
  * A run with one of its checks. The answer is empty if there is no such run.

@@ -1,12 +1,13 @@
 package io.cutcheck.cluster.catalog.lookup;
-import io.cutcheck.cluster.catalog.suite.SuiteTable;
-import io.cutcheck.cluster.catalog.suite.SuiteRow;
-import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.Rows;
+
 import io.cutcheck.cluster.catalog.Query;
-import java.util.Optional;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import java.util.Optional;
 
 /**
  * What a call that asks for a check would find now, so that a node can refuse it before any work.

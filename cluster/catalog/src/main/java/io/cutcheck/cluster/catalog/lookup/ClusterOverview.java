@@ -1,9 +1,10 @@
 package io.cutcheck.cluster.catalog.lookup;
-import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.catalog.Rows;
+
 import io.cutcheck.cluster.catalog.Query;
-import java.util.List;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.check.Alarms;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import java.util.List;
 
 /** What the catalog adds to the nodes' own words about the cluster. */
 public record ClusterOverview() implements Query<ClusterOverview.Figures> {

@@ -1,15 +1,16 @@
 package io.cutcheck.cluster.catalog.lookup;
-import io.cutcheck.cluster.catalog.suite.SuiteTable;
-import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.check.Results;
+
 import io.cutcheck.cluster.catalog.Query;
-import java.util.Optional;
-import java.util.List;
-import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /** A run with the state of its checks. */
 public record DescribeRun(String name) implements Query<Optional<DescribeRun.Description>> {

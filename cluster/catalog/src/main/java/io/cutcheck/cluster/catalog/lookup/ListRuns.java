@@ -1,11 +1,12 @@
 package io.cutcheck.cluster.catalog.lookup;
-import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.Query;
-import java.util.List;
+
 import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A page of the stored runs. It ends early where the answer would grow too large.

@@ -1,10 +1,11 @@
 package io.cutcheck.cluster.catalog.lookup;
-import java.util.TreeMap;
+
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import java.util.SortedMap;
-import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.Query;
+import java.util.TreeMap;
 
 /** The suites that are not deleted, each with the number of its last edit. */
 public record ListSuites(String prefix) implements Query<SortedMap<String, Integer>> {

@@ -1,11 +1,12 @@
 package io.cutcheck.cluster.catalog.lookup;
-import io.cutcheck.cluster.catalog.suite.SuiteVersion;
-import io.cutcheck.cluster.catalog.suite.SuiteTable;
-import io.cutcheck.cluster.catalog.suite.SuiteRow;
-import io.cutcheck.cluster.catalog.Rows;
+
 import io.cutcheck.cluster.catalog.Query;
-import java.util.List;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import java.util.Comparator;
+import java.util.List;
 
 /** The exact names that a suite's name may stand for: the newest edit first, and drafts last. */
 public record ListVersions(String name) implements Query<List<String>> {

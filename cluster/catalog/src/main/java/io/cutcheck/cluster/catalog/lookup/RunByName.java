@@ -1,8 +1,9 @@
 package io.cutcheck.cluster.catalog.lookup;
-import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.Rows;
+
 import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.Optional;
 
 /** The run that has this name now. */

@@ -1,20 +1,21 @@
 package io.cutcheck.cluster.catalog.lookup;
-import java.util.TreeMap;
-import io.cutcheck.cluster.catalog.run.Tags;
-import io.cutcheck.cluster.catalog.run.TagIndex;
-import io.cutcheck.cluster.catalog.Table;
-import java.util.stream.Stream;
-import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.Rows;
-import java.util.Optional;
-import io.cutcheck.cluster.catalog.batch.MemberTable;
-import io.cutcheck.cluster.catalog.batch.MemberRow;
-import java.util.Map;
-import java.util.List;
+
 import io.cutcheck.cluster.catalog.Key;
-import java.util.Collections;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.run.TagIndex;
+import io.cutcheck.cluster.catalog.run.Tags;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Which stored runs a listing means. The narrowest index that it allows is walked.
@@ -42,7 +43,10 @@ public record RunFilter(String batch, String prefix, Map<String, String> tags, B
   Tags tagsOf(Rows rows, RunRow run) {
     return batch == null
         ? run.tags()
-        : batchId(rows).flatMap(id -> MemberTable.MEMBERS.get(rows, id, run.name())).orElseThrow().tags();
+        : batchId(rows)
+            .flatMap(id -> MemberTable.MEMBERS.get(rows, id, run.name()))
+            .orElseThrow()
+            .tags();
   }
 
   private Stream<String> candidates(Rows rows, String after) {

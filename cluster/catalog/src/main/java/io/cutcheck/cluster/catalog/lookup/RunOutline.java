@@ -1,11 +1,12 @@
 package io.cutcheck.cluster.catalog.lookup;
-import io.cutcheck.cluster.catalog.run.Tags;
-import java.util.SortedMap;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.run.RunFacts;
+
 import io.cutcheck.cluster.catalog.Rows;
-import java.util.List;
 import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.Tags;
+import java.util.List;
+import java.util.SortedMap;
 
 /**
  * A run as clients are shown it.

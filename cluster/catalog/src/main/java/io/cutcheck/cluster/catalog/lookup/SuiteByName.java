@@ -1,7 +1,8 @@
 package io.cutcheck.cluster.catalog.lookup;
-import io.cutcheck.cluster.catalog.suite.SuiteTable;
-import io.cutcheck.cluster.catalog.Rows;
+
 import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import java.util.Optional;
 
 /** The text that a suite's name, bare or exact, means now. */
