@@ -48,7 +48,7 @@ public final class BucketArchive implements LogArchive {
 
   @Override
   public boolean isBlank() throws IOException {
-    return !log.exists(BucketKeys.generation(1));
+    return log.lastGeneration() == 0;
   }
 
   @Override
@@ -174,7 +174,7 @@ public final class BucketArchive implements LogArchive {
   @Override
   public LogBlock restart(LongestChain chain, Snapshot base, int level, byte[] payload)
       throws IOException {
-    var home = new Generation(log.last(BucketKeys.GENERATIONS) + 1, tasks.random().nextLong(), 1);
+    var home = new Generation(log.lastGeneration() + 1, tasks.random().nextLong(), 1);
     survey.requireUnchanged(chain);
     writer.mark(base.at().cluster(), home);
     survey.requireUnchanged(chain);

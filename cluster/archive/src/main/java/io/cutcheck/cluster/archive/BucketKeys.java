@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * padded, so that a listing is in their order.
  */
 final class BucketKeys {
-  static final String GENERATIONS = "generations/";
+
   static final String LOG = "log/";
 
   private static final Pattern BLOCK = Pattern.compile("log/([0-9]{6,18})/([0-9]{18})");
@@ -30,20 +30,16 @@ final class BucketKeys {
 
   private BucketKeys() {}
 
-  static String numbered(String prefix, long number) {
+  private static String numbered(String prefix, long number) {
     return prefix + String.format(Locale.ROOT, "%06d", number);
   }
 
   static String generation(long number) {
-    return numbered(GENERATIONS, number);
-  }
-
-  static String pointers(long generation) {
-    return numbered("snapshots/", generation) + "/";
+    return numbered("generations/", number);
   }
 
   static String pointer(long generation, long number) {
-    return numbered(pointers(generation), number);
+    return numbered(numbered("snapshots/", generation) + "/", number);
   }
 
   static String block(long generation, long position) {

@@ -20,23 +20,40 @@ record BucketLog(Bucket bucket, BackgroundTasks tasks) {
     return bytes(BucketKeys.block(generation, position)).flatMap(LogBlock::ifSound);
   }
 
-  /** The last of the keys that count from 1 under the prefix, or 0. Takes about 2 log N gets. */
-  long last(String prefix) throws IOException {
-    long present = 0;
-    long absent = 1;
-    while (exists(BucketKeys.numbered(prefix, absent))) {
-      present = absent;
-      absent *= 2;
+  /** The number of the last generation, or 0. One lost object does not mislead it. */
+  long lastGeneration() throws IOException {
+    return last(n -> exists(BucketKeys.generation(n)) || exists(BucketKeys.pointer(n, 1)));
+  }
+
+  /** The number of the generation's last pointer, or 0. One lost object does not mislead it. */
+  long lastPointer(long generation) throws IOException {
+    return last(
+        n ->
+            exists(BucketKeys.pointer(generation, n))
+                || exists(BucketKeys.pointer(generation, n + 1)));
+  }
+
+  private interface Probe {
+    boolean isTaken(long number) throws IOException;
+  }
+
+  /** Doubles and then halves, in about 2 log N probes. */
+  private static long last(Probe probe) throws IOException {
+    long taken = 0;
+    long free = 1;
+    while (probe.isTaken(free)) {
+      taken = free;
+      free *= 2;
     }
-    while (absent - present > 1) {
-      long middle = (present + absent) / 2;
-      if (exists(BucketKeys.numbered(prefix, middle))) {
-        present = middle;
+    while (free - taken > 1) {
+      long middle = (taken + free) / 2;
+      if (probe.isTaken(middle)) {
+        taken = middle;
       } else {
-        absent = middle;
+        free = middle;
       }
     }
-    return present;
+    return taken;
   }
 
   /**

@@ -74,15 +74,15 @@ final class BucketSurvey {
 
   /** A rebuild that was cut short leaves a generation with no pointer, which confirmed nothing. */
   private long lastBegun() throws IOException {
-    long generation = log.last(BucketKeys.GENERATIONS);
-    while (generation > 0 && !log.exists(BucketKeys.pointer(generation, 1))) {
+    long generation = log.lastGeneration();
+    while (generation > 0 && log.lastPointer(generation) == 0) {
       generation--;
     }
     return generation;
   }
 
   private LongestChain walk(long generation) throws IOException, InterruptedException {
-    long pointers = generation == 0 ? 0 : log.last(BucketKeys.pointers(generation));
+    long pointers = generation == 0 ? 0 : log.lastPointer(generation);
     for (long number = pointers; number > Math.max(0, pointers - 2); number--) {
       Optional<SnapshotPointer> pointer =
           log.bytes(BucketKeys.pointer(generation, number)).flatMap(SnapshotPointer::decode);

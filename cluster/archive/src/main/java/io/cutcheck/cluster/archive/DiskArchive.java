@@ -219,7 +219,10 @@ public final class DiskArchive implements LogArchive {
   @Override
   public boolean isUnderReplicated(LogBlock confirmed) {
     List<String> listed = confirmed.home().holders();
-    List<Member> complete = holdersThatAre(Holder.State.COMPLETE, confirmed);
+    List<Member> complete =
+        holdersThatAre(Holder.State.COMPLETE, confirmed).stream()
+            .filter(node -> !holders.peers().draining().contains(node.id()))
+            .toList();
     List<Member> wanted = choice.wanted(listed);
     return complete.size() < Math.max(listed.size(), wanted.size())
         || choice.machines(complete) < choice.machines(wanted);

@@ -71,6 +71,11 @@ final class DiskSurvey {
         doubts.add(end + " on " + ends.get(end) + " can't be read");
       }
     }
+    // Of two blocks for one slot, the one on more disks is the likelier to have been confirmed.
+    tips.sort(
+        Comparator.comparingLong(LogBlock::position)
+            .thenComparingInt(tip -> ends.get(tip.id()).size())
+            .reversed());
     for (LogBlock tip : tips) {
       for (Start start : startsOf(tip)) {
         Optional<Set<BlockId>> passed = replay(start, tip, tips);

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ record SnapshotSender(HolderDirectory holders, HolderChoice choice) {
   private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
   private static final long SLOWEST_BYTES_A_SECOND = 1 << 20;
   private static final int AT_ONCE = 3;
+  private static final int ATTEMPTS_A_NODE = 3;
 
   void spread(Snapshot snapshot, List<String> listed) throws IOException, InterruptedException {
     Clock clock = holders.tasks().clock();
@@ -23,9 +25,12 @@ record SnapshotSender(HolderDirectory holders, HolderChoice choice) {
         LEAST_PATIENCE.plusSeconds(snapshot.file().bytes() / SLOWEST_BYTES_A_SECOND);
     String self = holders.peers().self().id();
     Map<String, String> problems = new LinkedHashMap<>();
+    Map<String, Integer> failures = new HashMap<>();
     while (!clock.hasElapsed(patience, startedAtNanos)) {
       List<Member> willing =
-          choice.ranking(listed).stream().filter(n -> !problems.containsKey(n.id())).toList();
+          choice.ranking(listed).stream()
+              .filter(node -> failures.getOrDefault(node.id(), 0) < ATTEMPTS_A_NODE)
+              .toList();
       List<Member> targets = choice.spread(willing).limit(AT_ONCE).toList();
       if (!choice.suffice(targets, listed)) {
         if (choice.oneCopyWillDo()) {
@@ -38,7 +43,10 @@ record SnapshotSender(HolderDirectory holders, HolderChoice choice) {
       if (choice.suffice(answers.keySet().stream().filter(answers::get).toList(), listed)) {
         return;
       }
-      poll.failures().forEach(f -> problems.put(f.node().id(), f.failure().getMessage()));
+      for (var failed : poll.failures()) {
+        problems.put(failed.node().id(), failed.failure().getMessage());
+        failures.merge(failed.node().id(), 1, Integer::sum);
+      }
       clock.sleep(BETWEEN_ASKING);
     }
     throw new Unavailable("too few nodes have fetched " + snapshot + ": " + problems.values());
