@@ -1,0 +1,165 @@
+package io.cutcheck.cluster.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.batch.Reject;
+import io.cutcheck.cluster.catalog.batch.Rejections;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.Findings;
+import io.cutcheck.cluster.catalog.check.Publish;
+import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.Join;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
+import io.cutcheck.cluster.catalog.cluster.Tick;
+import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.StartOrder;
+import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.run.RunUpload;
+import io.cutcheck.cluster.catalog.run.Upload;
+import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.catalog.suite.StoreSuite;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.Recount;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Makes the commands that nodes would, with as little to say as a test can get by on. */
+final class Client {
+  static final List<String> NODES = List.of("n1", "n2", "n3");
+  static final int QUESTIONS = 2;
+  static final Duration RETENTION = Duration.ofMinutes(3);
+
+  final MemoryCatalog catalog = new MemoryCatalog();
+  private long serial;
+
+  Client() {
+    NODES.forEach(
+        node ->
+            run(new Join(new NodeRow(node, 1, URI.create("http://" + node), "", true, 1, true))));
+    catalog.commit(
+        tx -> {
+          ClusterState.setRetention(tx, RETENTION);
+          return null;
+        });
+    run(edit("first"));
+  }
+
+  <R> R run(Command<R> command) {
+    try {
+      return catalog.execute(command);
+    } catch (Unavailable e) {
+      throw (Refusal) e.getCause();
+    }
+  }
+
+  /** Leaves what is due undone. */
+  <R> R runAlone(Command<R> command) {
+    return catalog.commit(command::apply);
+  }
+
+  Call now() {
+    return Call.at(catalog.position());
+  }
+
+  StoreSuite edit(String text) {
+    return new StoreSuite(now(), StoreSuite.Mode.EDIT, "s", text, QUESTIONS, 1 << 30);
+  }
+
+  StoredFile file(String content) {
+    return new StoredFile("f" + ++serial, blob(content), NODES, catalog.position());
+  }
+
+  static Blob blob(String content) {
+    return Sha256.of(content.getBytes(UTF_8));
+  }
+
+  Upload upload(String run, String batch) {
+    return upload(run, "logs", batch, SuiteChoice.of("s"), Map.of());
+  }
+
+  /** As a node does it, which compares the logs with those that have the name. */
+  Upload upload(
+      String run, String logs, String batch, SuiteChoice suite, Map<String, String> tags) {
+    RunRow same = stored(run).filter(old -> old.facts().tar().equals(blob(logs))).orElse(null);
+    StoredFile file = same == null || same.isLost() ? file(logs) : null;
+    var upload =
+        new RunUpload(
+            now(),
+            run,
+            ++serial,
+            same == null ? 0 : same.id(),
+            file == null ? null : file.whole(),
+            new RunFacts(blob(logs), 1, 1, 1, true),
+            blob(logs).hash(),
+            "",
+            batch,
+            suite,
+            tags,
+            Map.of(),
+            List.of());
+    return new Upload(file, "n1", List.of(upload));
+  }
+
+  UploadOutcome.Kind send(Upload upload) {
+    return run(upload).getFirst().kind();
+  }
+
+  Reject reject(String run, String batch) {
+    return new Reject(now(), batch, run, null, Rejections.problem("malformed", "bad"), "");
+  }
+
+  StartOrder order(OrderRow.Kind kind, String batch) {
+    return new StartOrder(
+        now(), kind, batch, kind == OrderRow.Kind.DELETE ? null : SuiteChoice.of("s"));
+  }
+
+  /** Each {@code h} is a failure. */
+  Publish publish(CheckRow check, String statuses) {
+    StoredFile file = file(statuses);
+    List<Failure> failures =
+        IntStream.range(0, statuses.length())
+            .filter(at -> statuses.charAt(at) == 'h')
+            .mapToObj(at -> new Failure(at, "print" + at, "failed", "", null, null, null, null))
+            .toList();
+    var findings = new Findings(Results.running(0).withStatuses(statuses), failures, "e", Map.of());
+    return new Publish(
+        file, List.of(new Publish.Item(check.id(), check.report(), file.whole(), findings)));
+  }
+
+  Optional<RunRow> stored(String run) {
+    return catalog.inspect(rows -> RunTable.RUNS.get(rows, run));
+  }
+
+  Optional<BatchRow> batch(String name) {
+    return catalog.inspect(rows -> BatchTable.BATCHES.get(rows, name));
+  }
+
+  List<CheckRow> checks() {
+    return catalog.inspect(rows -> CheckTable.CHECKS.values(rows).toList());
+  }
+
+  void pass(Duration time) {
+    LongStream.range(0, time.toMinutes()).forEach(_ -> run(new Tick(60_000)));
+  }
+
+  List<String> problems() {
+    return catalog.inspect(Recount::problems);
+  }
+}

@@ -1,0 +1,132 @@
+package io.cutcheck.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.catalog.batch.Reject;
+import io.cutcheck.cluster.catalog.call.Absences;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.check.AskCheck;
+import io.cutcheck.cluster.catalog.check.CancelCheck;
+import io.cutcheck.cluster.catalog.check.Publish;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.StartOrder;
+import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.run.Upload;
+import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LateCallsRuleTest {
+  private final Client client = new Client();
+
+  private void assertLate(Command<?> command) {
+    assertThatThrownBy(() -> client.run(command))
+        .isInstanceOfSatisfying(
+            Refusal.class, it -> assertThat(it.kind()).isEqualTo(Refusal.Kind.LATE));
+  }
+
+  @Test
+  void anUploadDoesNotUndoTheDeletionOfItsNameOrBatchThoughNeitherExisted() {
+    Upload named = client.upload("r", null);
+    Upload batched = client.upload("q", "b");
+    client.run(new DeleteRun(client.now(), "r"));
+    client.run(client.order(OrderRow.Kind.DELETE, "b"));
+
+    assertThat(client.send(named)).isEqualTo(UploadOutcome.Kind.REFUSED);
+    assertThat(client.send(batched)).isEqualTo(UploadOutcome.Kind.REFUSED);
+    assertThat(client.catalog.<Long>inspect(RunTable::count)).isZero();
+    assertThat(client.catalog.<Long>inspect(rows -> FileTable.REMOVALS.scan(rows, "n1").count()))
+        .isEqualTo(2);
+    assertThat(client.send(client.upload("r", "b"))).isEqualTo(UploadOutcome.Kind.CREATED);
+  }
+
+  @Test
+  void aDeletionDoesNotUndoARepeatedUploadOrAPin() {
+    client.run(client.upload("r", "b"));
+    var deleteRun = new DeleteRun(client.now(), "r");
+    StartOrder deleteBatch = client.order(OrderRow.Kind.DELETE, "b");
+    client.run(client.upload("r", "b"));
+    assertLate(deleteRun);
+    assertLate(deleteBatch);
+
+    deleteRun = new DeleteRun(client.now(), "r");
+    var unpin = new Pin(client.now(), "r", false);
+    client.run(new Pin(client.now(), "r", true));
+    assertLate(deleteRun);
+    assertLate(unpin);
+  }
+
+  @Test
+  void aRunThatWasSentAgainSurvivesItsBatchButLeavesIt() {
+    client.run(client.upload("r", "b"));
+    StartOrder deletion = client.order(OrderRow.Kind.DELETE, "b");
+    client.run(client.upload("r", null));
+
+    assertThat(client.run(deletion).orElseThrow().tally().left()).isOne();
+    assertThat(client.stored("r").orElseThrow().batches()).isEmpty();
+    assertThat(client.batch("b")).isEmpty();
+  }
+
+  @Test
+  void askingAndCancellingDoNotUndoEachOther() {
+    client.run(client.upload("r", null));
+    var cancel = new CancelCheck(client.now(), "r", "s");
+    client.run(new AskCheck(client.now(), "r", "s"));
+    assertLate(cancel);
+
+    var ask = new AskCheck(client.now(), "r", "s");
+    Upload repeat = client.upload("r", null);
+    client.run(new CancelCheck(client.now(), "r", "s"));
+    assertLate(ask);
+    assertThat(client.send(repeat)).isEqualTo(UploadOutcome.Kind.SAME);
+    assertThat(client.checks().getFirst().statuses()).isEqualTo("cc");
+  }
+
+  @Test
+  void aRequestDoesNotUndoACancellationThatOvertookIt() {
+    client.run(client.upload("r", "logs", null, null, Map.of()));
+    var ask = new AskCheck(client.now(), "r", "s");
+    assertThat(client.run(new CancelCheck(client.now(), "r", "s"))).isZero();
+    assertLate(ask);
+  }
+
+  @Test
+  void anUploadAndARejectionOfItsNameDoNotUndoEachOther() {
+    Reject rejection = client.reject("r", "b");
+    client.run(client.upload("r", "b"));
+    assertLate(rejection);
+
+    Upload upload = client.upload("q", "b");
+    client.run(client.reject("q", "b"));
+    assertThat(client.send(upload)).isEqualTo(UploadOutcome.Kind.REFUSED);
+  }
+
+  @Test
+  void aCallFromBeforeAForgottenAbsenceOrFromTheFutureIsRefused() {
+    Upload upload = client.upload("r", null);
+    client.run(new DeleteRun(client.now(), "r"));
+    client.pass(Duration.ofMinutes(62));
+
+    assertThat(client.catalog.<Long>inspect(rows -> Absences.at(rows, RunTable.RUNS.key("r"))))
+        .isZero();
+    assertThat(client.send(upload)).isEqualTo(UploadOutcome.Kind.REFUSED);
+    assertLate(new DeleteRun(Call.at(client.catalog.position() + 1), "r"));
+  }
+
+  @Test
+  void aReportCannotAttachToOtherLogsOfTheSameName() {
+    client.run(client.upload("r", null));
+    Publish report = client.publish(client.checks().getFirst(), "nn");
+    client.run(new DeleteRun(client.now(), "r"));
+    client.run(client.upload("r", "other", null, SuiteChoice.of("s"), Map.of()));
+
+    assertThat(client.run(report)).containsExactly(Publish.Outcome.NOT_NEEDED);
+    assertThat(client.checks().getFirst().statuses()).isEqualTo("rr");
+  }
+}

@@ -1,0 +1,246 @@
+package io.cutcheck.cluster.catalog;
+
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.batch.Rejection;
+import io.cutcheck.cluster.catalog.batch.Rejections;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What the contract and the manual say of calls that come one at a time, in maps. */
+final class PlainCatalog {
+  private static final class Run {
+    String logs;
+    boolean pinned;
+    boolean reprieved;
+    long minute;
+    final SortedMap<String, String> checks = new TreeMap<>();
+  }
+
+  private static final class Member {
+    String logs;
+    Run run;
+    final SortedMap<String, String> tags = new TreeMap<>();
+    final SortedMap<String, String> asked = new TreeMap<>();
+  }
+
+  private static final class Batch {
+    String version;
+    long minute;
+    final SortedMap<String, Member> members = new TreeMap<>();
+    final Set<String> rejections = new TreeSet<>();
+  }
+
+  private final SortedMap<String, Run> runs = new TreeMap<>();
+  private final SortedMap<String, Batch> batches = new TreeMap<>();
+  private int edits = 1;
+  private long minute;
+
+  void edit() {
+    edits++;
+  }
+
+  /** False if other logs have the name. */
+  boolean upload(
+      String name, String logs, String batchName, boolean checked, Map<String, String> tags) {
+    Run run = runs.computeIfAbsent(name, _ -> new Run());
+    if (run.logs != null && !run.logs.equals(logs)) {
+      return false;
+    }
+    run.logs = logs;
+    run.minute = minute;
+    run.reprieved = false;
+    if (batchName == null) {
+      if (checked) {
+        ask(run, "s@v" + edits);
+      }
+      return true;
+    }
+    Batch batch = open(batchName);
+    batch.rejections.removeAll(List.of(name, name + "+again"));
+    if (batch.members.get(name) instanceof Member old && !old.logs.equals(logs)) {
+      batch.members.remove(name);
+      if (old.asked.values().stream().anyMatch(letters -> !letters.matches("n*"))) {
+        batch.rejections.add(name + "+expired");
+      }
+    }
+    Member member = batch.members.computeIfAbsent(name, _ -> new Member());
+    member.logs = logs;
+    member.run = run;
+    member.tags.putAll(tags);
+    if (checked) {
+      ask(batch, member);
+    }
+    return true;
+  }
+
+  void reject(String name, String batchName) {
+    Batch batch = open(batchName);
+    batch.rejections.add(batch.members.containsKey(name) ? name + "+again" : name);
+  }
+
+  private Batch open(String name) {
+    Batch batch = batches.computeIfAbsent(name, _ -> new Batch());
+    batch.minute = minute;
+    return batch;
+  }
+
+  private void ask(Batch batch, Member member) {
+    batch.version = batch.version == null ? "s@v" + edits : batch.version;
+    if (member != null && member.run != null) {
+      member.asked.put(batch.version, "");
+      ask(member.run, batch.version);
+    }
+  }
+
+  private void ask(Run run, String version) {
+    set(run, version, run.checks.getOrDefault(version, "rr").replace('c', 'r'));
+  }
+
+  private void set(Run run, String version, String letters) {
+    run.checks.put(version, letters);
+    membersOf(run).forEach(member -> member.asked.replace(version, letters));
+  }
+
+  private Stream<Member> membersOf(Run run) {
+    return batches.values().stream()
+        .flatMap(batch -> batch.members.values().stream())
+        .filter(member -> member.run == run);
+  }
+
+  void publish(String name, String version, String news) {
+    var letters = new StringBuilder(runs.get(name).checks.get(version));
+    for (int at = 0; at < news.length(); at++) {
+      letters.setCharAt(at, news.charAt(at) == 'r' ? letters.charAt(at) : news.charAt(at));
+    }
+    set(runs.get(name), version, letters.toString());
+  }
+
+  void pin(String name, boolean pinned) {
+    if (runs.get(name) instanceof Run run) {
+      run.pinned = pinned;
+    }
+  }
+
+  void delete(String name) {
+    if (runs.remove(name) instanceof Run run) {
+      batches.values().forEach(batch -> batch.members.values().removeIf(it -> it.run == run));
+    }
+  }
+
+  void order(OrderRow.Kind kind, String name) {
+    Batch batch = batches.get(name);
+    if (batch == null) {
+      return;
+    }
+    if (kind == OrderRow.Kind.CHECK) {
+      ask(batch, null);
+    }
+    for (var entry : new TreeMap<>(batch.members).entrySet()) {
+      Member member = entry.getValue();
+      if (kind == OrderRow.Kind.CHECK) {
+        ask(batch, member);
+      } else if (kind == OrderRow.Kind.CANCEL) {
+        cancel(member.run, member.asked.keySet());
+      } else if (member.run == null || membersOf(member.run).count() > 1) {
+        batch.members.remove(entry.getKey());
+      } else if (!member.run.pinned) {
+        delete(entry.getKey());
+      }
+    }
+    if (kind == OrderRow.Kind.DELETE) {
+      batch.rejections.clear();
+      batches.remove(name, batch.members.isEmpty() ? batch : null);
+    }
+  }
+
+  private void cancel(Run run, Set<String> versions) {
+    for (String version : List.copyOf(versions)) {
+      if (run != null && run.checks.containsKey(version)) {
+        set(run, version, run.checks.get(version).replace('r', 'c'));
+      }
+    }
+  }
+
+  void pass(int minutes) {
+    minute += minutes;
+    long cutoff = minute - Client.RETENTION.toMinutes();
+    for (var entry : new TreeMap<>(runs).entrySet()) {
+      Run run = entry.getValue();
+      if (run.pinned || run.minute >= cutoff) {
+        continue;
+      }
+      if (!run.reprieved && run.checks.values().stream().anyMatch(it -> it.contains("r"))) {
+        run.reprieved = true;
+        run.minute = minute;
+      } else {
+        cancel(run, run.checks.keySet());
+        membersOf(run).forEach(member -> member.run = null);
+        runs.remove(entry.getKey());
+      }
+    }
+    batches
+        .values()
+        .removeIf(
+            it -> it.minute < cutoff && it.members.values().stream().allMatch(m -> m.run == null));
+  }
+
+  List<String> describe() {
+    var lines = new ArrayList<String>();
+    runs.forEach(
+        (name, run) -> lines.add(line(name, Client.blob(run.logs).hash(), run.pinned, run.checks)));
+    batches.forEach(
+        (name, batch) -> {
+          lines.add(line(name, batch.version, batch.rejections));
+          batch.members.forEach(
+              (run, it) -> lines.add(line(name, run, it.run == null, it.tags, it.asked)));
+        });
+    return lines;
+  }
+
+  /** The same, of a real catalog. */
+  static List<String> describe(Rows rows) {
+    var lines = new ArrayList<String>();
+    for (RunRow run : RunTable.RUNS.values(rows).toList()) {
+      var checks = new TreeMap<String, String>();
+      CheckTable.of(rows, run.id()).forEach(it -> checks.put(it.id().name(), it.statuses()));
+      lines.add(line(run.name(), run.facts().tar().hash(), run.isPinned(), checks));
+    }
+    for (BatchRow batch : BatchTable.BATCHES.values(rows).toList()) {
+      lines.add(
+          line(
+              batch.name(),
+              BatchTable.suiteToRead(rows, batch, "s").orElse(null),
+              Rejections.REJECTIONS.values(rows, batch.id()).map(Rejection::name).toList()));
+      for (MemberRow member : MemberTable.MEMBERS.values(rows, batch.id()).toList()) {
+        var asked = new TreeMap<String, String>();
+        for (String version : ResultTable.versions(rows, batch.id())) {
+          ResultTable.RESULTS
+              .get(rows, batch.id(), version, member.run())
+              .ifPresent(result -> asked.put(version, result.results().statuses()));
+        }
+        lines.add(
+            line(batch.name(), member.run(), member.expired(), member.tags().values(), asked));
+      }
+    }
+    return lines;
+  }
+
+  private static String line(Object... parts) {
+    return Arrays.toString(parts);
+  }
+}
