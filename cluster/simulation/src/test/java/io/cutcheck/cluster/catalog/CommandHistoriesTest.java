@@ -96,7 +96,7 @@ class CommandHistoriesTest {
         }
         assertThat(client.problems()).as("seed %d, step %d", seed, count).isEmpty();
         for (CheckRow check : client.checks()) {
-          for (int at = 0; at < Client.QUESTIONS; at++) {
+          for (int at = 0; at < check.statuses().length(); at++) {
             String verdict = check.id().runId() + check.id().name() + "/" + at;
             char letter = check.statuses().charAt(at);
             assertThat(finals.getOrDefault(verdict, letter)).as("seed %d", seed).isEqualTo(letter);

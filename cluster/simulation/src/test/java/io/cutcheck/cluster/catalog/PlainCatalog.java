@@ -79,6 +79,14 @@ final class PlainCatalog {
       }
     }
     Member member = batch.members.computeIfAbsent(name, _ -> new Member());
+    if (member.run == null) {
+      List.copyOf(member.asked.keySet())
+          .forEach(
+              version -> {
+                member.run = run;
+                ask(run, version);
+              });
+    }
     member.logs = logs;
     member.run = run;
     member.tags.putAll(tags);
@@ -90,7 +98,8 @@ final class PlainCatalog {
 
   void reject(String name, String batchName) {
     Batch batch = open(batchName);
-    batch.rejections.add(batch.members.containsKey(name) ? name + "+again" : name);
+    boolean again = batch.members.containsKey(name) || batch.rejections.contains(name + "+again");
+    batch.rejections.add(again ? name + "+again" : name);
   }
 
   private Batch open(String name) {

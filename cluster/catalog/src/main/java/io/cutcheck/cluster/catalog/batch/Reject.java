@@ -22,14 +22,14 @@ public record Reject(
     long id = BatchTable.open(tx, call, batch, time).id();
     Optional<MemberRow> member =
         Optional.ofNullable(run).flatMap(name -> MemberTable.MEMBERS.get(tx, id, name));
-    String label =
-        run == null
-            ? Rejections.ofLogs(receivedHash)
-            : member.isPresent() ? Rejections.again(run) : run;
+    String label = run == null ? Rejections.ofLogs(receivedHash) : run;
     long mended =
         Math.max(
             member.map(MemberRow::setAt).orElse(0L),
             Absences.at(tx, Rejections.REJECTIONS.key(id, label)));
+    if (member.isPresent() || Rejections.REJECTIONS.has(tx, id, Rejections.again(label))) {
+      label = Rejections.again(label);
+    }
     call.set(tx, mended, !Rejections.REJECTIONS.has(tx, id, label), "the upload " + label);
     Rejections.add(tx, batch, label, problem, time);
     return null;

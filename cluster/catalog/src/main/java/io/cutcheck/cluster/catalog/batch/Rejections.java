@@ -71,7 +71,7 @@ public final class Rejections {
           && (own.contains(label) || !upload.call().isBefore(old.setAt()))) {
         upload.call().set(tx, old.setAt(), true, "the rejection of " + label);
         remove(tx, batch.name(), label);
-        Absences.note(tx, REJECTIONS.key(batch.id(), label));
+        Absences.note(tx, REJECTIONS.key(batch.id(), own.contains(label) ? upload.run() : label));
       }
     }
   }

@@ -30,7 +30,10 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
     Key key = BatchTable.BATCHES.key(batch);
     boolean deletes = kind == OrderRow.Kind.DELETE;
     if (deletes) {
-      call.set(tx, row == null ? 0 : row.setAt(), row != null, "the batch " + batch);
+      // What an earlier deletion has left is what its client chose to keep.
+      boolean changes = row != null && !row.deleting();
+      long lastSet = changes ? Math.max(row.setAt(), Absences.at(tx, key)) : 0;
+      call.set(tx, lastSet, changes, "the batch " + batch);
       Absences.note(tx, key);
     } else {
       call.set(tx, Absences.at(tx, key), row != null, "the batch " + batch);

@@ -18,6 +18,7 @@ import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -69,18 +70,34 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
       return UploadOutcome.refused(why);
     }
     RunTable.put(tx, old, run);
+
+    if (upload.batch() != null) {
+      join(tx, upload, run, suite, old);
+    }
     if (old != null && old.isLost()) {
       LostFiles.recovered(tx, run);
-    }
-    if (upload.batch() != null) {
-      BatchTable.open(tx, upload.call(), upload.batch(), upload.time());
-      Rejections.mend(tx, upload);
-      MemberTable.join(tx, run, upload);
     }
     CheckRow check = suite == null ? null : ask(tx, upload, run, suite, old == null);
     boolean made = run.nonce() == upload.nonce();
     return new UploadOutcome(
         made ? UploadOutcome.Kind.CREATED : UploadOutcome.Kind.SAME, run, check, null);
+  }
+
+  /** A member that had expired is asked again whatever its batch had asked of it. */
+  private void join(Transaction tx, RunUpload upload, RunRow run, SuiteRow suite, RunRow old) {
+    long batchId = BatchTable.open(tx, upload.call(), upload.batch(), upload.time()).id();
+    Rejections.mend(tx, upload);
+    MemberTable.join(tx, run, upload);
+    if (suite != null) {
+      BatchTable.bind(tx, upload.batch(), suite, upload.suite().altered());
+    }
+    if (old == null || !old.batches().contains(upload.batch())) {
+      for (String version : ResultTable.versions(tx, batchId)) {
+        if (ResultTable.RESULTS.has(tx, batchId, version, run.name())) {
+          ask(tx, upload, run, SuiteTable.resolve(tx, version).orElseThrow(), old == null);
+        }
+      }
+    }
   }
 
   private static RunRow created(Transaction tx, RunUpload upload) {
@@ -94,7 +111,7 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
         0,
         0,
         false,
-        Setting.initially(false),
+        new Setting<>(false, tx.position()),
         Tags.NONE,
         List.of());
   }
@@ -133,7 +150,7 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
       check = CheckTable.put(tx, run, check.cancelled(check.cancellation()));
     }
     if (upload.batch() != null) {
-      BatchTable.bind(tx, upload.batch(), suite, upload.suite().altered());
+
       ResultTable.ask(tx, upload.batch(), check);
     }
     return check;
