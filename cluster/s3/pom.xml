@@ -69,6 +69,11 @@
       <artifactId>cutcheck-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-archive</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
