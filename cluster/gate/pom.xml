@@ -18,5 +18,10 @@
       <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-view</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+      <version>3.3.1</version>
+    </dependency>
   </dependencies>
 </project>

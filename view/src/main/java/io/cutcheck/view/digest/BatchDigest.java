@@ -1,8 +1,12 @@
 package io.cutcheck.view.digest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * A summary of one batch's verdicts for one suite, with the problems first. Counts are always
@@ -17,6 +21,8 @@ import java.util.Map;
  * @param ungrouped how many verdicts are in groups without a key because it is not yet read, here
  *     or in an earlier batch
  * @param since the latest of the earlier batches with which this one is compared, or null
+ * @param shortfall null unless the batch is short
+ * @param gate null until the batch is {@linkplain #judged judged}
  * @param tags the commonest tags of its runs, such as the commit
  * @param issues those that it has, and those that the batch before had; the most urgent first
  * @param notices what is wrong with whole runs
@@ -32,6 +38,8 @@ public record BatchDigest(
     int passed,
     int ungrouped,
     String since,
+    @JsonProperty("short") @JsonInclude(JsonInclude.Include.NON_NULL) Shortfall shortfall,
+    Judgement gate,
     List<TagCount> tags,
     List<Issue> issues,
     List<Group> notices,
@@ -71,6 +79,12 @@ public record BatchDigest(
     boolean needsAttention() {
       return unreached || !groups.isEmpty();
     }
+
+    private Row withIssues(Function<Fingerprint, String> issueOf) {
+      List<Group> named = groups.stream().map(group -> group.withIssue(name, issueOf)).toList();
+      return new Row(
+          name, query, description, owner, expect, counts, partlyConfirmed, unreached, peak, named);
+    }
   }
 
   /** A tag, as {@code key=value}, that so many of the batch's runs have. */
@@ -96,7 +110,43 @@ public record BatchDigest(
       int fewestEvents,
       List<CommonTag> tags,
       List<String> leadUp,
-      String issue) {}
+      String issue) {
+    private Group withIssue(String question, Function<Fingerprint, String> issueOf) {
+      String id = "failed".equals(kind) ? issueOf.apply(new Fingerprint(question, key)) : null;
+      return new Group(kind, key, count, runs, fewestEvents, tags, leadUp, id);
+    }
+  }
+
+  /**
+   * With what the gate says of it.
+   *
+   * @param issueOf gives the id of a failure's issue, or null
+   */
+  public BatchDigest judged(
+      Judgement judgement,
+      Shortfall lack,
+      String latestEarlier,
+      List<Issue> found,
+      Function<Fingerprint, String> issueOf) {
+    List<Row> rows = queries.stream().map(row -> row.withIssues(issueOf)).toList();
+    return new BatchDigest(
+        batch,
+        suite,
+        runs,
+        running,
+        failed,
+        doubtful,
+        passed,
+        ungrouped,
+        latestEarlier,
+        lack,
+        judgement,
+        tags,
+        found,
+        notices,
+        rows,
+        some);
+  }
 
   /** For a chat or a ticket. Runs link to the page at {@code site}, unless that is empty. */
   public String markdown(String site) {

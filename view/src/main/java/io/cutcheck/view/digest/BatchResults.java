@@ -1,5 +1,7 @@
 package io.cutcheck.view.digest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
@@ -14,7 +16,24 @@ public record BatchResults(
     int failed,
     int doubtful,
     int passed,
+    @JsonProperty("short") @JsonInclude(JsonInclude.Include.NON_NULL) Shortfall shortfall,
+    Judgement gate,
     List<QueryResult> queries) {
+  /** With what the gate has said of the digest of the same runs. */
+  public BatchResults judgedAs(BatchDigest digest) {
+    return new BatchResults(
+        batch,
+        suite,
+        runs,
+        running,
+        failed,
+        doubtful,
+        passed,
+        digest.shortfall(),
+        digest.gate(),
+        queries);
+  }
+
   /**
    * How many runs failed one query, of those that have a final verdict for it.
    *

@@ -172,7 +172,8 @@ public final class DigestAccumulator {
                         isUnreached(index),
                         spreadOf(index)))
             .toList();
-    return new BatchResults(batch, suite, runs, running, failed, doubtful, passed, queries);
+    return new BatchResults(
+        batch, suite, runs, running, failed, doubtful, passed, null, null, queries);
   }
 
   private int failedOf(int index) {
@@ -251,6 +252,8 @@ public final class DigestAccumulator {
         passed,
         ungrouped + earlier.stream().mapToInt(NightFailures::unread).sum(),
         earlier.isEmpty() ? null : earlier.getLast().batch(),
+        null,
+        null,
         CommonTraits.commonest(tags, runs),
         tracker.map(IssueTracker::issues).orElse(List.of()).stream()
             .filter(Issue::isRecent)

@@ -23,6 +23,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
             digest.doubtful(),
             digest.passed(),
             digest.running()));
+    text.append(standing());
     long unreached = digest.queries().stream().filter(BatchDigest.Row::unreached).count();
     if (unreached > 0) {
       text.append(
@@ -68,6 +69,26 @@ record DigestMarkdown(BatchDigest digest, String site) {
     return text.toString();
   }
 
+  private String standing() {
+    String lack =
+        digest.shortfall() == null
+            ? ""
+            : "\n**The batch is short**: %s.\n".formatted(digest.shortfall().message());
+    Judgement gate = digest.gate();
+    if (gate == null) {
+      return lack;
+    }
+    String against =
+        switch (gate.excusedBy()) {
+          case "line" -> "On the line " + code(gate.line());
+          case "base" -> "Against the line " + code(gate.base());
+          case "since" -> "Against the batch " + code(digest.since());
+          case null, default -> "With no line or base";
+        };
+    return "%s\n%s, the gate exits with %d: %s.\n"
+        .formatted(lack, against, gate.exit(), gate.message());
+  }
+
   /** A run that has no verdicts may have failed any question. */
   private String quietTitle() {
     int checked = digest.queries().getFirst().counts().values().stream().mapToInt(n -> n).sum();
@@ -77,7 +98,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
     if (checked < digest.runs()) {
       return "No trouble in the runs that were checked";
     }
-    return digest.running() > 0 ? "No trouble so far" : "No trouble";
+    return digest.running() > 0 || digest.shortfall() != null ? "No trouble so far" : "No trouble";
   }
 
   private String issues() {
@@ -124,7 +145,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
 
   private String variants(Issue issue) {
     return issue.symptoms().stream()
-        .filter(it -> !issue.state().equals("new") && it.firstSeen().equals(digest.batch()))
+        .filter(Issue.Symptom::variant)
         .map(
             it ->
                 "  - a rare variant, seen for the first time: %s, by %s\n"
@@ -135,8 +156,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
   private String link(Issue issue) {
     return site.isEmpty()
         ? code(issue.id())
-        : "[%s](%s/#/suites/%s/issues/%s)"
-            .formatted(code(issue.id()), site, encoded(digest.suite()), issue.id());
+        : "[%s](%s)".formatted(code(issue.id()), Issue.link(site, digest.suite(), issue.id()));
   }
 
   private static String traits(BatchDigest.Group group) {

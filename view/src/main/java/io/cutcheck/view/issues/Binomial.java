@@ -1,13 +1,13 @@
 package io.cutcheck.view.issues;
 
 /** What chance does in independent trials. */
-final class Binomial {
+public final class Binomial {
   private Binomial() {}
 
   /**
    * The chance of at least so many successes. Terms are kept as logarithms, lest they underflow.
    */
-  static double tail(int least, int trials, double chance) {
+  public static double tail(int least, int trials, double chance) {
     double tail = 0;
     double logTerm = trials * Math.log(chance);
     for (int successes = trials; successes >= least; successes--) {

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * chance or their reasons are mostly alike. Among failures that are all new a mistake hides
  * nothing, so little likeness is enough. To be put down to a known issue takes more.
  */
-record CommonCause(NightFailures night) {
+public record CommonCause(NightFailures night) {
   private static final double LEAST_SHARE_OF_RUNS = 0.95;
   private static final double CHANCE = 0.01;
   private static final double LEAST_SHARE_RELATED = 0.5;
@@ -25,7 +25,7 @@ record CommonCause(NightFailures night) {
    * The fingerprints in groups of one cause, each led by its commonest. Those of one question stay
    * together, since a bug tips a question in several ways, unless another group explains only some.
    */
-  List<List<Fingerprint>> group(Collection<Fingerprint> prints) {
+  public List<List<Fingerprint>> group(Collection<Fingerprint> prints) {
     List<List<Fingerprint>> questions =
         prints.stream()
             .sorted(
@@ -61,7 +61,7 @@ record CommonCause(NightFailures night) {
   }
 
   /** Of the known issues that explain these failures, the one with the fewest runs. */
-  Optional<List<Fingerprint>> explaining(
+  public Optional<List<Fingerprint>> explaining(
       List<Fingerprint> effects, List<List<Fingerprint>> groups) {
     return explaining(effects, groups, Likeness.PROCESS_AND_VARIABLE);
   }

@@ -1,6 +1,9 @@
 package io.cutcheck.view.issues;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.net.URLEncoder;
 import java.util.List;
 
 /**
@@ -31,6 +34,11 @@ public record Issue(
   /** The most urgent first. */
   public static final List<String> STATES = List.of("new", "back", "ongoing", "gone");
 
+  /** Its address on the page at {@code site}. The suite's name may be that of a version. */
+  public static String link(String site, String suite, String id) {
+    return "%s/#/suites/%s/issues/%s".formatted(site, URLEncoder.encode(suite, UTF_8), id);
+  }
+
   /** Whether the last night or the one before has it. */
   @JsonIgnore
   public boolean isRecent() {
@@ -42,9 +50,16 @@ public record Issue(
    *
    * @param runs how many runs of the last night have it
    * @param run one that has it, from the latest night that has any, checked against {@code suite}
+   * @param variant whether the last night is the first to have it, and it is too rare to be new
    */
   public record Symptom(
-      String question, String key, int runs, String firstSeen, String run, String suite) {}
+      String question,
+      String key,
+      int runs,
+      String firstSeen,
+      String run,
+      String suite,
+      boolean variant) {}
 
   /** So many of a batch's runs had the issue. */
   public record Night(String batch, int failed, int runs) {}

@@ -65,7 +65,7 @@ record IssueHistory(
         counts.get(seen[0]).batch(),
         counts.get(seen[seen.length - 1]).batch(),
         prints.stream()
-            .map(this::symptom)
+            .map(print -> symptom(print, state))
             .sorted(Comparator.comparingInt(symptom -> -symptom.runs()))
             .limit(MOST_SYMPTOMS)
             .toList(),
@@ -178,7 +178,7 @@ record IssueHistory(
         && Binomial.tail(now, now + before, share) < CHANCE_OF_SURGE;
   }
 
-  private Issue.Symptom symptom(Fingerprint print) {
+  private Issue.Symptom symptom(Fingerprint print, String state) {
     List<NightFailures> having = new ArrayList<>(nights);
     having.removeIf(night -> night.count(print) == 0);
     NightFailures.Occurrences latest = having.getLast().failures.get(print);
@@ -188,7 +188,8 @@ record IssueHistory(
         tonight().count(print),
         having.getFirst().batch,
         latest.example,
-        latest.suite);
+        latest.suite,
+        !state.equals("new") && having.getFirst() == tonight());
   }
 
   private NightFailures tonight() {

@@ -174,6 +174,21 @@ public final class NightFailures {
     return batch;
   }
 
+  /** The ways in which its runs failed, in the order in which they were added. */
+  public List<Fingerprint> fingerprints() {
+    return List.copyOf(failures.keySet());
+  }
+
+  /** A run that has the fingerprint. */
+  public String example(Fingerprint print) {
+    return failures.get(print).example;
+  }
+
+  /** The version that found the fingerprint in its {@link #example}. */
+  public String exampleVersion(Fingerprint print) {
+    return failures.get(print).suite;
+  }
+
   /** How many failures are left out because their reports are not yet read. */
   public int unread() {
     return unread;
@@ -185,16 +200,21 @@ public final class NightFailures {
   }
 
   /** Whether so many runs are too few to go by: fewer than three, unless the night is tiny. */
-  boolean isRare(int failed) {
+  public boolean isRare(int failed) {
+    return isRare(failed, runs);
+  }
+
+  /** The same, in a night of so many runs. */
+  public static boolean isRare(int failed, int runs) {
     return failed < Math.min(FEWEST_RUNS, Math.ceilDiv(runs, 2));
   }
 
-  int count(Fingerprint print) {
+  public int count(Fingerprint print) {
     return failures.containsKey(print) ? failures.get(print).runs.cardinality() : 0;
   }
 
   /** The runs that have any of these. */
-  BitSet runsOf(Iterable<Fingerprint> prints) {
+  public BitSet runsOf(Iterable<Fingerprint> prints) {
     BitSet union = new BitSet();
     for (Fingerprint print : prints) {
       if (failures.containsKey(print)) {

@@ -1,156 +1,82 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.BatchTable;
-import io.cutcheck.cluster.catalog.BatchTable.Batch;
-import io.cutcheck.cluster.catalog.BatchTable.Contents;
-import io.cutcheck.cluster.catalog.CallIntent;
-import io.cutcheck.cluster.jobs.JobCanceller;
-import io.cutcheck.cluster.jobs.JobSubmitter;
-import io.cutcheck.cluster.jobs.PinAndDeleteService;
-import io.cutcheck.cluster.jobs.SuiteVersion;
-import io.cutcheck.cluster.peer.HttpJson;
-import io.cutcheck.cluster.reports.BatchSuites;
-import io.cutcheck.cluster.reports.BatchSummary;
-import io.cutcheck.cluster.reports.NamedSuite;
+import static io.cutcheck.cluster.http.GateRoutes.answering;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.gate.Baseline;
+import io.cutcheck.cluster.gate.BatchService;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
-/** {@code /v1/batches}. */
-public record BatchRoutes(
-    ResourceLookup lookup,
-    JobSubmitter submitter,
-    JobCanceller canceller,
-    PinAndDeleteService housekeeping) {
-  public void addTo(Routes routes) {
-    routes.get("/v1/batches", this::list);
-    routes.listing("/v1/batches/{batch}", this::describe);
-    routes.delete("/v1/batches/{batch}", this::delete);
-    routes.put("/v1/batches/{batch}/checks/{suite}", this::check);
-    routes.delete("/v1/batches/{batch}/checks/{suite}", this::cancel);
-    routes.listing("/v1/batches/{batch}/checks/{suite}", this::summary);
+/** {@code /v1/batches}: what they have, and what they declare. */
+record BatchRoutes(BatchService batches) {
+  private static final int MOST_BYTES = 4 << 10;
+  private static final String FORM =
+      "the body must be like {\"runs\": 200, \"line\": \"main\"}, or have \"base\" for \"line\"";
+
+  void addTo(Routes routes) {
+    routes.get("/v1/batches", answering(this::list));
+    routes.listing("/v1/batches/{batch}", answering(this::describe));
+    routes.put("/v1/batches/{batch}", answering(this::declare));
+    routes.listing("/v1/batches/{batch}/checks/{suite}", answering(this::summary));
   }
 
   private void list(HttpCall call) throws IOException {
     String prefix = call.parameter("prefix").orElse("");
-    Instant since = time(call, "since").orElse(Instant.MIN);
-    Instant before = time(call, "before").orElse(Instant.MAX);
     int limit = call.limit(Integer.MAX_VALUE);
-    lookup.catalog().catchUp();
-    lookup.catalog().missing().requireWholeBatches();
-    // Those that are being deleted would be shown with a part of their runs.
-    var going = new HashSet<>(lookup.catalog().batchDeletions().batches());
-    List<Batch> all = batches().list();
-    going.addAll(lookup.catalog().batchDeletions().batches());
-    List<Batch> found =
-        all.stream()
-            .filter(batch -> !going.contains(batch.name()))
-            .filter(batch -> batch.name().startsWith(prefix))
-            .filter(batch -> !Instant.parse(batch.created()).isBefore(since))
-            .filter(batch -> Instant.parse(batch.created()).isBefore(before))
-            .limit(limit)
-            .toList();
-    call.reply(200, Map.of("batches", found));
+    call.reply(
+        200,
+        Map.of("batches", batches.list(prefix, time(call, "since"), time(call, "before"), limit)));
   }
 
-  private static Optional<Instant> time(HttpCall call, String key) {
+  private static Instant time(HttpCall call, String key) {
     try {
       return call.parameter(key)
-          .map(text -> Instant.parse(text.contains("T") ? text : text + "T00:00:00Z"));
+          .map(text -> Instant.parse(text.contains("T") ? text : text + "T00:00:00Z"))
+          .orElse(null);
     } catch (DateTimeException e) {
       throw new HttpProblem(400, key + " must be like 2027-01-04 or 2027-01-04T18:00:00Z");
     }
   }
 
   private void describe(HttpCall call) throws IOException {
-    Batch batch = lookup.batch(call);
-    Contents contents = batches().contents(batch.name());
-    int limit = call.limit(Integer.MAX_VALUE);
-    List<String> named = contents.runs().stream().limit(limit).toList();
-    var warnings = new TreeMap<>(contents.warnings());
-    warnings.keySet().retainAll(Set.copyOf(named));
-    var suites = new ArrayList<String>();
-    for (String stored : new BatchSuites(lookup.catalog()).all(batch.name())) {
-      suites.add(lookup.versions().displayName(stored));
-    }
-    call.reply(
-        200,
-        HttpJson.MAPPER
-            .createObjectNode()
-            .put("batch", batch.name())
-            .put("created", batch.created())
-            .putPOJO("suites", suites)
-            .putPOJO("runs", named)
-            .putPOJO("warnings", warnings)
-            .putPOJO("rejected", contents.rejected().stream().limit(limit).toList()));
+    call.reply(200, batches.describe(call.name("batch"), call.limit(Integer.MAX_VALUE)));
   }
 
-  private void delete(HttpCall call) throws IOException {
+  /** A misspelt field is refused, since the batch would then pass without what it meant to say. */
+  private void declare(HttpCall call) throws IOException {
     String batch = call.name("batch");
-    call.reply(
-        200,
-        call.change(
-            CallIntent.deleteBatch(batch), () -> housekeeping.deleteBatch(batch, call.arrival())));
+    JsonNode body = call.json(JsonNode.class, MOST_BYTES);
+    if (body == null
+        || !body.isObject()
+        || body.propertyStream()
+            .anyMatch(it -> !Set.of("runs", "line", "base").contains(it.getKey()))) {
+      throw new HttpProblem(400, FORM);
+    }
+    JsonNode size = body.path("runs");
+    if (body.hasNonNull("runs") && !(size.isInt() && size.asInt() > 0)) {
+      throw new HttpProblem(400, "runs must be a whole number from 1 to " + Integer.MAX_VALUE);
+    }
+    Integer runs = size.isInt() ? size.asInt() : null;
+    var baseline = new Baseline(name(body, "line"), name(body, "base"), null);
+    boolean created = batches.declare(call.asSent(), batch, baseline, runs);
+    call.reply(created ? 201 : 200, batches.describe(batch, 0));
   }
 
-  private void check(HttpCall call) throws IOException {
-    String batch = wholeOnArrival(call);
-    String name = call.name("suite");
-    var intent = CallIntent.askBatch(batch, SuiteVersion.bareName(name));
-    String stored = call.change(intent, () -> lookup.suiteToCheck(name, batch).storedName());
-    List<String> asked = batches().runs(batch, call.arrival());
-    var suites = new BatchSuites(lookup.catalog());
-    suites.beforeAsking(asked, stored, batch);
-    int runs =
-        call.store(
-            intent,
-            () -> {
-              int found = submitter.check(asked, stored);
-              suites.afterAsking(asked, stored, batch);
-              return found;
-            });
-    String suite = lookup.versions().displayName(stored);
-    call.header("Location", "/v1/batches/" + batch + "/checks/" + suite)
-        .reply(202, Map.of("batch", batch, "suite", suite, "runs", runs));
+  private static String name(JsonNode body, String field) {
+    String name = body.path(field).textValue();
+    if (body.hasNonNull(field) && (name == null || !NameRule.isValid(name))) {
+      throw new HttpProblem(400, field + " must match " + NameRule.RULE);
+    }
+    return name;
   }
 
-  private void cancel(HttpCall call) throws IOException {
-    String batch = wholeOnArrival(call);
-    String name = call.name("suite");
-    lookup.suiteOfBatch(batch, name);
-    call.change(
-        CallIntent.cancelBatch(batch, SuiteVersion.bareName(name)),
-        () -> {
-          var meant = Set.copyOf(batches().runs(batch, call.arrival()));
-          return canceller.cancel(
-              lookup.checksOfBatch(batch, name).stream()
-                  .filter(id -> meant.contains(id.run()))
-                  .toList());
-        });
-    call.replyEmpty();
-  }
-
-  private void summary(HttpCall call) throws IOException {
+  private void summary(HttpCall call) throws IOException, InterruptedException {
     int limit = call.limit(Integer.MAX_VALUE);
-    String batch = lookup.batch(call).name();
-    NamedSuite suite = lookup.suiteOfBatch(batch, call.name("suite"));
-    call.reply(200, BatchSummary.of(lookup.catalog(), batch, suite, limit));
-  }
-
-  private String wholeOnArrival(HttpCall call) throws IOException {
-    String batch = lookup.batch(call).name();
-    batches().requireNoneBackSince(batch, call.arrival());
-    return batch;
-  }
-
-  private BatchTable batches() {
-    return lookup.catalog().batches();
+    call.reply(200, batches.summary(call.name("batch"), call.name("suite"), limit));
   }
 }

@@ -1,111 +1,67 @@
 package io.cutcheck.cluster.http;
 
+import static io.cutcheck.cluster.http.GateRoutes.answering;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutcheck.cluster.catalog.BatchTable.Batch;
-import io.cutcheck.cluster.reports.BatchHistory;
-import io.cutcheck.cluster.reports.DigestBuilder;
-import io.cutcheck.cluster.reports.DigestCache;
-import io.cutcheck.cluster.reports.IssueService;
-import io.cutcheck.cluster.reports.NamedSuite;
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.gate.Baseline;
+import io.cutcheck.cluster.gate.BatchService;
 import io.cutcheck.view.digest.BatchDigest;
-import io.cutcheck.view.digest.DigestAccumulator;
-import io.cutcheck.view.digest.NightVersions.Wordings;
-import io.cutcheck.view.issues.IssueTracker;
 import java.io.IOException;
-import java.net.URI;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 
-/** A batch's failures in groups and in issues; and its counts, for trends. */
-public record DigestRoutes(
-    ResourceLookup lookup,
-    DigestBuilder digests,
-    DigestCache recent,
-    BatchHistory history,
-    IssueService issues,
-    URI self) {
+/** A batch's failures in groups and in issues, its counts, and the gate's two calls. */
+record DigestRoutes(BatchService batches, String site) {
+  private static final String CHECK = "/v1/batches/{batch}/checks/{suite}";
   private static final int USUAL_NAMES = 10;
   private static final int MOST_NAMES = 500;
-  private static final Duration LONGEST_GROUPING = Duration.ofSeconds(15);
-  private static final Duration POLLED_GROUPING = Duration.ofSeconds(1);
+  private static final int LARGEST_NIGHT = 4 << 20;
 
-  public void addTo(Routes routes) {
-    routes.get("/v1/batches/{batch}/checks/{suite}/digest", call -> call.reply(200, digest(call)));
-    routes.get("/v1/batches/{batch}/checks/{suite}/digest.md", this::markdown);
-    routes.get("/v1/batches/{batch}/checks/{suite}/results", this::results);
-  }
-
-  private void results(HttpCall call) throws IOException, InterruptedException {
-    Batch batch = lookup.batch(call);
-    call.reply(200, history.results(batch, lookup.suiteOfBatch(batch.name(), call.name("suite"))));
-  }
-
-  private void markdown(HttpCall call) throws IOException, InterruptedException {
-    String text = digest(call).markdown(self.toString().replaceFirst("/$", ""));
-    call.reply(200, "text/markdown; charset=utf-8", text.getBytes(UTF_8));
+  void addTo(Routes routes) {
+    routes.get(CHECK + "/digest", answering(call -> call.reply(200, digest(call))));
+    routes.get(CHECK + "/digest.md", answering(this::markdown));
+    routes.get(CHECK + "/results", answering(this::results));
+    routes.get(CHECK + "/gate", answering(this::gate));
+    routes.put(CHECK + "/night", answering(this::record));
   }
 
   private BatchDigest digest(HttpCall call) throws IOException, InterruptedException {
-    int names = Math.min(MOST_NAMES, call.limit(USUAL_NAMES));
-    boolean hurried =
-        call.parameter("wait").isPresent() && call.waitTime().compareTo(LONGEST_GROUPING) < 0;
-    Duration patience =
-        call.flag("recent") ? POLLED_GROUPING : hurried ? call.waitTime() : LONGEST_GROUPING;
-    Batch batch = lookup.batch(call);
-    NamedSuite suite = lookup.suiteOfBatch(batch.name(), call.name("suite"));
-    Optional<String> since = call.nameParameter("since");
-    if (since.equals(Optional.of(batch.name()))) {
-      throw new HttpProblem(
-          400,
-          "since names "
-              + batch.name()
-              + " itself, in which nothing would be new; name another batch");
-    }
-    // What is new depends on the earlier nights too.
-    if (since.isPresent()) {
-      lookup.catalog().missing().requireWholeBatch(since.get());
-      lookup.requireNoDeletion(call, since.get());
-    } else {
-      lookup.catalog().missing().requireWholeBatches();
-    }
-    DigestCache.Source source = () -> digest(batch, suite, since, names, patience);
-    return call.flag("recent")
-        ? recent.of(new DigestCache.Key(batch.name(), suite.displayName(), names, since), source)
-        : source.make();
+    return batches
+        .digests()
+        .digest(call.name("batch"), call.name("suite"), baseline(call), names(call));
   }
 
-  private BatchDigest digest(
-      Batch batch, NamedSuite suite, Optional<String> since, int names, Duration patience)
-      throws IOException, InterruptedException {
-    String stored = suite.storedName();
-    List<Batch> earlier = since.isPresent() ? List.of(named(since.get())) : before(batch);
-    DigestAccumulator tonight = digests.accumulate(batch.name(), suite, names, patience);
-    var nights =
-        new ArrayList<>(issues.nights(earlier, stored, Wordings.of(suite.suite()), patience));
-    if (since.isPresent() && nights.isEmpty()) {
-      throw HttpProblem.notFound("check of " + since.get() + " against " + suite.displayName());
+  private void markdown(HttpCall call) throws IOException, InterruptedException {
+    call.reply(200, "text/markdown; charset=utf-8", digest(call).markdown(site).getBytes(UTF_8));
+  }
+
+  private void results(HttpCall call) throws IOException, InterruptedException {
+    call.reply(200, batches.digests().results(call.name("batch"), call.name("suite")));
+  }
+
+  private void gate(HttpCall call) throws IOException, InterruptedException {
+    call.reply(
+        200,
+        batches
+            .digests()
+            .report(call.name("batch"), call.name("suite"), baseline(call), names(call), site));
+  }
+
+  private void record(HttpCall call) throws IOException {
+    Night night = call.json(Night.class, LARGEST_NIGHT);
+    if (night == null) {
+      throw new HttpProblem(400, "the body must be the night that GET .../gate has given");
     }
-    nights.add(tonight.failures(batch.name(), suite.displayName()));
-    IssueTracker tracker =
-        since.isPresent() ? issues.track(stored, nights) : issues.trackAndStore(stored, nights);
-    return tonight.digest(batch.name(), suite.displayName(), Optional.of(tracker));
+    call.reply(200, batches.record(call.asSent(), call.name("batch"), call.name("suite"), night));
   }
 
-  private List<Batch> before(Batch batch) throws IOException {
-    return lookup.catalog().batches().list().stream()
-        .dropWhile(other -> !other.name().equals(batch.name()))
-        .skip(1)
-        .toList();
+  private static int names(HttpCall call) {
+    return Math.min(MOST_NAMES, call.limit(USUAL_NAMES));
   }
 
-  private Batch named(String name) throws IOException {
-    return lookup
-        .catalog()
-        .batches()
-        .read(name)
-        .orElseThrow(() -> HttpProblem.notFound("batch " + name));
+  private static Baseline baseline(HttpCall call) {
+    return new Baseline(
+        call.nameParameter("line").orElse(null),
+        call.nameParameter("base").orElse(null),
+        call.nameParameter("since").orElse(null));
   }
 }

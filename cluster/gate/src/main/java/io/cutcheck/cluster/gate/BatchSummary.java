@@ -1,32 +1,29 @@
-package io.cutcheck.cluster.reports;
+package io.cutcheck.cluster.gate;
 
-import io.cutcheck.cluster.catalog.BatchTable.Rejected;
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.RetryPolicy;
-import io.cutcheck.cluster.jobs.StatusLetters;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.PeakSpread;
+import io.cutcheck.view.digest.Shortfall;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SequencedMap;
 
 /**
  * The totals of one suite's verdicts over the runs of a batch. It is made from the catalog alone,
  * and opens no report.
  *
- * @param runs how many the batch has
+ * @param runs how many the batch has, the expired ones included
  * @param finished how many of them have only final verdicts
  * @param unchecked the runs that were not asked this suite
  * @param setAside the runs whose job keeps failing; their verdicts count as running
  * @param warned the runs that have warnings of their own, such as being unsealed
+ * @param shortfall null unless the batch is short
  */
 public record BatchSummary(
     String batch,
@@ -37,7 +34,8 @@ public record BatchSummary(
     List<String> unchecked,
     List<String> setAside,
     List<String> warned,
-    List<Rejected> rejected) {
+    List<RejectedUpload> rejected,
+    @JsonProperty("short") @JsonInclude(JsonInclude.Include.NON_NULL) Shortfall shortfall) {
 
   /**
    * One query: by status, how many runs have it and which. Statuses that none has are left out. The
@@ -63,60 +61,61 @@ public record BatchSummary(
       PeakSpread peak) {}
 
   /** Names at most {@code limit} runs for each query and status. The counts are always whole. */
-  public static BatchSummary of(Catalog catalog, String batch, NamedSuite suite, int limit)
-      throws Unavailable {
-    BatchChecks contents = BatchChecks.read(catalog, batch, suite);
-    List<String> runs = contents.runs();
-    List<Optional<CheckEntry>> checks = contents.checks();
-    SequencedMap<String, CheckRecord> checked = new LinkedHashMap<>();
+  static BatchSummary of(
+      List<ReadMembers.Run> runs,
+      BatchReader.Rest rest,
+      BatchHead.Version version,
+      Suite suite,
+      Shortfall shortfall,
+      int limit) {
+    var checked = new LinkedHashMap<String, Results>();
     var unchecked = new ArrayList<String>();
     var setAside = new ArrayList<String>();
     var warned = new ArrayList<String>();
-    int finished = 0;
-    for (int i = 0; i < runs.size(); i++) {
-      String run = runs.get(i);
-      CheckRecord record = checks.get(i).map(CheckEntry::record).orElse(null);
-      if (record == null) {
-        unchecked.add(run);
+    for (ReadMembers.Run run : runs) {
+      if (run.results() == null) {
+        unchecked.add(run.name());
         continue;
       }
-      checked.put(run, record);
-      finished += record.isFinal() ? 1 : 0;
-      if (RetryPolicy.isSetAside(record.claim())) {
-        setAside.add(run);
+      checked.put(run.name(), run.results());
+      if (run.setAside()) {
+        setAside.add(run.name());
       }
-      if (record.warned() || contents.warnings().containsKey(run)) {
-        warned.add(run);
+      if (run.results().warned() || !run.warnings().isEmpty()) {
+        warned.add(run.name());
       }
     }
-    List<Rejected> rejected = contents.rejected();
+    if (rest.inDoubt()) {
+      unchecked.add(BatchTally.DOUBTED);
+    }
     // A rejected run is undecided: it may have reached what is expected sometimes.
-    int allRuns = runs.size() + rejected.size();
+    int allRuns = checked.size() + unchecked.size() + rest.rejections().size();
     var queries = new ArrayList<QuerySummary>();
-    for (Question question : suite.suite().questions()) {
+    for (Question question : suite.questions()) {
       queries.add(summarize(question, queries.size(), checked, allRuns, limit));
     }
     return new BatchSummary(
-        batch,
-        suite.displayName(),
+        rest.row().name(),
+        version.shown(),
         runs.size(),
-        finished,
+        (int) checked.values().stream().filter(Results::allFinal).count(),
         queries,
         unchecked,
         setAside,
         warned,
-        rejected);
+        rest.rejections().stream().map(RejectedUpload::of).toList(),
+        shortfall);
   }
 
   private static QuerySummary summarize(
-      Question question, int index, Map<String, CheckRecord> checked, int allRuns, int limit) {
+      Question question, int index, Map<String, Results> checked, int allRuns, int limit) {
     var byStatus = new EnumMap<Status, List<String>>(Status.class);
     var warned = new ArrayList<String>();
     var partial = new ArrayList<String>();
     var peaks = new ArrayList<PeakSpread.RunValue>();
     checked.forEach(
         (run, record) -> {
-          Status status = StatusLetters.status(record.statuses(), index);
+          Status status = ResultLetters.status(record.statuses(), index);
           byStatus.computeIfAbsent(status, _ -> new ArrayList<>()).add(run);
           if (record.partlyConfirmed().contains(index)) {
             partial.add(run);
@@ -124,7 +123,7 @@ public record BatchSummary(
           if (record.peaks().get(index) instanceof Long value) {
             peaks.add(new PeakSpread.RunValue(run, value));
           }
-          if (StatusLetters.warned(record.statuses(), index)) {
+          if (ResultLetters.warned(record.statuses(), index)) {
             warned.add(run);
           }
         });

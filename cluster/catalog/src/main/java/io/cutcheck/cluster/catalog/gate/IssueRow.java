@@ -1,0 +1,33 @@
+package io.cutcheck.cluster.catalog.gate;
+
+import io.cutcheck.cluster.catalog.call.Setting;
+import java.util.List;
+
+/**
+ * What keeps an issue's id the same, and what people have said of it.
+ *
+ * @param fingerprints those that belong to it. That names a failure, and excuses none
+ * @param mute its value is null unless the issue is muted
+ * @param merge its value is null unless the issue is shown as a part of another
+ */
+public record IssueRow(
+    String id, List<String> fingerprints, Setting<Mute> mute, Setting<Merge> merge) {
+
+  /**
+   * A person's excuse for these failures, and no others.
+   *
+   * @param note may be null
+   */
+  public record Mute(String note, List<MutedFailure> failures) {}
+
+  /** One fingerprint of one wording of its question, which {@code failed} of so many runs had. */
+  public record MutedFailure(String question, String wording, String key, int failed, int runs) {}
+
+  /** A person's word that two issues have one cause. The note may be null. */
+  public record Merge(String into, String note) {}
+
+  /** As it is before any client has set it. The mute and the merge may be null. */
+  public static IssueRow of(String id, List<String> fingerprints, Mute mute, Merge merge) {
+    return new IssueRow(id, fingerprints, Setting.initially(mute), Setting.initially(merge));
+  }
+}

@@ -1,0 +1,110 @@
+package io.cutcheck.cluster.catalog.gate;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * What the gate reported for one batch and suite.
+ *
+ * @param whole whether the batch was not short
+ * @param issueRuns by an issue's id, how many runs had any of its failures
+ */
+public record Night(
+    long batchId,
+    String batch,
+    int runs,
+    boolean whole,
+    List<Asked> questions,
+    List<Reported> failures,
+    Map<String, Integer> issueRuns) {
+
+  /**
+   * A question that the batch was asked.
+   *
+   * @param wording a hash of all that bears on its verdicts
+   * @param decided in how many runs
+   * @param closed whether the batch was whole, and it was decided in every run. Only then has what
+   *     the night lacks ended
+   */
+  public record Asked(String question, String wording, int decided, boolean closed) {
+    public Asked {
+      Objects.requireNonNull(question, "question");
+      Objects.requireNonNull(wording, "wording");
+    }
+
+    /** The same question, asked once more. */
+    public Asked plus(Asked again) {
+      return new Asked(question, wording, Math.max(decided, again.decided), closed || again.closed);
+    }
+  }
+
+  /**
+   * One way in which a question failed, in so many runs.
+   *
+   * @param fingerprint a hash of the question's name and the key
+   * @param news whether it was new, back or escalating, muted or not
+   * @param run one that has it, checked against the version {@code suite}
+   */
+  public record Reported(
+      String question,
+      String wording,
+      String key,
+      String fingerprint,
+      String issue,
+      int runs,
+      boolean news,
+      String run,
+      String suite) {
+    public Reported {
+      if (runs < 1
+          || Stream.of(question, wording, key, fingerprint, issue).anyMatch(Objects::isNull)) {
+        throw new IllegalArgumentException("a failure needs its question, key, issue and runs");
+      }
+    }
+
+    private Reported plus(Reported again) {
+      int most = Math.max(runs, again.runs);
+      return new Reported(
+          question, wording, key, fingerprint, issue, most, news || again.news, run, suite);
+    }
+  }
+
+  public Night {
+    Objects.requireNonNull(batch, "batch");
+    questions = List.copyOf(questions);
+    failures = List.copyOf(failures);
+    issueRuns = new TreeMap<>(Map.copyOf(issueRuns));
+  }
+
+  /** With what a repetition of its gate has reported. That only ever adds. */
+  public Night plus(Night again) {
+    var issues = new TreeMap<>(issueRuns);
+    again.issueRuns.forEach((issue, count) -> issues.merge(issue, count, Math::max));
+    return new Night(
+        batchId,
+        batch,
+        Math.max(runs, again.runs),
+        whole || again.whole,
+        union(questions, again.questions, it -> List.of(it.question, it.wording), Asked::plus),
+        union(
+            failures,
+            again.failures,
+            it -> List.of(it.question, it.wording, it.key),
+            Reported::plus),
+        issues);
+  }
+
+  private static <T> List<T> union(
+      List<T> first, List<T> second, Function<T, List<String>> key, BinaryOperator<T> both) {
+    var all = new LinkedHashMap<List<String>, T>();
+    Stream.concat(first.stream(), second.stream())
+        .forEach(it -> all.merge(key.apply(it), it, both));
+    return List.copyOf(all.values());
+  }
+}

@@ -1,0 +1,36 @@
+package io.cutcheck.cluster.catalog.gate;
+
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Each line's nights of each suite, numbered in the order in which they were first recorded. */
+public final class NightTable {
+  /** By bare suite name, line and negated number, so that a scan begins with the latest. */
+  private static final Table<Night> NIGHTS = new Table<>("night", Night.class);
+
+  /** By a batch's id and bare suite name. A batch has one line. */
+  private static final Table<Long> NUMBERS = new Table<>("night-number", Long.class);
+
+  private NightTable() {}
+
+  /** The latest first: those before the batch's own, or all if it has none. */
+  public static Stream<Night> before(Rows rows, String suite, String line, long batchId) {
+    Long own = NUMBERS.get(rows, batchId, suite).map(number -> -number).orElse(null);
+    return NIGHTS.after(rows, own, suite, line).map(Table.Entry::value);
+  }
+
+  /** Appends it to the line, or adds it to the night that its batch has. Returns its number. */
+  static long record(Transaction tx, String suite, String line, Night night) {
+    Optional<Long> own = NUMBERS.get(tx, night.batchId(), suite);
+    long number =
+        own.orElseGet(
+            () -> 1 - NIGHTS.scan(tx, suite, line).findFirst().map(it -> it.number(2)).orElse(0L));
+    Night all = NIGHTS.get(tx, suite, line, -number).map(old -> old.plus(night)).orElse(night);
+    NIGHTS.put(tx, all, suite, line, -number);
+    NUMBERS.put(tx, number, night.batchId(), suite);
+    return number;
+  }
+}

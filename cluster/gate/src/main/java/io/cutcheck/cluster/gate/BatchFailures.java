@@ -1,0 +1,65 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.view.issues.Fingerprint;
+import io.cutcheck.view.issues.NightFailures;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * What a batch was asked and has failed, run by run. A {@link Night} keeps only the counts.
+ *
+ * @param size how many runs it has, checked or not
+ * @param asked by the questions' names
+ */
+record BatchFailures(
+    long batchId, int size, boolean whole, Map<String, Night.Asked> asked, NightFailures runs) {
+  /** A short batch closes no question. */
+  BatchFailures cutShort() {
+    var open = new TreeMap<>(asked);
+    open.replaceAll((_, it) -> new Night.Asked(it.question(), it.wording(), it.decided(), false));
+    return new BatchFailures(batchId, size, false, open, runs);
+  }
+
+  /** What it takes of the heap, roughly. */
+  int bytes() {
+    return 1000 + 300 * asked.size() + runs.fingerprints().size() * (1000 + runs.runs() / 4);
+  }
+
+  /** Whether an earlier night's question is one of these, as it is worded now. */
+  boolean asks(String question, String wording) {
+    return asked.containsKey(question) && asked.get(question).wording().equals(wording);
+  }
+
+  /** The record of some of the failures. */
+  Night night(
+      List<Fingerprint> prints,
+      Function<Fingerprint, String> issueOf,
+      Predicate<Fingerprint> isNews) {
+    var issueRuns = new TreeMap<String, Integer>();
+    prints.stream()
+        .collect(Collectors.groupingBy(issueOf))
+        .forEach((issue, its) -> issueRuns.put(issue, runs.runsOf(its).cardinality()));
+    List<Night.Reported> failures =
+        prints.stream()
+            .map(
+                print ->
+                    new Night.Reported(
+                        print.question(),
+                        asked.get(print.question()).wording(),
+                        print.key(),
+                        print.id(),
+                        issueOf.apply(print),
+                        runs.count(print),
+                        isNews.test(print),
+                        runs.example(print),
+                        runs.exampleVersion(print)))
+            .toList();
+    return new Night(
+        batchId, runs.batch(), size, whole, List.copyOf(asked.values()), failures, issueRuns);
+  }
+}

@@ -1,0 +1,98 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.gate.NightTable;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import io.cutcheck.view.digest.Shortfall;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A batch without its members.
+ *
+ * @param versions those that it was asked: first what bare names stand for, and the oldest first
+ * @param shortfall null unless it is short, of its declared size or for any of those suites
+ */
+public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfall) {
+  /** A version of a suite, by its name in rows and by its name for clients. */
+  public record Version(String exact, String shown) {
+    static Version of(Rows rows, String exact) {
+      return new Version(exact, SuiteTable.displayName(rows, exact));
+    }
+
+    String suite() {
+      return SuiteVersion.bareName(exact);
+    }
+  }
+
+  /**
+   * Finds a batch, and the version that a suite's name stands for in it.
+   *
+   * @param suite may be null
+   */
+  public record Find(String batch, String suite) implements Query<Find.Found> {
+    /** Each is null if there is none. The shortfall is that for this suite. */
+    public record Found(BatchHead head, Version version, Shortfall shortfall) {}
+
+    @Override
+    public Found read(Rows rows) {
+      BatchRow row = BatchTable.BATCHES.get(rows, batch).map(BatchRow::readable).orElse(null);
+      if (row == null) {
+        return new Found(null, null, null);
+      }
+      Optional<Version> version =
+          Optional.ofNullable(suite)
+              .map(name -> BatchTable.suiteToRead(rows, row, name).orElse(name))
+              .flatMap(name -> SuiteTable.resolve(rows, name))
+              .map(found -> Version.of(rows, found.version()));
+      return new Found(
+          of(rows, row),
+          version.orElse(null),
+          shortfall(rows, row, version.stream().map(Version::suite)).orElse(null));
+    }
+  }
+
+  static BatchHead of(Rows rows, BatchRow row) {
+    Comparator<String> unboundLast =
+        Comparator.comparing(
+            exact ->
+                !BatchTable.suiteToRead(rows, row, SuiteVersion.bareName(exact))
+                    .equals(Optional.of(exact)));
+    List<Version> versions =
+        ResultTable.versions(rows, row.id()).stream()
+            .sorted(
+                unboundLast.thenComparingLong(
+                    exact -> SuiteTable.resolve(rows, exact).map(SuiteRow::id).orElse(0L)))
+            .map(exact -> Version.of(rows, exact))
+            .toList();
+    Optional<Shortfall> shortfall =
+        shortfall(rows, row, versions.stream().map(Version::suite).distinct());
+    return new BatchHead(row, versions, shortfall.orElse(null));
+  }
+
+  private static Optional<Shortfall> shortfall(Rows rows, BatchRow row, Stream<String> suites) {
+    int runs = row.counts().stored() + row.counts().expired();
+    Integer declared = row.declared().runs().value();
+    String line = Baseline.of(row).nightsOf();
+    if (declared != null || line == null) {
+      return BatchSize.shortfall(runs, declared, Stream.of());
+    }
+    return suites
+        .map(suite -> NightTable.before(rows, suite, line, row.id()).limit(ReadRecords.MOST_NIGHTS))
+        .flatMap(nights -> BatchSize.shortfall(runs, null, nights).stream())
+        .findFirst();
+  }
+
+  /** Those of one bare name. */
+  List<Version> versionsOf(String suite) {
+    return versions.stream().filter(version -> version.suite().equals(suite)).toList();
+  }
+}

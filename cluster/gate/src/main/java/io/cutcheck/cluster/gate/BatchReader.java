@@ -1,0 +1,123 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.Rejection;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/**
+ * Reads a batch's members, page by page. A large batch may change meanwhile. Each member is seen
+ * whole and rejections are read both first and last, so no problem that it had all along is missed.
+ */
+final class BatchReader {
+  private static final int MOST_AT_ONCE = 2;
+  private static final int SMALLEST_PAGE = 64;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
+  private static final long MOST_TAG_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  /**
+   * What a batch has besides its members.
+   *
+   * @param steady whether all pages were of one state
+   */
+  record Rest(
+      BatchRow row, int members, List<Rejection> rejections, boolean inDoubt, boolean steady) {}
+
+  /** Work that holds something of each run of a batch. */
+  interface Counting<T> {
+    T count() throws Unavailable;
+  }
+
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Semaphore turns = new Semaphore(MOST_AT_ONCE, true);
+
+  BatchReader(Catalog catalog, Clock clock) {
+    this.catalog = catalog;
+    this.clock = clock;
+  }
+
+  /** The suite may be null. This is the barrier that the call's other reads come after. */
+  BatchHead.Find.Found find(String batch, String suite) throws Unavailable {
+    BatchHead.Find.Found found = catalog.read(new BatchHead.Find(batch, suite));
+    if (found.head() == null) {
+      throw GateProblem.notFound("batch " + batch);
+    }
+    if (suite != null && found.version() == null) {
+      throw GateProblem.notFound("suite " + suite);
+    }
+    return found;
+  }
+
+  /** Only a few may count at once. */
+  <T> T inTurn(Counting<T> counting) throws Unavailable, InterruptedException {
+    if (!clock.await(LONGEST_WAIT, turns::tryAcquire)) {
+      throw new Unavailable("this node is making too many digests");
+    }
+    try {
+      return counting.count();
+    } finally {
+      turns.release();
+    }
+  }
+
+  /** Gives each member to the consumer. The version may be null. */
+  Rest read(
+      BatchRow batch, String version, ReadMembers.Detail detail, Consumer<ReadMembers.Run> each)
+      throws Unavailable {
+    return read(batch, version, detail, Integer.MAX_VALUE, each);
+  }
+
+  /** The same, but it may stop once it has given so many that have not expired. */
+  Rest read(
+      BatchRow batch,
+      String version,
+      ReadMembers.Detail detail,
+      int enough,
+      Consumer<ReadMembers.Run> each)
+      throws Unavailable {
+    int stored = 0;
+    var rejections = new TreeMap<String, Rejection>();
+    ReadMembers.Page first = null;
+    int members = 0;
+    long tagBytes = 0;
+    for (String after = null; ; ) {
+      ReadMembers.Page page =
+          catalog.readRecent(
+              new ReadMembers(
+                  batch.name(),
+                  batch.id(),
+                  version,
+                  detail,
+                  after,
+                  Math.max(enough, SMALLEST_PAGE)));
+      first = first == null ? page : first;
+      page.rejections().forEach(rejection -> rejections.put(rejection.name(), rejection));
+      page.runs().forEach(each);
+      members += page.runs().size();
+      tagBytes +=
+          page.runs().stream().flatMap(run -> run.tags().stream()).mapToLong(String::length).sum();
+      if (tagBytes > MOST_TAG_BYTES) {
+        throw new Unavailable(
+            "the tags of this batch's runs are too long for this node's heap; ask a node with"
+                + " more");
+      }
+      stored += (int) page.runs().stream().filter(run -> !run.expired()).count();
+      if (page.last() || stored >= enough) {
+        return new Rest(
+            page.batch(),
+            members,
+            List.copyOf(rejections.values()),
+            first.inDoubt() || page.inDoubt(),
+            first.batch().changed() == page.batch().changed());
+      }
+      after = page.runs().getLast().name();
+    }
+  }
+}

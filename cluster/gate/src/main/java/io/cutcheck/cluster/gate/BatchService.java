@@ -1,0 +1,188 @@
+package io.cutcheck.cluster.gate;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.DeclareBatch;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.RecordNight;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.query.Suite;
+import io.cutcheck.view.digest.Shortfall;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The module's entry point: what batches have, what they declare, and their nights. */
+public final class BatchService {
+  /**
+   * A batch at a glance. What it has not declared is null, and so is the shortfall of a whole one.
+   *
+   * @param runs how many of its runs are stored
+   * @param changed a number that rises whenever anything of it changes
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Listed(
+      String name,
+      String created,
+      int runs,
+      int expired,
+      int rejected,
+      String line,
+      String base,
+      Integer declaredRuns,
+      @JsonProperty("short") Shortfall shortfall,
+      long changed) {}
+
+  /** A batch with the names of its stored runs, and the warnings of their repeated uploads. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Described(
+      String batch,
+      String created,
+      List<String> suites,
+      List<String> runs,
+      int expired,
+      Map<String, List<String>> warnings,
+      List<RejectedUpload> rejected,
+      String line,
+      String base,
+      Integer declaredRuns,
+      @JsonProperty("short") Shortfall shortfall) {}
+
+  private final Catalog catalog;
+  private final SuiteSource suites;
+  private final Clock clock;
+  private final BatchReader reader;
+  private final DigestService digests;
+  private final IssueService issues;
+
+  public BatchService(Catalog catalog, SuiteSource suites, Clock clock) {
+    this.catalog = catalog;
+    this.suites = suites;
+    this.clock = clock;
+    reader = new BatchReader(catalog, clock);
+    digests = new DigestService(catalog, suites, reader);
+    issues = new IssueService(catalog, new IssueLister(catalog, suites, reader, digests));
+  }
+
+  public DigestService digests() {
+    return digests;
+  }
+
+  public IssueService issues() {
+    return issues;
+  }
+
+  /** The newest first. Either time may be null. */
+  public List<Listed> list(String prefix, Instant since, Instant before, int limit)
+      throws Unavailable {
+    var all = new ArrayList<Listed>();
+    for (long below = Long.MAX_VALUE; ; ) {
+      List<BatchHead> page =
+          catalog
+              .read(new ListBatches(prefix, null, since, before, below, limit - all.size()))
+              .batches();
+      page.forEach(head -> all.add(listed(head)));
+      if (page.size() < ListBatches.LARGEST_PAGE) {
+        return all;
+      }
+      below = page.getLast().row().id();
+    }
+  }
+
+  private static Listed listed(BatchHead head) {
+    BatchRow row = head.row();
+    return new Listed(
+        row.name(),
+        row.created(),
+        row.counts().stored(),
+        row.counts().expired(),
+        row.counts().rejected(),
+        row.declared().line(),
+        row.declared().base(),
+        row.declared().runs().value(),
+        head.shortfall(),
+        row.changed());
+  }
+
+  /** It names so many runs, and as many rejections. */
+  public Described describe(String batch, int limit) throws Unavailable {
+    BatchHead head = reader.find(batch, null).head();
+    var names = new ArrayList<String>();
+    var warnings = new TreeMap<String, List<String>>();
+    BatchReader.Rest rest =
+        reader.read(
+            head.row(),
+            null,
+            ReadMembers.Detail.STATUSES,
+            limit,
+            run -> {
+              if (!run.expired() && names.size() < limit) {
+                names.add(run.name());
+                warnings.compute(
+                    run.name(), (_, _) -> run.warnings().isEmpty() ? null : run.warnings());
+              }
+            });
+    BatchRow.Declaration declared = head.row().declared();
+    return new Described(
+        batch,
+        head.row().created(),
+        head.versions().stream().map(BatchHead.Version::shown).toList(),
+        names,
+        rest.row().counts().expired(),
+        warnings,
+        rest.rejections().stream().limit(limit).map(RejectedUpload::of).toList(),
+        declared.line(),
+        declared.base(),
+        declared.runs().value(),
+        head.shortfall());
+  }
+
+  /** It names so many runs for each query and status. */
+  public BatchSummary summary(String batch, String name, int limit)
+      throws Unavailable, InterruptedException {
+    BatchHead.Find.Found found = reader.find(batch, name);
+    String version = found.version().exact();
+    Suite suite = suites.suite(version);
+    return reader.inTurn(
+        () -> {
+          var runs = new ArrayList<ReadMembers.Run>();
+          BatchReader.Rest rest =
+              reader.read(found.head().row(), version, ReadMembers.Detail.STATUSES, runs::add);
+          return BatchSummary.of(runs, rest, found.version(), suite, found.shortfall(), limit);
+        });
+  }
+
+  /** Returns whether that made the batch. What is null stays as it is. */
+  public boolean declare(Call call, String batch, Baseline baseline, Integer runs)
+      throws Unavailable {
+    DeclareBatch.Declared declared =
+        catalog.execute(
+            new DeclareBatch(
+                call, batch, baseline.line(), baseline.base(), runs, clock.now().toString()));
+    if (declared.conflicts()) {
+      throw Baseline.conflict(declared.batch());
+    }
+    return declared.created();
+  }
+
+  /** Records the night of a {@link GateReport} that has been reported. */
+  public RecordNight.Recorded record(Call call, String batch, String suite, Night night)
+      throws Unavailable {
+    if (!night.batch().equals(batch)) {
+      throw new GateProblem(400, "that night is not of the batch " + batch);
+    }
+    RecordNight.Recorded recorded =
+        catalog.execute(new RecordNight(call, SuiteVersion.bareName(suite), night));
+    if (recorded == null) {
+      throw new GateProblem(409, "the batch " + batch + " has no line, or has been deleted since");
+    }
+    return recorded;
+  }
+}

@@ -1,0 +1,28 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.view.digest.Shortfall;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Whether a batch is whole. A harness that dies leaves fewer runs, and no other trace. */
+final class BatchSize {
+  private static final int RECENT_NIGHTS = 7;
+
+  private BatchSize() {}
+
+  /**
+   * @param declared null if the batch declares nothing
+   * @param latestFirst the nights of its line or base that precede it
+   */
+  static Optional<Shortfall> shortfall(int runs, Integer declared, Stream<Night> latestFirst) {
+    if (declared != null) {
+      return runs < declared ? Optional.of(new Shortfall(runs, declared, true)) : Optional.empty();
+    }
+    int largest =
+        latestFirst.filter(Night::whole).limit(RECENT_NIGHTS).mapToInt(Night::runs).max().orElse(0);
+    return 10L * runs < 9L * largest
+        ? Optional.of(new Shortfall(runs, largest, false))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,185 @@
+package io.cutcheck.cluster.gate;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.BatchTally.Counted;
+import io.cutcheck.query.Suite;
+import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.digest.BatchResults;
+import io.cutcheck.view.digest.BatchState;
+import io.cutcheck.view.digest.Judgement;
+import io.cutcheck.view.digest.Shortfall;
+import io.cutcheck.view.issues.Issue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The one place where a batch is judged. Its digest, its counts and the gate's report are views of
+ * the same judgement.
+ */
+public final class DigestService {
+  private static final int MOST_ISSUES = 100;
+  private static final long CACHED_BYTES = 24 << 20;
+
+  /** A batch's row names the block that last changed anything of it. */
+  private record Key(long batchId, long changed, BatchHead.Version version, int names) {}
+
+  /** A batch, held against its baseline. */
+  record Judged(
+      Counted counted, Baseline baseline, KnownIssues known, Gate gate, BatchDigest digest) {}
+
+  private final Catalog catalog;
+  private final SuiteSource suites;
+  private final BatchReader reader;
+  private final Cache<Key, Counted> cache =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_BYTES)
+          .<Key, Counted>weigher(
+              (_, it) -> 3 * CatalogCodec.write(it.digest()).length + it.failures().bytes())
+          .expireAfterAccess(Duration.ofHours(1))
+          .executor(Runnable::run)
+          .build();
+
+  DigestService(Catalog catalog, SuiteSource suites, BatchReader reader) {
+    this.catalog = catalog;
+    this.suites = suites;
+    this.reader = reader;
+  }
+
+  /** It names so many runs in each group. */
+  public BatchDigest digest(String batch, String suite, Baseline baseline, int names)
+      throws Unavailable, InterruptedException {
+    return judge(batch, suite, baseline, names).digest;
+  }
+
+  public BatchResults results(String batch, String suite) throws Unavailable, InterruptedException {
+    Judged judged = judge(batch, suite, Baseline.NONE, 0);
+    return judged.counted.results().judgedAs(judged.digest);
+  }
+
+  /** Its links lead to the page at {@code site}. */
+  public GateReport report(String batch, String suite, Baseline baseline, int names, String site)
+      throws Unavailable, InterruptedException {
+    Judged judged = judge(batch, suite, baseline, names);
+    NightComparison answer = judged.gate.answer();
+    List<GateReport.Excuse> excused =
+        answer.prints().stream()
+            .filter(print -> !answer.isAlarming(print))
+            .map(
+                print -> {
+                  String id = answer.shownIssueOf(print);
+                  return new GateReport.Excuse(
+                      print.question(),
+                      print.key(),
+                      id,
+                      answer.isMuted(print),
+                      judged.known.mute(id).map(IssueRow.Mute::note).orElse(null),
+                      Issue.link(site, judged.digest.suite(), id));
+                })
+            .toList();
+    Night night = judged.baseline.line() == null ? null : judged.gate.night();
+    return new GateReport(judged.digest, judged.digest.markdown(site), excused, night);
+  }
+
+  private Judged judge(String batch, String suite, Baseline asked, int names)
+      throws Unavailable, InterruptedException {
+    BatchHead.Find.Found found = reader.find(batch, suite);
+    return judge(found.head().row(), found.version(), asked, names);
+  }
+
+  Judged judge(BatchRow batch, BatchHead.Version version, Baseline asked, int names)
+      throws Unavailable, InterruptedException {
+    Counted counted = count(batch, version, names);
+    BatchRow row = counted.row();
+    Baseline baseline = asked.within(row);
+    ReadRecords.Records records =
+        catalog.readRecent(new ReadRecords(version.suite(), baseline.nightsOf(), row.id()));
+    var known = new KnownIssues(records.issues());
+    Optional<Shortfall> shortfall =
+        BatchSize.shortfall(
+            counted.failures().size(),
+            row.declared().runs().value(),
+            records.nights().reversed().stream());
+    BatchFailures tonight =
+        shortfall.isEmpty() ? counted.failures() : counted.failures().cutShort();
+    Optional<Night> since =
+        baseline.since() == null
+            ? Optional.empty()
+            : Optional.of(asNight(baseline.since(), version, known));
+    Gate gate = Gate.of(tonight, records.nights(), since, known);
+    List<Issue> issues = gate.answer().issues();
+    var judgement =
+        new Judgement(
+            BatchState.of(counted.digest(), shortfall.isPresent(), gate.hasUnexcused()),
+            baseline.line(),
+            baseline.base(),
+            baseline.kind(),
+            (int) issues.stream().filter(Issue::alarming).count(),
+            counted.doubted());
+    BatchDigest digest =
+        counted
+            .digest()
+            .judged(
+                judgement,
+                shortfall.orElse(null),
+                since
+                    .or(() -> records.nights().reversed().stream().findFirst())
+                    .map(Night::batch)
+                    .orElse(null),
+                issues.stream()
+                    .filter(issue -> issue.isRecent() || !"gone".equals(issue.state()))
+                    .limit(MOST_ISSUES)
+                    .toList(),
+                gate.answer()::shownIssueOf);
+    return new Judged(counted, baseline, known, gate, digest);
+  }
+
+  /** What another batch has failed, in every version of the suite that it was asked. */
+  private Night asNight(String batch, BatchHead.Version tonights, KnownIssues known)
+      throws Unavailable, InterruptedException {
+    BatchHead other = reader.find(batch, null).head();
+    Night all = null;
+    for (BatchHead.Version version : other.versionsOf(tonights.suite())) {
+      Counted counted = count(other.row(), version, 0);
+      Night one = Gate.of(counted.failures(), List.of(), Optional.empty(), known).night();
+      all = all == null ? one : all.plus(one);
+    }
+    if (all == null) {
+      throw GateProblem.notFound("check of " + batch + " against " + tonights.shown());
+    }
+    return all;
+  }
+
+  private Counted count(BatchRow batch, BatchHead.Version version, int names)
+      throws Unavailable, InterruptedException {
+    var key = new Key(batch.id(), batch.changed(), version, names);
+    if (cache.getIfPresent(key) instanceof Counted kept) {
+      return kept;
+    }
+    Suite suite = suites.suite(version.exact());
+    return reader.inTurn(
+        () -> {
+          // Whoever had the turn before may have counted the same.
+          if (cache.getIfPresent(key) instanceof Counted kept) {
+            return kept;
+          }
+          var tally = new BatchTally(reader, batch, version, suite, names);
+          Counted counted = tally.counted();
+          if (tally.isSteady()) {
+            cache
+                .asMap()
+                .keySet()
+                .removeIf(old -> old.batchId == key.batchId && old.changed < key.changed);
+            cache.put(new Key(batch.id(), counted.row().changed(), version, names), counted);
+          }
+          return counted;
+        });
+  }
+}

@@ -1,0 +1,159 @@
+package io.cutcheck.cluster.gate;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.NightComparison.Marks;
+import io.cutcheck.view.digest.NightVersions;
+import io.cutcheck.view.issues.Fingerprint;
+import io.cutcheck.view.issues.Issue;
+import io.cutcheck.view.issues.NightFailures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Lists the failures of all of a suite's batches, gated or not, in all their versions. It writes
+ * nothing and the gate never reads it. What is alarming is for the latest batch's gate to say.
+ */
+final class IssueLister {
+  private static final long CACHED_BYTES = 24 << 20;
+
+  /** The one wording of every question here. */
+  private static final String ANY = "";
+
+  private record Key(long batchId, long changed, List<BatchHead.Version> versions) {}
+
+  /** A batch's failures in each version, and in all, where each run counts once. */
+  private record Failed(List<BatchFailures> byVersion, BatchFailures joined) {}
+
+  /**
+   * A suite's issues as of its latest batch.
+   *
+   * @param all null if no batch was asked the suite
+   * @param batches each version of each, the oldest first
+   * @param ungrouped how many failures have no fingerprint yet
+   */
+  record Listing(
+      KnownIssues known,
+      NightComparison all,
+      List<Issue> issues,
+      List<BatchFailures> batches,
+      int ungrouped) {}
+
+  private final Catalog catalog;
+  private final SuiteSource suites;
+  private final BatchReader reader;
+  private final DigestService digests;
+  private final Cache<Key, Failed> cache =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_BYTES)
+          .<Key, Failed>weigher((_, it) -> (1 + it.byVersion.size()) * it.joined.bytes())
+          .expireAfterAccess(Duration.ofHours(24))
+          .executor(Runnable::run)
+          .build();
+
+  IssueLister(Catalog catalog, SuiteSource suites, BatchReader reader, DigestService digests) {
+    this.catalog = catalog;
+    this.suites = suites;
+    this.reader = reader;
+    this.digests = digests;
+  }
+
+  Listing list(String suite) throws Unavailable, InterruptedException {
+    ReadRecords.Records records = catalog.read(new ReadRecords(suite, null, 0));
+    if (!records.exists()) {
+      throw GateProblem.notFound("suite " + suite);
+    }
+    var known = new KnownIssues(records.issues());
+    List<BatchHead> heads =
+        catalog
+            .readRecent(
+                new ListBatches("", suite, null, null, Long.MAX_VALUE, ReadRecords.MOST_NIGHTS))
+            .batches()
+            .reversed();
+    if (heads.isEmpty()) {
+      return new Listing(known, null, List.of(), List.of(), 0);
+    }
+    var versions = new ArrayList<BatchFailures>();
+    var joined = new ArrayList<BatchFailures>();
+    for (BatchHead head : heads) {
+      Failed failed = failures(head, suite);
+      versions.addAll(failed.byVersion);
+      joined.add(head.shortfall() == null ? failed.joined : failed.joined.cutShort());
+    }
+    List<Night> earlier = replay(joined.subList(0, joined.size() - 1), known);
+    var all = new NightComparison(joined.getLast(), earlier, (_, _) -> true, known);
+    return new Listing(
+        known,
+        all,
+        all.issues(marks(heads.getLast(), suite, all.marks())),
+        versions,
+        joined.stream().mapToInt(batch -> batch.runs().unread()).sum());
+  }
+
+  /** The nights that there would be if each batch had been gated. */
+  private static List<Night> replay(List<BatchFailures> batches, KnownIssues known) {
+    var sorter = new IssueSorter(known);
+    var nights = new ArrayList<Night>();
+    var counts = new ArrayList<NightCounts>();
+    for (BatchFailures batch : batches) {
+      Set<Fingerprint> novel =
+          sorter.sort(batch.runs(), prints -> new IssueNights(prints, counts).hasEnded()).novel();
+      nights.add(batch.night(batch.runs().fingerprints(), sorter::issueOf, novel::contains));
+      counts.add(new NightCounts(nights.getLast(), (_, _) -> true));
+    }
+    return nights;
+  }
+
+  /** Without a line or base the gate finds everything new, so then the batches tell the states. */
+  private Marks marks(BatchHead latest, String suite, Marks byBatches)
+      throws Unavailable, InterruptedException {
+    var gates =
+        new Marks(
+            new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
+    for (BatchHead.Version version : latest.versionsOf(suite)) {
+      gates.addAll(digests.judge(latest.row(), version, Baseline.NONE, 0).gate().answer().marks());
+    }
+    if (Baseline.of(latest.row()).nightsOf() != null) {
+      return gates;
+    }
+    gates.escalating().addAll(byBatches.escalating());
+    return new Marks(
+        byBatches.novel(), Set.of(), gates.escalating(), byBatches.variants(), gates.alarming());
+  }
+
+  private Failed failures(BatchHead head, String suite) throws Unavailable, InterruptedException {
+    var key = new Key(head.row().id(), head.row().changed(), head.versionsOf(suite));
+    if (cache.getIfPresent(key) instanceof Failed kept) {
+      return kept;
+    }
+    // It is never of a state before the key's, and a later one has another key.
+    Failed failed = reader.inTurn(() -> count(head, key.versions));
+    cache.asMap().keySet().removeIf(old -> old.batchId == key.batchId && old.changed < key.changed);
+    cache.put(key, failed);
+    return failed;
+  }
+
+  private Failed count(BatchHead head, List<BatchHead.Version> versions) throws Unavailable {
+    var night = new NightVersions();
+    var byVersion = new ArrayList<BatchFailures>();
+    var asked = new TreeMap<String, Night.Asked>();
+    for (BatchHead.Version version : versions) {
+      var tally = new BatchTally(reader, head.row(), version, suites.suite(version.exact()), 0);
+      night.add(version.shown(), tally.accumulator());
+      byVersion.add(tally.counted().failures());
+      for (Night.Asked it : byVersion.getLast().asked().values()) {
+        var any = new Night.Asked(it.question(), ANY, it.decided(), it.closed());
+        asked.merge(it.question(), any, Night.Asked::plus);
+      }
+    }
+    NightFailures all = night.join(head.row().name(), NightVersions.Wordings.ALL);
+    return new Failed(byVersion, new BatchFailures(head.row().id(), all.runs(), true, asked, all));
+  }
+}

@@ -1,0 +1,172 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.IssueTable;
+import io.cutcheck.cluster.catalog.gate.MergeIssue;
+import io.cutcheck.cluster.catalog.gate.MuteIssue;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.IssueLister.Listing;
+import io.cutcheck.view.issues.Fingerprint;
+import io.cutcheck.view.issues.Issue;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Lists, mutes and merges a suite's issues. A suite goes by its bare name, and a note may be null.
+ */
+public final class IssueService {
+  /**
+   * The first of a suite's issues.
+   *
+   * @param ungrouped how many failures have no fingerprint yet
+   */
+  public record Issues(int count, int ungrouped, List<Issue> issues) {}
+
+  /** By suite, the issues whose mutes an older version has stored, without rates. */
+  public record FindOldMutes() implements Query<Map<String, List<String>>> {
+    @Override
+    public Map<String, List<String>> read(Rows rows) {
+      var found = new TreeMap<String, List<String>>();
+      IssueTable.all(rows)
+          .filter(it -> it.value().mute().value() != null && it.value().mute().at() == 0)
+          .forEach(
+              it -> found.computeIfAbsent(it.text(0), _ -> new ArrayList<>()).add(it.value().id()));
+      return found;
+    }
+  }
+
+  private final Catalog catalog;
+  private final IssueLister lister;
+
+  IssueService(Catalog catalog, IssueLister lister) {
+    this.catalog = catalog;
+    this.lister = lister;
+  }
+
+  public Issues list(String suite, int limit) throws Unavailable, InterruptedException {
+    Listing listing = lister.list(suite);
+    List<Issue> all = listing.issues();
+    return new Issues(all.size(), listing.ungrouped(), all.stream().limit(limit).toList());
+  }
+
+  /** The issue as a part of which that one, or a fingerprint with that id, is shown. */
+  public Issue describe(String suite, String id) throws Unavailable, InterruptedException {
+    Listing listing = lister.list(suite);
+    String shown = listing.known().shownAs(find(listing, id));
+    return listing.issues().stream()
+        .filter(issue -> issue.id().equals(shown))
+        .findFirst()
+        .orElseThrow(() -> missing(listing, "batch with the issue " + shown + " any more"));
+  }
+
+  /** Excuses the failures that it has now, at the rates that they have now. */
+  public void mute(Call call, String suite, String id, String note)
+      throws Unavailable, InterruptedException {
+    Listing listing = lister.list(suite);
+    String shown = listing.known().shownAs(find(listing, id));
+    IssueRow.Mute mute = measure(listing, shown, note);
+    if (mute.failures().isEmpty() && listing.known().mute(shown).isEmpty()) {
+      throw missing(listing, "batch with the issue " + shown + " any more");
+    }
+    catalog.execute(new MuteIssue(call, suite, shown, parts(listing, shown), mute));
+  }
+
+  /** What an earlier mute has, and no batch has any more, stays. */
+  private static IssueRow.Mute measure(Listing listing, String shown, String note) {
+    var failures = new LinkedHashMap<List<String>, IssueRow.MutedFailure>();
+    Stream.concat(
+            listing.known().mute(shown).stream().flatMap(old -> old.failures().stream()),
+            MuteRates.measure(prints(listing, shown), listing.batches()).stream())
+        .forEach(it -> failures.put(List.of(it.question(), it.wording(), it.key()), it));
+    return new IssueRow.Mute(note, List.copyOf(failures.values()));
+  }
+
+  public void unmute(Call call, String suite, String id) throws Unavailable, InterruptedException {
+    Listing listing = lister.list(suite);
+    String shown = listing.known().shownAs(find(listing, id));
+    catalog.execute(new MuteIssue(call, suite, shown, parts(listing, shown), null));
+  }
+
+  public void merge(Call call, String suite, String id, String into, String note)
+      throws Unavailable, InterruptedException {
+    Listing listing = lister.list(suite);
+    String part = find(listing, id);
+    String whole = listing.known().shownAs(find(listing, into));
+    Map<String, List<String>> both = parts(listing, listing.known().shownAs(part));
+    both.putAll(parts(listing, whole));
+    if (!catalog.execute(
+        new MergeIssue(call, suite, part, both, new IssueRow.Merge(whole, note)))) {
+      throw new GateProblem(409, "an issue can't be merged into itself, or into a part of itself");
+    }
+  }
+
+  public void unmerge(Call call, String suite, String id) throws Unavailable, InterruptedException {
+    Listing listing = lister.list(suite);
+    String part = find(listing, id);
+    catalog.execute(
+        new MergeIssue(call, suite, part, parts(listing, listing.known().shownAs(part)), null));
+  }
+
+  /** Gives the mutes of an older version their rates, once all failures have their fingerprints. */
+  public void rateOldMutes() throws Unavailable, InterruptedException {
+    Call call = Call.at(catalog.barrier());
+    for (var suite : catalog.read(new FindOldMutes()).entrySet()) {
+      if (!catalog.read(new ReadRecords(suite.getKey(), null, 0)).exists()) {
+        continue;
+      }
+      Listing listing = lister.list(suite.getKey());
+      for (String id : suite.getValue()) {
+        String note = listing.known().mute(id).map(IssueRow.Mute::note).orElse(null);
+        catalog.execute(
+            new MuteIssue(
+                call, suite.getKey(), id, parts(listing, id), measure(listing, id, note)));
+      }
+    }
+  }
+
+  private static List<Fingerprint> prints(Listing listing, String shown) {
+    return listing.all() == null
+        ? List.of()
+        : listing.all().members().getOrDefault(shown, List.of());
+  }
+
+  /** By the ids of an issue and of those merged into it, their fingerprints' ids. */
+  private static Map<String, List<String>> parts(Listing listing, String shown) {
+    var parts = new TreeMap<String, List<String>>();
+    for (Fingerprint print : prints(listing, shown)) {
+      parts.computeIfAbsent(listing.all().issueOf(print), _ -> new ArrayList<>()).add(print.id());
+    }
+    return parts;
+  }
+
+  /** A digest may name an issue after another of its fingerprints than the list does. */
+  private static String find(Listing listing, String id) {
+    return listing
+        .known()
+        .find(id)
+        .or(
+            () ->
+                Optional.ofNullable(listing.all()).stream()
+                    .flatMap(all -> all.members().values().stream())
+                    .flatMap(List::stream)
+                    .filter(print -> print.id().equals(id))
+                    .findFirst()
+                    .map(print -> listing.all().issueOf(print)))
+        .orElseThrow(() -> missing(listing, "issue %.40s of this suite".formatted(id)));
+  }
+
+  private static GateProblem missing(Listing listing, String what) {
+    return listing.ungrouped() == 0
+        ? GateProblem.notFound(what)
+        : new GateProblem(503, "some failures of the suite have no fingerprint yet");
+  }
+}

@@ -1,0 +1,120 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.Doubt;
+import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.batch.Rejection;
+import io.cutcheck.cluster.catalog.batch.Rejections;
+import io.cutcheck.cluster.catalog.batch.ResultRow;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.check.Results;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One page of a batch's members, by name, each with what one version of a suite has found in it.
+ *
+ * @param version null for none
+ * @param after the last name of the page before, or null
+ */
+public record ReadMembers(
+    String batch, long batchId, String version, Detail detail, String after, int limit)
+    implements Query<ReadMembers.Page> {
+  private static final int PAGE_BYTES = 2 << 20;
+  private static final int MOST_REJECTIONS = 10_000;
+
+  /** How much is read of each member. Each includes those before it. */
+  public enum Detail {
+    STATUSES,
+    FAILURES,
+    TAGS
+  }
+
+  /**
+   * A run as one batch has it.
+   *
+   * @param tags each as {@code key=value}
+   * @param results null if the batch has not asked it this version
+   */
+  public record Run(
+      String name,
+      int events,
+      boolean expired,
+      List<String> tags,
+      List<String> warnings,
+      Results results,
+      boolean setAside,
+      List<Failure> failures) {
+    /** Roughly. */
+    int bytes() {
+      return 250
+          + (results == null ? 0 : results.statuses().length() + 16 * results.peaks().size())
+          + tags.stream().mapToInt(tag -> 8 + tag.length()).sum()
+          + 300 * warnings.size()
+          + failures.stream().mapToInt(it -> 250 + 60 * it.leadUp().size()).sum();
+    }
+  }
+
+  /**
+   * @param inDoubt whether a forced rebuild may have lost some of its runs
+   * @param rejections only on the first page and the last
+   */
+  public record Page(
+      BatchRow batch, boolean inDoubt, List<Run> runs, List<Rejection> rejections, boolean last) {}
+
+  @Override
+  public Page read(Rows rows) {
+    BatchRow row =
+        BatchTable.BATCHES
+            .get(rows, batch)
+            .filter(found -> found.id() == batchId)
+            .orElseThrow(() -> Refusal.busy("the batch " + batch + " has just been deleted"))
+            .readable();
+    var runs = new ArrayList<Run>();
+    int bytes = 0;
+    var members = MemberTable.MEMBERS.after(rows, after, batchId).iterator();
+    while (bytes < PAGE_BYTES && runs.size() < limit && members.hasNext()) {
+      runs.add(run(rows, members.next().value()));
+      bytes += runs.getLast().bytes();
+    }
+    boolean last = !members.hasNext();
+    List<Rejection> rejections =
+        after == null || last
+            ? Rejections.REJECTIONS.values(rows, batchId).limit(MOST_REJECTIONS).toList()
+            : List.of();
+    return new Page(row, Doubt.covers(rows, row), runs, rejections, last);
+  }
+
+  private Run run(Rows rows, MemberRow member) {
+    String name = member.run();
+    ResultRow result =
+        version == null ? null : ResultTable.RESULTS.get(rows, batchId, version, name).orElse(null);
+    List<Failure> failures =
+        result == null || detail == Detail.STATUSES
+            ? List.of()
+            : result.fingerprints().stream()
+                .flatMap(it -> ResultTable.FAILURES.get(rows, batchId, version, it, name).stream())
+                .toList();
+    List<String> tags =
+        detail == Detail.TAGS
+            ? member.tags().values().entrySet().stream()
+                .map(tag -> tag.getKey() + "=" + tag.getValue())
+                .toList()
+            : List.of();
+    return new Run(
+        name,
+        member.events(),
+        member.expired(),
+        tags,
+        member.warnings(),
+        result == null ? null : result.results(),
+        result != null && result.setAside(),
+        failures);
+  }
+}

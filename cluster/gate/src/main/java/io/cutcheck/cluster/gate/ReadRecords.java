@@ -1,0 +1,44 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.IssueTable;
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.NightTable;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that can excuse a batch's failures: a suite's issues, and the line's nights before its own.
+ *
+ * @param line null for no nights
+ */
+public record ReadRecords(String suite, String line, long batchId)
+    implements Query<ReadRecords.Records> {
+  static final int MOST_NIGHTS = 200;
+
+  /** To leave out older nights can only make more failures new. */
+  private static final int MOST_ENTRIES = 40_000;
+
+  /**
+   * @param exists whether the suite has any version
+   * @param nights the oldest first
+   */
+  public record Records(boolean exists, List<Night> nights, List<IssueRow> issues) {}
+
+  @Override
+  public Records read(Rows rows) {
+    var nights = new ArrayList<Night>();
+    if (line != null) {
+      var earlier = NightTable.before(rows, suite, line, batchId).limit(MOST_NIGHTS).iterator();
+      for (int entries = 0; entries < MOST_ENTRIES && earlier.hasNext(); ) {
+        nights.add(earlier.next());
+        entries += nights.getLast().failures().size() + nights.getLast().questions().size();
+      }
+    }
+    return new Records(
+        SuiteTable.VERSIONS.hasAny(rows, suite), nights.reversed(), IssueTable.of(rows, suite));
+  }
+}
