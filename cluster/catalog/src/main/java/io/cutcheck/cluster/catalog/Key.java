@@ -117,7 +117,7 @@ public final class Key implements Comparable<Key> {
   }
 
   @JsonCreator
-  private static Key fromJson(byte[] bytes) {
+  static Key fromJson(byte[] bytes) {
     return new Key(bytes);
   }
 

@@ -1,0 +1,55 @@
+# One history: the catalog as a state machine
+
+This entry is about the decision, the rows and the commands.
+
+## The problem
+
+2.1 kept the truth twice: in ZooKeeper's tree, and in manifests and notes beside the runs. A restored tree went on serving and was merged with them afterwards.
+Each mend added a case. The list of known issues went from 16 to 20 to 32 while `cluster/` grew from 27,600 lines to 50,300. By model-labelled cause, 180 of the
+cluster's 284 files in [bugs](bugs) come from merging, inferring results afterwards, mixed versions, the bucket's ownership, operations split over transactions, or the heap.
+
+## The decision
+
+One leader runs commands and writes the changed rows into numbered blocks. ZooKeeper chooses each block, and nobody sees one before the archive has synced it.
+Recovery is replay. These lost, in the trials from which the work began:
+
+| option | why not |
+| --- | --- |
+| Ratis, MicroRaft or SOFAJRaft | as fast, but each lost about 900 acknowledged commands to an old disk, so they need the same archive and a new guard |
+| holders of the archive that vote | consensus of our own; a model broke it in three ways |
+| an archive that lags | losing most keepers, which is routine with a bucket, would lose acknowledged calls |
+| ZooKeeper's tree as the only truth | 6 million runs are 13 GB of heap |
+| SQLite for the rows | a flipped byte passed its integrity check; a large deletion held others up for 293 ms, against 10 |
+
+It costs one stop of all nodes, two of three holders after a power cut, and a put and a get for each write with a bucket.
+
+## Choices within it
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| how the two paths stand side by side | 2.1's modules are copied to `cluster/previous` and frozen; the real ones change in place. The switch is then a deletion | interfaces over both catalogs would have had to express marks, eras and manifests, and be deleted afterwards |
+| what travels | commands and queries are records, sent as JSON under their class's name. A query runs on a keeper, on one snapshot | remote gets and scans: a read that takes several can mix two states, which was the cause of 16 bugs |
+| a row's value | JSON. A new field needs no codec | a packed form is smaller, and can come with a later format level |
+| a file's name | chosen by its writer and never used again | its hash alone: two writers of the same bytes would then have to merge two sets of replicas |
+| who uses a file | a row for each use, so a lost file finds its runs | a count, which is the same fact again and finds nothing |
+| a late call | each thing carries the block that set it, in its own row; only what is gone has a row in `absence` | one table for all such numbers: four more rows a run, and four for their expiry |
+| a batch's results | its own copy for each version that it asked, which follows the check and outlives the run | reading the runs' checks: that is the inference that let one batch's `--only` or a shared run change another's answer |
+
+Three things differ from the sketch. A run has tags of its own besides each batch's, since a run need not be in a batch. A rejection goes by one name, its run's or its tar's, since
+an upload of that name must mend all that were sent under it. A pinned run that another batch shares leaves a deleted batch, as the manual has always said.
+
+## What the model found
+
+`CommandHistoriesTest` plays seeded histories against `PlainCatalog`, a model in maps, sends old commands again, and holds every index and total against `Recount`. Its first runs found five bugs in the commands:
+
+| bug | mend |
+| --- | --- |
+| a pin that was sent before a run existed pinned it | a new run's pin carries the block that made the run |
+| a repeated deletion of a batch took a pinned run that the first had left, once that was shared or unpinned | it is late if another deletion has begun since |
+| a repeated rejection stood twice, as `r1` and `r1+again` | one label at a time |
+| a member that came back after its expiry kept results that followed no check | it is asked again whatever its batch had asked |
+| logs that came back after a loss, into a new batch, failed the command | the batch is opened first |
+
+A wrong guess: that an expired member's results could simply stay when the same logs return. They can, until another batch asks the new run the same version and the two disagree for a while.
+
+If *other* logs take the name of an expired member that did not pass, the batch gets the rejection `NAME+expired`. Replacing it in silence would let the night pass, and keeping both would count one run twice towards its declared size.
