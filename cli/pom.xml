@@ -84,6 +84,17 @@
                 <exclude>META-INF/*.RSA</exclude>
               </excludes>
             </filter>
+            <filter>
+              <!-- Keepers run on Linux and macOS, x86-64 and Arm. The rest is 45 MB. -->
+              <artifact>org.rocksdb:rocksdbjni</artifact>
+              <excludes>
+                <exclude>librocksdbjni-linux32*</exclude>
+                <exclude>librocksdbjni-linux-ppc64le*</exclude>
+                <exclude>librocksdbjni-linux-riscv64*</exclude>
+                <exclude>librocksdbjni-linux-s390x*</exclude>
+                <exclude>librocksdbjni-win*</exclude>
+              </excludes>
+            </filter>
           </filters>
           <transformers>
             <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

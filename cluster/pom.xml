@@ -16,6 +16,7 @@
     <module>peer</module>
     <module>catalog</module>
     <module>simulation</module>
+    <module>keeper</module>
     <module>archive</module>
     <module>coordination</module>
     <module>store</module>

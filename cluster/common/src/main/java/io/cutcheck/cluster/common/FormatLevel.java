@@ -8,6 +8,9 @@ public final class FormatLevel {
   /** What a node from before 3.0 stands for, since it announces nothing. */
   public static final int NONE = 0;
 
+  /** That of 3.0, with which every cluster is founded. */
+  public static final int FIRST = 1;
+
   /** The newest that this program reads. */
   public static final int NEWEST = 1;
 

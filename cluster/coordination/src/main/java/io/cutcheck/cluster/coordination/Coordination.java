@@ -18,8 +18,9 @@ import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.ExponentialBackoffRetry;
-import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 
 /**
@@ -171,14 +172,19 @@ public final class Coordination implements Membership, AutoCloseable {
   }
 
   /**
-   * A further session with the same servers, which the caller starts and closes. It shares no fate
-   * with the node's membership, and no call on it is retried. Paths are within the cluster's own
-   * namespace.
+   * A further session, which the caller closes. It shares no fate with the node's membership. A
+   * node with a server of its own uses only that, so no other machine's silence holds up its calls.
    *
    * @param timeout how long it outlives its last sign of life, if the servers allow that
    */
-  public CuratorFramework newSession(Duration timeout) {
-    return session(options, timeout, () -> 1).retryPolicy(new RetryNTimes(0, 0)).build();
+  public ZooKeeper newSession(Duration timeout, Watcher events) throws IOException {
+    return new PersistentSession(
+        serverAddress().map(ServerAddress::toString).orElse(options.ensemble()),
+        (int) timeout.toMillis(),
+        events,
+        clientConfig(options),
+        this::crowd,
+        options.externalEnsemble());
   }
 
   /** The servers, whether they are the operator's own, and how they are reached. */

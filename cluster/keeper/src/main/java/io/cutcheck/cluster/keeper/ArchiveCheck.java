@@ -1,0 +1,84 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.BlockHome;
+import io.cutcheck.cluster.archive.BucketArchive;
+import io.cutcheck.cluster.archive.LogArchive;
+import io.cutcheck.cluster.archive.LogBlock;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Shows that a node has the cluster's bucket, or like the cluster none, by finding the newest block
+ * there. Until then none of its commands is carried out, since they may name files that it stored.
+ */
+final class ArchiveCheck {
+  private final LogArchive archive;
+  private final KeeperChoice keepers;
+  private final HeardPosition heard;
+  private final Lock checking = new ReentrantLock();
+  private volatile long checked;
+  private volatile NotServing mismatch;
+
+  ArchiveCheck(LogArchive archive, KeeperChoice keepers, HeardPosition heard) {
+    this.archive = archive;
+    this.keepers = keepers;
+    this.heard = heard;
+  }
+
+  /** Zero if the node has heard of no cluster. */
+  long checkedCluster() throws IOException, InterruptedException {
+    if (checked != heard.cluster()) {
+      checking.lockInterruptibly();
+      try {
+        if (checked != heard.cluster()) {
+          check();
+        }
+      } finally {
+        checking.unlock();
+      }
+    }
+    return checked;
+  }
+
+  private void check() throws IOException, InterruptedException {
+    for (byte[] encoded : keepers.call(LogCall.NEWEST, heard.caller()).encoded()) {
+      LogBlock newest = LogBlock.decode(encoded);
+      mismatch = mismatch(newest).map(why -> new NotServing(why, true)).orElse(null);
+      if (mismatch != null) {
+        throw mismatch;
+      }
+      checked = newest.id().cluster();
+    }
+  }
+
+  private Optional<String> mismatch(LogBlock newest) throws IOException {
+    boolean onDisks = newest.home() instanceof BlockHome.Holders;
+    if (!(archive instanceof BucketArchive bucket)) {
+      return onDisks
+          ? Optional.empty()
+          : Optional.of("this cluster keeps its runs in a bucket. Give this node the same --store");
+    }
+    if (onDisks) {
+      return Optional.of(
+          "this cluster keeps its runs on its nodes' disks. Start this node without --store");
+    }
+    return bucket.has(newest)
+        ? Optional.empty()
+        : Optional.of(
+            "this node's bucket lacks the cluster's "
+                + newest
+                + ". Give it the same --store as the others");
+  }
+
+  /** Empty also while the cluster is blank, and for the moment after it is founded. */
+  Optional<String> whyNotReady(boolean wasReady) {
+    if (mismatch != null) {
+      return Optional.of(mismatch.getMessage());
+    }
+    return wasReady || checked == heard.cluster()
+        ? Optional.empty()
+        : Optional.of("this node has not yet found the catalog's newest block in its store");
+  }
+}

@@ -1,0 +1,212 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.BucketArchive;
+import io.cutcheck.cluster.archive.DiskArchive;
+import io.cutcheck.cluster.archive.LogArchive;
+import io.cutcheck.cluster.archive.SightingFile;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One node's part in the catalog: its client, its share of the archive and, if it is a keeper, the
+ * rows and the election. It works in the background from its start.
+ */
+public final class CatalogService implements AutoCloseable {
+  private static final Duration GREET_SECOND_KEEPER_EVERY = Duration.ofSeconds(4);
+  private static final Duration CHECK_ARCHIVE_EVERY = Duration.ofMillis(100);
+  private static final Duration SERVES_AFTER_REBUILD = Duration.ofSeconds(30);
+
+  /**
+   * What differs between a real node and a simulated one.
+   *
+   * @param bySeats whether ZooKeeper is the operator's own, so that keepers are chosen by seats
+   * @param sessionTimeout that of members
+   */
+  record Surroundings(
+      Arbiter arbiter,
+      RowStore rows,
+      LogArchive archive,
+      boolean bySeats,
+      Duration sessionTimeout) {}
+
+  private final LogContext context;
+  private final Continuity continuity;
+  private final KeeperElection election;
+  private final HeardPosition heard;
+  private final WatchPoller poller;
+  private final ArchiveCheck archiveCheck;
+  private final CatalogClient client;
+  private final List<PeerEndpoint> endpoints = new ArrayList<>();
+  private volatile boolean wasReady;
+
+  CatalogService(Path data, Peers peers, BackgroundTasks tasks, Origin origin, Surroundings around)
+      throws IOException {
+    int level = peers.self().formatLevel();
+    var calls = new LogCalls(peers);
+    context =
+        new LogContext(
+            peers,
+            tasks,
+            calls,
+            around.archive(),
+            new CatalogReplica(around.rows(), around.archive(), level, tasks.clock()),
+            new FileOffers(data.resolve("rows").resolve("backups"), peers, tasks),
+            new KeeperList(peers, around.bySeats()),
+            origin,
+            around.sessionTimeout(),
+            level);
+    continuity = new Continuity(context, around.arbiter());
+    election = new KeeperElection(context, around.arbiter(), continuity);
+    new LeaderEndpoints(context, election).addTo(calls);
+    var keeper = new KeeperEndpoints(context, election);
+    keeper.addTo(calls);
+    heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), level);
+    calls.serve(LogCall.SIGHTINGS, _ -> sightings());
+    var keepers = new KeeperChoice(context, () -> election.role().obstacle() == null);
+    poller = new WatchPoller(context, keepers, heard);
+    archiveCheck = new ArchiveCheck(around.archive(), keepers, heard);
+    client = new CatalogClient(context, keepers, heard, poller, archiveCheck);
+    endpoints.addAll(calls.endpoints());
+    endpoints.addAll(around.archive().endpoints());
+    endpoints.add(context.offers().endpoint());
+
+    election.start();
+    continuity.start(keeper::barrier);
+    poller.start();
+    tasks.repeat("greeting a second keeper", GREET_SECOND_KEEPER_EVERY, keepers::greetSecond);
+    tasks.repeat("checking the store", CHECK_ARCHIVE_EVERY, archiveCheck::checkedCluster);
+  }
+
+  /**
+   * Returns at once. The node must become a member without waiting for it to be ready.
+   *
+   * @param data the node's folder, of which it uses {@code rows}, {@code archive} and {@code heard}
+   * @param copies of each run, on disks
+   */
+  public static CatalogService start(
+      Path data,
+      Peers peers,
+      Coordination coordination,
+      BackgroundTasks tasks,
+      Optional<Bucket> bucket,
+      int copies,
+      Origin origin)
+      throws IOException {
+    Path folder = data.resolve("archive");
+    LogArchive archive =
+        bucket.isPresent()
+            ? new BucketArchive(bucket.get(), folder.resolve("scratch"), tasks)
+            : DiskArchive.open(folder, copies, peers, tasks);
+    var around =
+        new Surroundings(
+            timeout -> ZooKeeperSession.open(coordination::newSession, timeout, tasks.clock()),
+            new RocksStore(data.resolve("rows")),
+            archive,
+            coordination.options().externalEnsemble(),
+            coordination.options().sessionTimeout());
+    return new CatalogService(data, peers, tasks, origin, around);
+  }
+
+  public Catalog catalog() {
+    return client;
+  }
+
+  /** To be served whether or not the node is ready. */
+  public List<PeerEndpoint> endpoints() {
+    return List.copyOf(endpoints);
+  }
+
+  /** It costs no traffic, and stays empty through an election. */
+  public Optional<String> whyNotReady() {
+    Optional<String> why = poller.whyNotReady().or(() -> archiveCheck.whyNotReady(wasReady));
+    wasReady = wasReady || why.isEmpty();
+    return why;
+  }
+
+  /** It costs no traffic. */
+  public LogStatus status() {
+    LogCall.Leadership known =
+        Objects.requireNonNullElse(
+            poller.leadership(), new LogCall.Leadership("", false, List.of()));
+    return new LogStatus(
+        known.leader(),
+        heard.position(),
+        context.keepers().hasSelf(),
+        election.role() instanceof Leader,
+        known.underReplicated(),
+        known.holders(),
+        context.archive().isCatchingUp());
+  }
+
+  /**
+   * Has the leader rebuild the catalog, and waits a while for the cluster to serve again.
+   *
+   * @throws RebuildRefused if it needs something of the operator
+   */
+  public RebuildResult rebuild(RebuildOptions options) throws IOException {
+    LogCall.Offer backup = options.backup().map(context.offers()::lend).orElse(null);
+    try {
+      LogCall.Repaired done =
+          client.call(LogCall.ASK_REBUILD, new LogCall.Repair(options.force(), backup));
+      if (done.refusal() != null) {
+        throw new RebuildRefused(done.refusal());
+      }
+      awaitReady();
+      return done.result();
+    } finally {
+      if (backup != null) {
+        context.offers().withdraw(backup.number());
+      }
+    }
+  }
+
+  private void awaitReady() throws Unavailable {
+    Clock clock = context.clock();
+    try {
+      for (long start = clock.nanoTime(); whyNotReady().orElse(null) instanceof String why; ) {
+        if (clock.hasElapsed(SERVES_AFTER_REBUILD, start)) {
+          throw new Unavailable("the catalog was rebuilt, but does not serve yet: " + why);
+        }
+        clock.sleep(CHECK_ARCHIVE_EVERY);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the node is stopping", e);
+    }
+  }
+
+  /** Writes nothing before a keeper has the whole backup ready. */
+  public void backup(OutputStream out) throws IOException {
+    context.offers().fetch(client.call(LogCall.BACKUP, heard.caller()), in -> in.transferTo(out));
+  }
+
+  private LogCall.Sightings sightings() {
+    return new LogCall.Sightings(
+        Stream.of(heard.caller().heard(), context.keeper().heard())
+            .filter(Objects::nonNull)
+            .toList());
+  }
+
+  /** The caller closes the tasks. */
+  @Override
+  public void close() {
+    election.close();
+    continuity.close();
+    context.replica().close();
+  }
+}

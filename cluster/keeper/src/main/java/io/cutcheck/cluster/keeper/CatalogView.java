@@ -1,0 +1,37 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.BlockId;
+import io.cutcheck.cluster.archive.Sighting;
+import io.cutcheck.cluster.catalog.MemoryRows;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+
+/**
+ * The rows as of one confirmed block.
+ *
+ * @param at null in a cluster that has no block yet
+ */
+record CatalogView(Rows rows, BlockId at) {
+  static final CatalogView BLANK = new CatalogView(new MemoryRows(), null);
+
+  /** Null without a block. */
+  Sighting sighting() {
+    return at == null || at.position() == 0
+        ? null
+        : new Sighting(at.cluster(), at.position(), HistoryTable.openAt(rows, at.position()));
+  }
+
+  /**
+   * Whether nothing that the node has heard of is missing here, but for what belongs to another
+   * cluster or was dropped by force.
+   */
+  boolean accountsFor(Sighting heard) {
+    if (heard == null || at == null) {
+      return heard == null;
+    }
+    return heard.cluster() != at.cluster()
+        || heard.position() <= at.position()
+            && (HistoryTable.openAt(rows, heard.position()) == heard.open()
+                || heard.position() < HistoryTable.forcedAt(rows));
+  }
+}

@@ -1,0 +1,76 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.Diverged;
+import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.archive.Snapshot;
+import io.cutcheck.cluster.catalog.Row;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Extends the history, one block at a time: ZooKeeper chooses it, the archive confirms it, and only
+ * then is it applied. It belongs to one thread of the keeper that owns {@code /leader}.
+ */
+final class ChainWriter {
+  /** Decides whether to try again when the archive fails, by returning or throwing. */
+  interface Patience {
+    void afterFailure(LogBlock block, IOException why) throws IOException, InterruptedException;
+  }
+
+  private final LogContext context;
+  private final Arbiter.Session session;
+  private Arbiter.Versioned stored;
+  private HeadValue head;
+
+  ChainWriter(LogContext context, Arbiter.Session session)
+      throws IOException, InterruptedException {
+    this.context = context;
+    this.session = session;
+    stored = session.head();
+    head = HeadValue.decode(stored.value());
+  }
+
+  HeadValue head() {
+    return head;
+  }
+
+  /** A failure ends the session. */
+  void choose(LogBlock block) throws IOException, InterruptedException {
+    replace(new HeadValue(block, null));
+  }
+
+  /** It fails if another has led since, which then explains the evidence. */
+  void stop(String why) throws IOException, InterruptedException {
+    replace(new HeadValue(head.block(), why));
+  }
+
+  private void replace(HeadValue next) throws IOException, InterruptedException {
+    stored = session.replaceHead(stored, next.encode());
+    head = next;
+  }
+
+  /** The rows must be at the head. After a failure they may be behind it. */
+  void append(List<Row> changes, int level, Optional<Snapshot> snapshot, Patience patience)
+      throws IOException, InterruptedException {
+    for (byte[] payload : BlockPayloads.of(changes)) {
+      LogBlock block = context.archive().next(head.block(), snapshot, level, payload);
+      choose(block);
+      confirm(block, patience);
+      context.replica().apply(block);
+    }
+  }
+
+  private void confirm(LogBlock block, Patience patience) throws IOException, InterruptedException {
+    while (true) {
+      try {
+        context.archive().confirm(block);
+        return;
+      } catch (Diverged e) {
+        throw e;
+      } catch (IOException e) {
+        patience.afterFailure(block, e);
+      }
+    }
+  }
+}

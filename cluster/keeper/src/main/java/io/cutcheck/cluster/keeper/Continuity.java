@@ -1,0 +1,92 @@
+package io.cutcheck.cluster.keeper;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Spares a new leader the wait for all nodes. If a leader has passed a barrier during a session,
+ * and that session still lives, the head has not gone back: that would have ended all sessions.
+ * This session is as long as a member's, so it outlasts elections. It also holds a keeper's seat.
+ */
+final class Continuity {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+  private static final Duration LOOK_AT_SEATS_EVERY = Duration.ofSeconds(2);
+
+  private final LogContext context;
+  private final Arbiter arbiter;
+  private volatile Arbiter.Session session;
+  private volatile Arbiter.Session vouching;
+  private volatile boolean closed;
+
+  Continuity(LogContext context, Arbiter arbiter) {
+    this.context = context;
+    this.arbiter = arbiter;
+  }
+
+  /** The barrier must be the leader's, and begin after it is asked for. */
+  void start(RequestBatcher.Shared<?> barrier) {
+    context.tasks().repeat("keeping a session", LOOK_EVERY, this::keepSession);
+    context
+        .tasks()
+        .repeat(
+            "learning that the catalog is whole",
+            LOOK_EVERY,
+            () -> {
+              Arbiter.Session before = session;
+              if (before != vouching && context.keepers().hasSelf()) {
+                barrier.call();
+                vouching = before;
+              }
+            });
+  }
+
+  /** For a keeper that owns {@code /leader}. */
+  boolean holds() throws InterruptedException {
+    try {
+      if (vouching instanceof Arbiter.Session known && !known.hasEnded()) {
+        known.prove();
+        return true;
+      }
+      return false;
+    } catch (IOException ended) {
+      return false;
+    }
+  }
+
+  private void keepSession() throws IOException, InterruptedException {
+    if (!isNeeded()) {
+      return;
+    }
+    try (Arbiter.Session opened = arbiter.open(context.sessionTimeout())) {
+      session = opened;
+      boolean hasSeat = false;
+      while (isNeeded() && !opened.hasEnded()) {
+        if (context.keepers().isBySeats()) {
+          List<String> seated = opened.seated();
+          context.keepers().setSeated(seated);
+          if (!hasSeat && seated.size() < Arbiter.SEATS && !seated.contains(context.self())) {
+            hasSeat = opened.takeSeat(context.self());
+          }
+        }
+        opened.awaitChange(hasSeat ? LOOK_EVERY : LOOK_AT_SEATS_EVERY);
+      }
+    }
+  }
+
+  /** A node that is no member can't be reached, and must leave its seat to another. */
+  private boolean isNeeded() {
+    KeeperList keepers = context.keepers();
+    return !closed
+        && (keepers.isBySeats()
+            ? context.peers().find(context.self()).isPresent()
+            : keepers.hasSelf());
+  }
+
+  void close() {
+    closed = true;
+    if (session != null) {
+      session.close();
+    }
+  }
+}

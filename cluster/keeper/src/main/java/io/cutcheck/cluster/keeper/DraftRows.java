@@ -1,0 +1,154 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.BlockId;
+import io.cutcheck.cluster.archive.LogArchive;
+import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.archive.Snapshot;
+import io.cutcheck.cluster.catalog.DamagedRows;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Rows that are being put together beside a keeper's own. Closing drops them unless installed. */
+final class DraftRows implements AutoCloseable, Origin.Target {
+  private interface Step<T> {
+    T take(ReplayedRows rows) throws IOException, InterruptedException;
+  }
+
+  private final CatalogReplica replica;
+  private BlockId start;
+  private ReplayedRows rows;
+  private Runnable beforeFirstUse = () -> {};
+
+  /** Makes no database until one is needed. */
+  DraftRows(CatalogReplica replica, BlockId start) {
+    this.replica = replica;
+    this.start = start;
+  }
+
+  /** Fills empty rows with the keeper's own. */
+  void copyReplica() throws IOException, InterruptedException {
+    replica.read(
+        view -> {
+          RowCodec.forEachPage(view.rows(), this::add);
+          moveTo(view.at());
+          return null;
+        });
+  }
+
+  void beforeFirstUse(Runnable step) {
+    beforeFirstUse = step;
+  }
+
+  void load(int level, InputStream in) throws IOException, InterruptedException {
+    load(level, in, _ -> true);
+  }
+
+  void load(int level, InputStream in, Predicate<Key> wanted)
+      throws IOException, InterruptedException {
+    take(
+        draft -> {
+          draft.load(level, in, wanted);
+          return null;
+        });
+  }
+
+  void apply(LogBlock block) throws IOException, InterruptedException {
+    take(draft -> draft.apply(block));
+  }
+
+  void moveTo(BlockId at) {
+    start = at;
+    if (rows != null) {
+      rows.moveTo(at);
+    }
+  }
+
+  BlockId at() {
+    return rows == null ? start : rows.last();
+  }
+
+  @Override
+  public void write(Consumer<Transaction> work) throws IOException, InterruptedException {
+    List<Row> changes =
+        read(
+            base -> {
+              var tx = new Transaction(base, at().position());
+              work.accept(tx);
+              return tx.changes();
+            });
+    add(changes);
+  }
+
+  private void add(List<Row> changes) throws IOException, InterruptedException {
+    take(
+        draft -> {
+          draft.database().write(changes);
+          return null;
+        });
+  }
+
+  @Override
+  public <T> T read(Function<Rows, T> look) throws IOException, InterruptedException {
+    return view(view -> look.apply(view.rows()));
+  }
+
+  <T> T view(CatalogReplica.Reading<T> reading) throws IOException, InterruptedException {
+    return take(
+        draft -> {
+          try (RowDatabase.View view = draft.database().view()) {
+            return reading.of(new CatalogView(view, draft.last()));
+          }
+        });
+  }
+
+  /** Stores them as the snapshot from which a history starts. */
+  Snapshot storeIn(LogArchive archive, int level) throws IOException, InterruptedException {
+    return view(
+        view ->
+            archive.store(
+                view.at(),
+                level,
+                Optional.empty(),
+                out -> RowCodec.writeAll(view.rows(), _ -> true, out)));
+  }
+
+  /** They become the keeper's. */
+  void install() throws IOException, InterruptedException {
+    take(
+        draft -> {
+          draft.keep();
+          rows = null;
+          replica.install(draft);
+          return null;
+        });
+  }
+
+  private <T> T take(Step<T> step) throws IOException, InterruptedException {
+    if (rows == null) {
+      beforeFirstUse.run();
+      rows = replica.create(start);
+    }
+    try {
+      return step.take(rows);
+    } catch (DamagedRows damage) {
+      throw new Unavailable("this keeper can't store the rows: " + damage.getMessage(), damage);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (rows != null) {
+      rows.database().discard();
+    }
+  }
+}

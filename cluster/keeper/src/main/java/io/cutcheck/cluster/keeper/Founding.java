@@ -1,0 +1,135 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.BlockId;
+import io.cutcheck.cluster.archive.Snapshot;
+import io.cutcheck.cluster.catalog.Answer;
+import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.common.FormatLevel;
+import io.cutcheck.cluster.keeper.RequestQueue.Pending;
+import io.cutcheck.cluster.peer.Member;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Leads a cluster that has no block. Blank nodes look like a new cluster, so it writes nothing
+ * before a client does: until then, any node that knows better can still stop it.
+ */
+final class Founding {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Duration BETWEEN_EXAMINATIONS = Duration.ofMillis(500);
+
+  private final LogContext context;
+  private final Arbiter.Session session;
+  private final ChainWriter chain;
+  private final LeaderInbox inbox;
+  private final long cluster;
+
+  Founding(LogContext context, Arbiter.Session session, ChainWriter chain, LeaderInbox inbox) {
+    this.context = context;
+    this.session = session;
+    this.chain = chain;
+    this.inbox = inbox;
+    cluster = context.tasks().random().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns once block 1 is chosen, or a rebuild is asked for.
+   *
+   * @param show takes null while the cluster answers from its empty rows
+   */
+  void run(Consumer<NotServing> show) throws IOException, InterruptedException {
+    List<Member> examined = null;
+    long examinedAt = 0;
+    while (!session.hasEnded()) {
+      inbox.requireNoEvidence();
+      List<Member> members = context.peers().all();
+      if (examined == null
+          || members != examined && context.clock().hasElapsed(BETWEEN_EXAMINATIONS, examinedAt)) {
+        if (examine(false, show)) {
+          return;
+        }
+        examined = members;
+        examinedAt = context.clock().nanoTime();
+        show.accept(null);
+      }
+      if (inbox.rebuilds().hasAny()) {
+        return;
+      }
+      if (inbox.commands().take(LOOK_EVERY)
+              instanceof Pending<LogCall.Proposal, LogCall.Result> first
+          && isFoundedBy(first, show)) {
+        return;
+      }
+    }
+  }
+
+  /** A command that would change a row founds the cluster, and is then sent again. */
+  private boolean isFoundedBy(
+      Pending<LogCall.Proposal, LogCall.Result> command, Consumer<NotServing> show)
+      throws IOException, InterruptedException {
+    try {
+      Transaction first = firstChanges(CatalogView.BLANK.rows());
+      new MemberDuty(context.peers()).record(first);
+      var trial = new Transaction(first, first.position());
+      Answer answer = command.request().command().execute(trial);
+      if (!trial.changes().isEmpty()) {
+        return examine(true, show);
+      }
+      session.prove();
+      command.answer().complete(new LogCall.Result(null, answer));
+      return false;
+    } finally {
+      command.answer().completeExceptionally(NotServing.forNow("the cluster is being founded"));
+    }
+  }
+
+  /** Whether it has founded the cluster. */
+  private boolean examine(boolean wanted, Consumer<NotServing> show)
+      throws IOException, InterruptedException {
+    requireBlank();
+    try (var rows = new DraftRows(context.replica(), BlockId.origin(cluster))) {
+      Optional<Snapshot> base = Optional.empty();
+      Runnable hold =
+          () -> show.accept(NotServing.forNow("the catalog's first rows are being written"));
+      rows.beforeFirstUse(hold);
+      if (context.origin().fill(rows)) {
+        base = Optional.of(rows.storeIn(context.archive(), FormatLevel.FIRST));
+        session.prove();
+        context.origin().stored();
+      } else if (!wanted) {
+        return false;
+      }
+      hold.run();
+      inbox.requireNoEvidence();
+      List<Row> changes = rows.read(all -> firstChanges(all).changes());
+      byte[] payload = BlockPayloads.of(changes).getFirst();
+      chain.choose(context.archive().found(cluster, base, FormatLevel.FIRST, payload));
+      rows.install();
+      return true;
+    }
+  }
+
+  private void requireBlank() throws IOException, InterruptedException {
+    for (Map.Entry<String, LogCall.Sightings> node : context.sightings().entrySet()) {
+      if (!node.getValue().all().isEmpty()) {
+        throw WentBack.shownBy(node.getKey(), node.getValue().all().getFirst(), null);
+      }
+    }
+    if (!context.archive().isBlank()) {
+      throw new WentBack("the archive has blocks, but the keepers know of none");
+    }
+  }
+
+  private Transaction firstChanges(Rows base) {
+    var tx = new Transaction(base, 1);
+    HistoryTable.open(tx, context.tasks().random().nextLong());
+    return tx;
+  }
+}

@@ -1,0 +1,96 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Which keeper a node calls: itself if it is one, or else its own share of them, until one fails.
+ */
+final class KeeperChoice {
+  /** Then the first choice is tried again, so that nodes spread out after a keeper's restart. */
+  private static final Duration SHUNNED = Duration.ofSeconds(20);
+
+  private final LogContext context;
+  private final BooleanSupplier servesItself;
+  private final Map<String, Long> failedAtNanos = new HashMap<>();
+  private final Map<String, Upstream> upstreams = new HashMap<>();
+
+  KeeperChoice(LogContext context, BooleanSupplier servesItself) {
+    this.context = context;
+    this.servesItself = servesItself;
+  }
+
+  Upstream current() throws Unavailable {
+    List<String> order = order();
+    if (order.isEmpty()) {
+      throw new Unavailable("this node knows of no keeper. It may be cut off from ZooKeeper");
+    }
+    synchronized (this) {
+      return upstreams.computeIfAbsent(order.getFirst(), node -> new Upstream(node, context));
+    }
+  }
+
+  /** One attempt. After a failure the next goes to another keeper. */
+  <Q, A> A call(LogCall<Q, A> call, Q question) throws IOException, InterruptedException {
+    Upstream keeper = current();
+    try {
+      return keeper.call(call, question);
+    } catch (IOException e) {
+      shun(keeper);
+      throw e;
+    }
+  }
+
+  /** Keeps a connection open to the one that would be next. */
+  void greetSecond() {
+    order().stream()
+        .skip(1)
+        .findFirst()
+        .flatMap(context.peers()::find)
+        .ifPresent(context.peers()::knock);
+  }
+
+  /** A call to it has failed. */
+  synchronized void shun(Upstream keeper) {
+    failedAtNanos.put(keeper.node(), context.clock().nanoTime());
+  }
+
+  /** It does not answer, so the calls that wait for it go elsewhere too. */
+  void abandon(Upstream keeper) {
+    synchronized (this) {
+      shun(keeper);
+      upstreams.remove(keeper.node(), keeper);
+    }
+    keeper.abandon();
+  }
+
+  /** Those that have failed come last, the longest ago first. */
+  private synchronized List<String> order() {
+    Peers peers = context.peers();
+    long now = context.clock().nanoTime();
+    failedAtNanos.values().removeIf(at -> now - at > SHUNNED.toNanos());
+    if (servesItself.getAsBoolean()) {
+      failedAtNanos.remove(context.self());
+    }
+    List<Member> keepers =
+        context.keepers().nodes().stream().flatMap(node -> peers.find(node).stream()).toList();
+    return Peers.rank(context.self(), keepers).stream()
+        .map(Member::id)
+        .sorted(
+            Comparator.comparingLong(
+                    (String node) ->
+                        failedAtNanos.containsKey(node)
+                            ? failedAtNanos.get(node) - now
+                            : Long.MIN_VALUE)
+                .thenComparing(node -> !peers.isSelf(node)))
+        .toList();
+  }
+}

@@ -1,0 +1,166 @@
+package io.cutcheck.cluster.keeper;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has a keeper follow the owner of {@code /leader}, and try to own it when there is none. */
+final class KeeperElection {
+  private static final Logger LOG = LoggerFactory.getLogger(KeeperElection.class);
+
+  /** For so long a silent leader holds up all writes. */
+  private static final Duration SESSION = Duration.ofSeconds(2);
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+  private static final Duration TURN = Duration.ofMillis(150);
+  private static final int TURNS_AFTER_LEADING = 8;
+  private static final KeeperRole NO_KEEPER = new KeeperRole.Idle("this node is no keeper");
+  private static final KeeperRole NO_LEADER =
+      new KeeperRole.Idle("the keepers are choosing a leader");
+
+  private final LogContext context;
+  private final Arbiter arbiter;
+  private final Continuity continuity;
+  private final Pulse changed;
+  private volatile KeeperRole role = NO_KEEPER;
+  private volatile Arbiter.Session session;
+  private volatile boolean closed;
+  private boolean hasJustLed;
+
+  KeeperElection(LogContext context, Arbiter arbiter, Continuity continuity) {
+    this.context = context;
+    this.arbiter = arbiter;
+    this.continuity = continuity;
+    changed = new Pulse(context.clock());
+  }
+
+  void start() {
+    context.tasks().repeat("electing the catalog's leader", Duration.ofMillis(20), this::takePart);
+  }
+
+  KeeperRole role() {
+    return role;
+  }
+
+  /** Waits out a moment without a leader. */
+  KeeperRole awaitServing(Duration limit) throws NotServing, InterruptedException {
+    changed.await(limit, () -> !(role.obstacle() instanceof NotServing why) || why.isLasting());
+    KeeperRole now = role;
+    if (now.obstacle() instanceof NotServing why) {
+      throw why;
+    }
+    return now;
+  }
+
+  private void takePart() throws InterruptedException {
+    if (!isKeeper()) {
+      become(NO_KEEPER);
+      return;
+    }
+    try {
+      context.replica().recover();
+      try (Arbiter.Session opened = arbiter.open(SESSION)) {
+        session = opened;
+        takePart(opened);
+      }
+    } catch (IOException e) {
+      if (!(role instanceof Follower)) {
+        become(new KeeperRole.Idle(NotServing.of(e)));
+      }
+      context.clock().sleep(LOOK_EVERY);
+    }
+  }
+
+  private void takePart(Arbiter.Session in) throws IOException, InterruptedException {
+    while (isKeeper() && !in.hasEnded()) {
+      Optional<String> leader = in.leader();
+      if (leader.isEmpty()) {
+        Duration delay = TURN.multipliedBy(turn());
+        become(NO_LEADER);
+        context.clock().sleep(delay);
+        if (in.lead(context.self())) {
+          lead(in);
+          return;
+        }
+        continue;
+      }
+      if (leader.get().equals(context.self())) {
+        become(NO_LEADER); // An earlier session of this node has yet to expire.
+      } else if (!(role instanceof Follower known && known.leader().node().equals(leader.get()))) {
+        become(NO_LEADER);
+        become(new Follower(leader.get(), context, changed));
+        hasJustLed = false;
+      }
+      in.awaitChange(LOOK_EVERY);
+    }
+  }
+
+  /** If one machine led both ZooKeeper and the catalog, the two timeouts would add up. */
+  private int turn() {
+    if (context.otherKeepers().isEmpty()) {
+      return 0;
+    }
+    boolean lags =
+        context.replica().last() == null || !(role instanceof Follower known && known.wasCurrent());
+    return (hasJustLed ? TURNS_AFTER_LEADING : 0)
+        + (lags ? 2 : 0)
+        + (context.peers().leadsEnsemble() ? 1 : 0);
+  }
+
+  /** The term has its own thread, so that a disk that hangs can't keep {@code /leader}. */
+  private void lead(Arbiter.Session in) throws InterruptedException {
+    LOG.info("this keeper leads the catalog");
+    hasJustLed = true;
+    var term = new Leader(context, in, continuity, changed);
+    become(term);
+    var over = new CountDownLatch(1);
+    context
+        .tasks()
+        .once(
+            "leading the catalog",
+            () -> {
+              try {
+                term.run();
+              } finally {
+                over.countDown();
+              }
+            });
+    try {
+      while (isKeeper() && !in.hasEnded() && !context.clock().await(LOOK_EVERY, over::await)) {
+        LOG.trace("this keeper still leads");
+      }
+    } finally {
+      term.end();
+      become(NO_LEADER);
+      in.close();
+    }
+    over.await();
+    LOG.info("this keeper no longer leads the catalog");
+  }
+
+  private boolean isKeeper() {
+    return !closed && context.keepers().hasSelf();
+  }
+
+  private void become(KeeperRole next) throws InterruptedException {
+    KeeperRole former = role;
+    if (former != next) {
+      role = next;
+      changed.fire();
+      if (former instanceof Follower follower) {
+        follower.end();
+      }
+    }
+  }
+
+  /** Gives up {@code /leader} at once. */
+  void close() {
+    closed = true;
+    if (session != null) {
+      session.close();
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.Diverged;
+import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.keeper.RequestQueue.Pending;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term of the keeper that owns {@code /leader}: it starts, serves, or has stopped. */
+final class Leader implements KeeperRole {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
+
+  /** What keeps this keeper from starting may not keep another. */
+  private static final Duration LONGEST_START = Duration.ofSeconds(10);
+
+  private final LogContext context;
+  private final Arbiter.Session session;
+  private final Continuity continuity;
+  private final Pulse changed;
+  private final Upstream self;
+  private final LeaderInbox inbox;
+  private volatile boolean blank = true;
+  private volatile NotServing obstacle = NotServing.forNow("the catalog's leader is starting");
+
+  Leader(LogContext context, Arbiter.Session session, Continuity continuity, Pulse changed) {
+    this.context = context;
+    this.session = session;
+    this.continuity = continuity;
+    this.changed = changed;
+    self = new Upstream(context.self(), context);
+    inbox = new LeaderInbox(context.clock());
+  }
+
+  @Override
+  public NotServing obstacle() {
+    return inbox.evidence() instanceof WentBack evidence
+        ? NotServing.stopped(evidence.getMessage())
+        : obstacle;
+  }
+
+  @Override
+  public Upstream leader() {
+    return self;
+  }
+
+  @Override
+  public LogCall.Leadership leadership() {
+    Optional<LogBlock> last = context.replica().recent().last();
+    return new LogCall.Leadership(
+        context.self(),
+        last.filter(context.archive()::isUnderReplicated).isPresent(),
+        last.map(block -> block.home().holders()).orElse(List.of()));
+  }
+
+  /** Whether it answers for a cluster that has no block. */
+  boolean isBlank() {
+    return blank;
+  }
+
+  Arbiter.Session session() {
+    return session;
+  }
+
+  LeaderInbox inbox() {
+    return inbox;
+  }
+
+  /** Returns when it steps down. */
+  void run() throws IOException, InterruptedException {
+    var chain = new ChainWriter(context, session);
+    var start = new LeaderStart(context, chain, continuity);
+    long since = context.clock().nanoTime();
+    while (!session.hasEnded()) {
+      try {
+        if (chain.head().stopped() != null) {
+          show(NotServing.stopped(chain.head().stopped()));
+        } else if (chain.head().block() == null) {
+          new Founding(context, session, chain, inbox).run(this::show);
+          if (chain.head().block() != null) {
+            start.skipChecks();
+            continue;
+          }
+        } else {
+          start.run();
+          blank = false;
+          serve(chain);
+          return;
+        }
+      } catch (Diverged | WentBack evidence) {
+        stop(chain, evidence);
+      } catch (IOException e) {
+        NotServing why = NotServing.of(e);
+        if (!why.getMessage().equals(obstacle == null ? null : obstacle.getMessage())) {
+          LOG.warn("the catalog can't start yet: {}", why.getMessage());
+        }
+        show(why);
+        if (context.clock().hasElapsed(LONGEST_START, since) && !context.otherKeepers().isEmpty()) {
+          return;
+        }
+      }
+      if (rebuildIfAsked(chain)) {
+        start.skipChecks();
+        since = context.clock().nanoTime();
+      }
+    }
+  }
+
+  /** Any failure but evidence ends the term, since the next leader starts from a known state. */
+  private void serve(ChainWriter chain) throws IOException, InterruptedException {
+    try (var loop = new CommandLoop(context, session, chain, inbox)) {
+      show(null);
+      loop.run();
+    } catch (Diverged | WentBack evidence) {
+      throw evidence;
+    } catch (IOException e) {
+      LOG.warn("this keeper steps down: {}", e.getMessage());
+    }
+  }
+
+  private void stop(ChainWriter chain, IOException evidence)
+      throws IOException, InterruptedException {
+    show(NotServing.forNow("the catalog's leader is making sure that it still leads"));
+    chain.stop(evidence.getMessage());
+    show(NotServing.stopped(evidence.getMessage()));
+    inbox.forgetEvidence();
+    LOG.error(obstacle.getMessage());
+  }
+
+  private boolean rebuildIfAsked(ChainWriter chain) throws InterruptedException {
+    Pending<LogCall.Repair, LogCall.Repaired> asked = inbox.rebuilds().take(AFTER_FAILURE);
+    if (asked == null) {
+      return false;
+    }
+    try {
+      RebuildResult result = new Rebuild(context, chain).run(asked.request());
+      if (result.changed()) {
+        inbox.forgetEvidence();
+        show(NotServing.forNow("the catalog has been rebuilt, and its leader is starting"));
+      }
+      asked.answer().complete(new LogCall.Repaired(result, null));
+      return result.changed();
+    } catch (RebuildRefused e) {
+      asked.answer().complete(new LogCall.Repaired(null, e.getMessage()));
+    } catch (IOException e) {
+      asked
+          .answer()
+          .completeExceptionally(new NotServing("the rebuild failed: " + e.getMessage(), true));
+    } finally {
+      asked.answer().completeExceptionally(NotServing.forNow("the rebuild has not ended"));
+    }
+    return false;
+  }
+
+  private void show(NotServing why) {
+    obstacle = why;
+    if (why != null && why.isLasting()) {
+      inbox.commands().fail(why);
+    }
+    changed.fire();
+  }
+
+  /** Any thread may call it. */
+  void end() {
+    inbox.close(NotServing.forNow("the catalog's leader has stepped down"));
+  }
+}

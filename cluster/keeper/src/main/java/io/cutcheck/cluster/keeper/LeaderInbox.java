@@ -1,0 +1,48 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.common.Clock;
+
+/** What other threads have for the one that leads. */
+final class LeaderInbox {
+  private final RequestQueue<LogCall.Proposal, LogCall.Result> commands;
+  private final RequestQueue<LogCall.Repair, LogCall.Repaired> rebuilds;
+  private volatile WentBack evidence;
+
+  LeaderInbox(Clock clock) {
+    commands = new RequestQueue<>(clock);
+    rebuilds = new RequestQueue<>(clock);
+  }
+
+  RequestQueue<LogCall.Proposal, LogCall.Result> commands() {
+    return commands;
+  }
+
+  RequestQueue<LogCall.Repair, LogCall.Repaired> rebuilds() {
+    return rebuilds;
+  }
+
+  /** From now on the leader answers nothing, and its thread soon stops the cluster. */
+  void report(WentBack found) {
+    evidence = found;
+  }
+
+  /** Null if there is none. */
+  WentBack evidence() {
+    return evidence;
+  }
+
+  void requireNoEvidence() throws WentBack {
+    if (evidence instanceof WentBack found) {
+      throw found;
+    }
+  }
+
+  void forgetEvidence() {
+    evidence = null;
+  }
+
+  void close(NotServing why) {
+    commands.close(why);
+    rebuilds.close(why);
+  }
+}

@@ -1,0 +1,103 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.BlockId;
+import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.archive.Sighting;
+import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Takes a new leader from the head that it finds to an {@code Open} block of its own. */
+final class LeaderStart {
+  private final LogContext context;
+  private final ChainWriter chain;
+  private final Continuity continuity;
+  private final long sinceNanos;
+  private boolean headIsNewest;
+
+  LeaderStart(LogContext context, ChainWriter chain, Continuity continuity) {
+    this.context = context;
+    this.chain = chain;
+    this.continuity = continuity;
+    sinceNanos = context.clock().nanoTime();
+  }
+
+  /** For a head with which this leader has itself begun a history. */
+  void skipChecks() {
+    headIsNewest = true;
+  }
+
+  /** May be repeated after a failure. */
+  void run() throws IOException, InterruptedException {
+    CatalogReplica replica = context.replica();
+    LogBlock head = chain.head().block();
+    if (replica.last() instanceof BlockId own
+        && own.cluster() == head.id().cluster()
+        && own.position() > head.position()) {
+      throw new WentBack(context.self() + " has applied " + own + ", but the newest is " + head);
+    }
+    headIsNewest = headIsNewest || continuity.holds();
+    if (!headIsNewest) {
+      // First without the members, since an old head's rows may be gone from the archive.
+      context.archive().requireNothingAfter(head, List.of(), Duration.ZERO);
+    }
+    replica.catchUp(head);
+    if (!headIsNewest) {
+      Duration left = context.sessionTimeout().minus(context.clock().since(sinceNanos));
+      List<String> members = replica.read(view -> MemberDuty.listed(view.rows()));
+      context
+          .archive()
+          .requireNothingAfter(head, members, left.isNegative() ? Duration.ZERO : left);
+    }
+    context.archive().confirm(head);
+    if (!head.id().equals(replica.last())) {
+      replica.apply(head);
+    }
+    if (!headIsNewest) {
+      requireAllSightings();
+    }
+    headIsNewest = true;
+    open(head);
+  }
+
+  private void requireAllSightings() throws IOException, InterruptedException {
+    Map<String, LogCall.Sightings> shown = context.sightings();
+    context
+        .replica()
+        .read(
+            view -> {
+              for (Map.Entry<String, LogCall.Sightings> node : shown.entrySet()) {
+                for (Sighting heard : node.getValue().all()) {
+                  if (!view.accountsFor(heard)) {
+                    throw WentBack.shownBy(node.getKey(), heard, view.at());
+                  }
+                }
+              }
+              return null;
+            });
+  }
+
+  private void open(LogBlock head) throws IOException, InterruptedException {
+    List<Row> changes =
+        context
+            .replica()
+            .read(
+                view -> {
+                  var tx = new Transaction(view.rows(), head.position() + 1);
+                  HistoryTable.open(tx, context.tasks().random().nextLong());
+                  return tx.changes();
+                });
+    chain.append(
+        changes,
+        head.level(),
+        Optional.empty(),
+        (_, why) -> {
+          throw why;
+        });
+  }
+}

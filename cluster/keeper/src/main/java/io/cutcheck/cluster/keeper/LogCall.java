@@ -1,0 +1,122 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.BlockId;
+import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.archive.Sighting;
+import io.cutcheck.cluster.catalog.Answer;
+import io.cutcheck.cluster.catalog.Envelope;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A call between the nodes' parts of the log, and the messages of all such calls. A {@link
+ * Sighting} in them is null where no block is known.
+ *
+ * @param silence how long the caller waits for an answer
+ */
+record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration silence) {
+  /** A handler gives up by then, so that it is the one to say why. */
+  static final Duration HANDLERS_PATIENCE = Duration.ofSeconds(6);
+
+  private static final Duration LONG = Duration.ofSeconds(20);
+  private static final Duration SHORT = Duration.ofSeconds(2);
+  private static final Duration WHOLE_CATALOG = Duration.ofHours(2);
+
+  // From any node to any keeper.
+  static final LogCall<Commands, Results> EXECUTE =
+      new LogCall<>("execute", Commands.class, Results.class, LONG);
+  static final LogCall<Read, Result> READ = new LogCall<>("read", Read.class, Result.class, LONG);
+  static final LogCall<Poll, News> WATCH = new LogCall<>("watch", Poll.class, News.class, LONG);
+  static final LogCall<Caller, Blocks> NEWEST =
+      new LogCall<>("newest", Caller.class, Blocks.class, LONG);
+  static final LogCall<Caller, Offer> BACKUP =
+      new LogCall<>("backup", Caller.class, Offer.class, WHOLE_CATALOG);
+  static final LogCall<Repair, Repaired> ASK_REBUILD =
+      new LogCall<>("ask-rebuild", Repair.class, Repaired.class, WHOLE_CATALOG);
+
+  // From a keeper to the leader.
+  static final LogCall<Commands, Results> PROPOSE =
+      new LogCall<>("propose", Commands.class, Results.class, LONG);
+  static final LogCall<Caller, Result> BARRIER =
+      new LogCall<>("barrier", Caller.class, Result.class, LONG);
+  static final LogCall<Following, Feed> FOLLOW =
+      new LogCall<>("follow", Following.class, Feed.class, Duration.ofSeconds(4));
+  static final LogCall<Repair, Repaired> REBUILD =
+      new LogCall<>("rebuild", Repair.class, Repaired.class, WHOLE_CATALOG);
+
+  // From the leader.
+  static final LogCall<Caller, Sightings> SIGHTINGS =
+      new LogCall<>("sightings", Caller.class, Sightings.class, SHORT);
+  static final LogCall<Caller, ClockReading> CLOCK =
+      new LogCall<>("clock", Caller.class, ClockReading.class, SHORT);
+  static final LogCall<Blocks, Boolean> CONFIRM =
+      new LogCall<>("confirm", Blocks.class, Boolean.class, LONG);
+
+  /** What a caller shows: the newest position that it has heard, and the format that it reads. */
+  record Caller(Sighting heard, int level) {}
+
+  /**
+   * @param cluster the one that the sender means, or zero if it knows of none. If the leader's is
+   *     another, the result has no answer, and the sender must learn of that cluster first
+   */
+  record Proposal(Envelope command, long cluster) {}
+
+  record Commands(Caller caller, List<Proposal> proposals) {}
+
+  /**
+   * @param query null to learn only the position
+   */
+  record Read(Caller caller, Envelope query, boolean afterBarrier) {}
+
+  record Result(Sighting at, Answer answer) {}
+
+  record Results(List<Result> all) {}
+
+  /** It ends an earlier poll of that node. */
+  record Poll(Caller caller, String node, List<WatchedPrefix> prefixes, long waitMillis) {}
+
+  /**
+   * @param changed indexes of the poll's prefixes
+   */
+  record Changes(Sighting at, List<Integer> changed) {}
+
+  /** A poll's answer, with what nodes show of the log. */
+  record News(Changes changes, Leadership leadership) {}
+
+  /** What the leader tells all nodes of itself and the archive. */
+  record Leadership(String leader, boolean underReplicated, List<String> holders) {}
+
+  /** Confirmed blocks, in their order. */
+  record Feed(Blocks blocks, Leadership leadership) {}
+
+  record Following(Caller caller, BlockId last, boolean waits) {}
+
+  record Blocks(List<byte[]> encoded) {
+    static Blocks of(List<LogBlock> blocks) {
+      return new Blocks(blocks.stream().map(LogBlock::encoded).toList());
+    }
+  }
+
+  record Sightings(List<Sighting> all) {}
+
+  /**
+   * @param process tells apart the clocks of a node's processes
+   * @param cutOff whether its calls to the leader go unanswered
+   */
+  record ClockReading(long process, long nanos, boolean cutOff) {}
+
+  /** A file that a node has ready to be fetched. */
+  record Offer(String node, long number) {}
+
+  /**
+   * @param backup null if there is none
+   */
+  record Repair(boolean force, Offer backup) {}
+
+  /** One of the two is null. */
+  record Repaired(RebuildResult result, String refusal) {}
+
+  String path() {
+    return "/peer/log/" + name;
+  }
+}

@@ -1,0 +1,73 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.LogArchive;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+
+/**
+ * What the parts of the log on one node share.
+ *
+ * @param level the newest format level that this node reads
+ */
+record LogContext(
+    Peers peers,
+    BackgroundTasks tasks,
+    LogCalls calls,
+    LogArchive archive,
+    CatalogReplica replica,
+    FileOffers offers,
+    KeeperList keepers,
+    Origin origin,
+    Duration sessionTimeout,
+    int level) {
+  Clock clock() {
+    return tasks.clock();
+  }
+
+  String self() {
+    return peers.self().id();
+  }
+
+  List<String> otherKeepers() {
+    return keepers.nodes().stream().filter(node -> !peers.isSelf(node)).toList();
+  }
+
+  /** How this keeper, rather than its node, shows itself. */
+  LogCall.Caller keeper() {
+    return new LogCall.Caller(replica.recent().newest(), level);
+  }
+
+  /** Asks these nodes at once. The answers are in their order, and lack those that failed. */
+  <Q, A> Map<String, A> ask(List<String> nodes, LogCall<Q, A> call, Q question)
+      throws InterruptedException {
+    var pending = new LinkedHashMap<String, Future<A>>();
+    nodes.forEach(node -> pending.put(node, tasks.submit(() -> calls.call(node, call, question))));
+    var answers = new LinkedHashMap<String, A>();
+    try {
+      for (Map.Entry<String, Future<A>> asked : pending.entrySet()) {
+        try {
+          answers.put(asked.getKey(), asked.getValue().get());
+        } catch (ExecutionException silent) {
+          // The caller sees who is missing.
+        }
+      }
+      return answers;
+    } finally {
+      pending.values().forEach(answer -> answer.cancel(true));
+    }
+  }
+
+  /** What the members that answer have heard of, or have in their rows. */
+  Map<String, LogCall.Sightings> sightings() throws InterruptedException {
+    List<String> members = peers.all().stream().map(Member::id).toList();
+    return ask(members, LogCall.SIGHTINGS, keeper());
+  }
+}

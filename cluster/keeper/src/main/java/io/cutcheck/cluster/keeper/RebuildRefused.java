@@ -1,0 +1,10 @@
+package io.cutcheck.cluster.keeper;
+
+import java.io.IOException;
+
+/** A rebuild has changed nothing. The message says why, and what the operator can do. */
+public final class RebuildRefused extends IOException {
+  RebuildRefused(String message) {
+    super(message);
+  }
+}

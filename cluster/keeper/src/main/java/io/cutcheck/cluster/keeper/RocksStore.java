@@ -1,0 +1,91 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.catalog.DamagedRows;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A folder with a numbered folder for each database. Its first use loads RocksDB's library. */
+final class RocksStore implements RowStore {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+
+  private final Path folder;
+  private final AtomicLong highest = new AtomicLong();
+
+  RocksStore(Path folder) {
+    this.folder = folder;
+  }
+
+  @Override
+  public List<RowDatabase> recover() throws IOException {
+    prepare();
+    var found = new ArrayList<RowDatabase>();
+    for (long number : numbers().reversed()) {
+      Path database = folder.resolve(Long.toString(number));
+      try {
+        found.add(RocksDatabase.open(database, false));
+      } catch (DamagedRows e) {
+        LOG.warn("the rows in {} are thrown away, and fetched again: {}", database, e.getMessage());
+        RocksDatabase.delete(database);
+      } catch (IOException e) {
+        found.forEach(RowDatabase::close);
+        throw e;
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public RowDatabase create() throws IOException {
+    prepare();
+    long used = numbers().stream().max(Long::compare).orElse(0L);
+    Path database = folder.resolve(Long.toString(highest.updateAndGet(n -> Math.max(n, used) + 1)));
+    try {
+      return RocksDatabase.open(database, true);
+    } catch (DamagedRows | IOException e) {
+      RocksDatabase.delete(database);
+      throw new Unavailable(e.getMessage(), e);
+    }
+  }
+
+  private List<Long> numbers() throws IOException {
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries
+          .map(entry -> entry.getFileName().toString())
+          .filter(name -> name.matches("[1-9][0-9]{0,17}"))
+          .map(Long::valueOf)
+          .sorted()
+          .toList();
+    }
+  }
+
+  /**
+   * Left alone, the library unpacks itself into the temporary folder, under a new name for every
+   * process that is killed. That folder serves only if this one allows no programs.
+   */
+  private void prepare() throws IOException {
+    Files.createDirectories(folder);
+    try {
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+      } catch (UnsatisfiedLinkError noPrograms) {
+        NativeLibraryLoader.getInstance().loadLibrary(null);
+      }
+      RocksDB.loadLibrary();
+    } catch (LinkageError | RuntimeException e) {
+      throw new IOException(
+          "RocksDB can't be loaded from %s or the temporary folder (%s). One of them must be writable and allow programs"
+              .formatted(folder, e.getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.cutcheck.cluster.keeper;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+
+/** RocksDB's settings. It takes the cache and two write buffers, however many rows there are. */
+final class RocksTuning {
+  private static final long CACHE_BYTES = 128 << 20;
+  private static final long WRITE_BUFFER_BYTES = 32 << 20;
+  private static final int OPEN_FILES = 256;
+
+  /** All databases of the process share these, for as long as it runs. */
+  private static final Cache CACHE = new LRUCache(CACHE_BYTES, 2, false, 0.5);
+
+  private static final Filter FILTER = new BloomFilter(10);
+
+  private RocksTuning() {}
+
+  static Options options() {
+    // Indexes and filters grow with the rows, so they are cached in small parts like the data.
+    var tables =
+        new BlockBasedTableConfig()
+            .setBlockCache(CACHE)
+            .setFilterPolicy(FILTER)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setPinTopLevelIndexAndFilter(true);
+    return new Options()
+        .setTableFormatConfig(tables)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setMaxWriteBufferNumber(2)
+        .setMemtablePrefixBloomSizeRatio(0.05)
+        .setMemtableWholeKeyFiltering(true)
+        .setMaxOpenFiles(OPEN_FILES)
+        // ZooKeeper and the archive sync on the same disk, and must not queue behind a whole file.
+        .setBytesPerSync(1 << 20)
+        .setAllowFAllocate(false)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(1 << 20)
+        .setKeepLogFileNum(2)
+        .setStatsDumpPeriodSec(0);
+  }
+}

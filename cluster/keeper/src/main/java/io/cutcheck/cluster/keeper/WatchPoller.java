@@ -1,0 +1,170 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.Sighting;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds one long poll at a keeper for all of a node's watches. It is also the heartbeat by which
+ * the node finds that keeper silent, and learns whether the catalog serves.
+ */
+final class WatchPoller {
+  private static final Duration SHORTEST_POLL = Duration.ofSeconds(1);
+  private static final Duration POLL_A_MEMBER = Duration.ofMillis(4);
+  private static final Duration GRACE = Duration.ofMillis(1500);
+  private static final Duration BETWEEN_POLLS = Duration.ofMillis(5);
+  private static final Duration AFTER_FAILURE = Duration.ofMillis(100);
+
+  /** An election is no reason to turn calls away: they wait for its end. */
+  private static final Duration READY_DESPITE_FAILURES = Duration.ofSeconds(5);
+
+  private static final class Watcher {
+    private final Key prefix;
+    private final Runnable listener;
+    private long since;
+
+    Watcher(Key prefix, Runnable listener, long since) {
+      this.prefix = prefix;
+      this.listener = listener;
+      this.since = since;
+    }
+  }
+
+  private final LogContext context;
+  private final KeeperChoice keepers;
+  private final HeardPosition heard;
+  private final Pulse news;
+  private final Set<Watcher> watchers = new LinkedHashSet<>();
+  private volatile boolean hasNewWatchers;
+  private volatile LogCall.Leadership leadership;
+  private volatile NotServing trouble = NotServing.forNow("this node has not yet reached a keeper");
+  private volatile long troubleSince;
+
+  WatchPoller(LogContext context, KeeperChoice keepers, HeardPosition heard) {
+    this.context = context;
+    this.keepers = keepers;
+    this.heard = heard;
+    news = new Pulse(context.clock());
+  }
+
+  void start() {
+    context.tasks().repeat("watching the catalog", BETWEEN_POLLS, this::poll);
+  }
+
+  Catalog.Watch watch(Key prefix, Runnable listener) {
+    var watcher = new Watcher(prefix, listener, heard.position());
+    synchronized (watchers) {
+      watchers.add(watcher);
+      hasNewWatchers = true;
+    }
+    news.fire();
+    return () -> {
+      synchronized (watchers) {
+        watchers.remove(watcher);
+      }
+    };
+  }
+
+  Optional<String> whyNotReady() {
+    return Optional.ofNullable(trouble)
+        .filter(
+            why ->
+                why.isLasting()
+                    || leadership == null
+                    || context.clock().hasElapsed(READY_DESPITE_FAILURES, troubleSince))
+        .map(NotServing::getMessage);
+  }
+
+  /** Null until a keeper has answered. */
+  LogCall.Leadership leadership() {
+    return leadership;
+  }
+
+  private void poll() throws InterruptedException {
+    try {
+      Upstream keeper = keepers.current();
+      try {
+        poll(keeper);
+      } catch (NotServing e) {
+        keepers.shun(keeper);
+        throw e;
+      } catch (IOException e) {
+        keepers.abandon(keeper);
+        throw e;
+      }
+    } catch (IOException e) {
+      if (trouble == null) {
+        troubleSince = context.clock().nanoTime();
+      }
+      trouble = NotServing.of(e);
+      leadership = trouble.isLasting() ? null : leadership;
+      context.clock().sleep(AFTER_FAILURE);
+    }
+  }
+
+  /** A new watch ends the poll by means of an empty one. Hanging up would cost the connection. */
+  private void poll(Upstream keeper) throws IOException, InterruptedException {
+    List<Watcher> asked;
+    synchronized (watchers) {
+      hasNewWatchers = false;
+      asked = List.copyOf(watchers);
+    }
+    Duration wait =
+        Collections.max(
+            List.of(SHORTEST_POLL, POLL_A_MEMBER.multipliedBy(context.peers().all().size())));
+    var poll =
+        new LogCall.Poll(
+            heard.caller(),
+            context.self(),
+            asked.stream()
+                .map(watcher -> new WatchedPrefix(watcher.prefix, watcher.since))
+                .toList(),
+            trouble == null ? wait.toMillis() : 0);
+    var answer = new CompletableFuture<LogCall.News>();
+    context.tasks().once("a poll", () -> send(keeper, poll, answer));
+    Duration limit = wait.plus(GRACE);
+    long start = context.clock().nanoTime();
+    news.await(limit, () -> answer.isDone() || hasNewWatchers && trouble == null);
+    if (!answer.isDone() && hasNewWatchers && trouble == null) {
+      var end = new LogCall.Poll(poll.caller(), poll.node(), List.of(), 0);
+      context.tasks().once("ending a poll", () -> keeper.call(LogCall.WATCH, end));
+    }
+    if (!news.await(limit.minus(context.clock().since(start)), answer::isDone)) {
+      throw new Unavailable("the keeper " + keeper.node() + " does not answer");
+    }
+    if (answer.isCompletedExceptionally()) {
+      throw (IOException) answer.exceptionNow();
+    }
+    tell(asked, answer.resultNow());
+  }
+
+  private void send(Upstream keeper, LogCall.Poll poll, CompletableFuture<LogCall.News> answer)
+      throws InterruptedException {
+    try {
+      answer.complete(keeper.call(LogCall.WATCH, poll));
+    } catch (IOException e) {
+      answer.completeExceptionally(e);
+    }
+    news.fire();
+  }
+
+  private void tell(List<Watcher> asked, LogCall.News answer) {
+    Sighting at = answer.changes().at();
+    heard.hear(at);
+    leadership = answer.leadership();
+    trouble = null;
+    asked.forEach(watcher -> watcher.since = at == null ? 0 : at.position());
+    for (int index : answer.changes().changed()) {
+      asked.get(index).listener.run();
+    }
+  }
+}
