@@ -17,9 +17,11 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -151,6 +153,13 @@ public final class CatalogService implements AutoCloseable {
         known.underReplicated(),
         known.holders(),
         context.archive().isCatchingUp());
+  }
+
+  /** Whether the archive is whole without these nodes, as the leader last said. */
+  public boolean canSpare(Set<String> nodes) {
+    return poller.leadership() instanceof LogCall.Leadership known
+        && !known.underReplicated()
+        && Collections.disjoint(known.holders(), nodes);
   }
 
   /**

@@ -235,7 +235,7 @@ final class Rebuild {
                 source,
                 forced
                     ? " Every batch is in doubt, and none passes until `cutcheck cluster rebuild"
-                          + " --accept PREFIX`."
+                        + " --accept PREFIX`."
                     : "");
     LOG.warn(message);
     return new RebuildResult(true, position, message);
