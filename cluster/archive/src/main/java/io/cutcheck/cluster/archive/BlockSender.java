@@ -155,7 +155,7 @@ final class BlockSender {
 
     /** Also runs after the attempt has ended. */
     private void hear(Answer<Receipt> answer) {
-      if (answer.failure() != null) {
+      if (answer.failure() != null || answer.value().state() == Holder.State.STUCK) {
         choice.avoid(answer.node());
       } else if (contradicts(answer.value().newest(), block)) {
         refusal.accumulateAndGet(answer, Attempt::further);

@@ -21,6 +21,7 @@ public final class BucketArchive implements LogArchive {
   private final BucketWriter writer;
   private final BucketSnapshots snapshots;
   private final BucketSurvey survey;
+  private final BucketScrubber scrubber;
   private volatile BlockId trimmedTo;
 
   /** The folder holds snapshots on their way. Nothing is asked of the bucket yet. */
@@ -31,6 +32,7 @@ public final class BucketArchive implements LogArchive {
     writer = new BucketWriter(log);
     snapshots = new BucketSnapshots(bucket, scratch);
     survey = new BucketSurvey(log, snapshots);
+    scrubber = new BucketScrubber(log, snapshots);
     snapshots.clearScratch();
   }
 
@@ -98,7 +100,7 @@ public final class BucketArchive implements LogArchive {
 
   @Override
   public boolean wantsSnapshot(LogBlock confirmed) {
-    return confirmed.wantsSnapshot();
+    return confirmed.wantsSnapshot() || scrubber.hasFoundAHole(confirmed);
   }
 
   @Override
@@ -117,6 +119,7 @@ public final class BucketArchive implements LogArchive {
   /** Each key is judged by itself, so a wrong listing only leaves objects for the next time. */
   @Override
   public void trim(LogBlock confirmed) throws IOException, InterruptedException {
+    scrubber.stepIfDue(confirmed);
     BlockId base = confirmed.base();
     if (confirmed.snapshots().size() < 2 || base.equals(trimmedTo)) {
       return;
@@ -183,7 +186,7 @@ public final class BucketArchive implements LogArchive {
 
   @Override
   public boolean isUnderReplicated(LogBlock confirmed) {
-    return false;
+    return scrubber.hasFoundAHole(confirmed);
   }
 
   @Override

@@ -83,6 +83,7 @@ final class BucketSurvey {
 
   private LongestChain walk(long generation) throws IOException, InterruptedException {
     long pointers = generation == 0 ? 0 : log.lastPointer(generation);
+    Optional<Snapshot> left = Optional.empty();
     for (long number = pointers; number > Math.max(0, pointers - 2); number--) {
       Optional<SnapshotPointer> pointer =
           log.bytes(BucketKeys.pointer(generation, number)).flatMap(SnapshotPointer::decode);
@@ -90,6 +91,7 @@ final class BucketSurvey {
         continue;
       }
       Optional<Snapshot> start = firstSound(pointer.get().snapshots());
+      left = left.isPresent() ? left : start;
       BlockId after = start.map(Snapshot::at).orElse(BlockId.origin(pointer.get().cluster()));
       Optional<LogBlock> last = log.walk(generation, after, Long.MAX_VALUE, _ -> {});
       if (last.isPresent() && (start.isPresent() || startsEmpty(generation))) {
@@ -101,8 +103,8 @@ final class BucketSurvey {
         return new LongestChain(start, last, end, doubts, Set.of());
       }
     }
-    String doubt = log.bucket().location() + " has no snapshot and blocks that can be replayed";
-    return new LongestChain(Optional.empty(), Optional.empty(), 0, List.of(doubt), Set.of());
+    String doubt = log.bucket().location() + " has no unbroken chain";
+    return new LongestChain(left, Optional.empty(), 0, List.of(doubt), Set.of());
   }
 
   /** Whether the next slot is damaged, or it is empty and the one after it is not. */

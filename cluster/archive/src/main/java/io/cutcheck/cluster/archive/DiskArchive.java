@@ -141,7 +141,10 @@ public final class DiskArchive implements LogArchive {
 
   @Override
   public boolean wantsSnapshot(LogBlock confirmed) {
-    return confirmed.wantsSnapshot() || !holdersThatAre(Holder.State.STUCK, confirmed).isEmpty();
+    // Beside a complete holder, one that is stuck is only cut off, and snapshots would not help.
+    return confirmed.wantsSnapshot()
+        || !holdersThatAre(Holder.State.STUCK, confirmed).isEmpty()
+            && holdersThatAre(Holder.State.COMPLETE, confirmed).isEmpty();
   }
 
   private List<Member> holdersThatAre(Holder.State state, LogBlock confirmed) {

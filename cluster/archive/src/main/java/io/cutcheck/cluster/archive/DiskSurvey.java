@@ -87,7 +87,26 @@ final class DiskSurvey {
       }
     }
     doubts.add("the nodes " + answers.keySet() + " have no unbroken chain");
-    return result(Optional.empty(), Optional.empty(), highest);
+    return result(newestSnapshot(cluster), Optional.empty(), highest);
+  }
+
+  private Optional<Snapshot> newestSnapshot(OptionalLong cluster) throws InterruptedException {
+    List<Snapshot> all =
+        answers.values().stream()
+            .flatMap(inventory -> inventory.snapshots().stream())
+            .filter(snapshot -> snapshot.at().cluster() == cluster.orElse(snapshot.at().cluster()))
+            .distinct()
+            .sorted(Comparator.comparingLong(snapshot -> -snapshot.at().position()))
+            .toList();
+    for (Snapshot snapshot : all) {
+      try {
+        snapshots.fetch(snapshot);
+        return Optional.of(snapshot);
+      } catch (IOException e) {
+        doubts.add(snapshot + " can't be read");
+      }
+    }
+    return Optional.empty();
   }
 
   private LongestChain result(Optional<Snapshot> snapshot, Optional<LogBlock> last, long highest) {

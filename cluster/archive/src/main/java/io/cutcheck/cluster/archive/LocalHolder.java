@@ -93,6 +93,9 @@ final class LocalHolder implements Holder {
   public void trim(List<Snapshot> named) throws IOException {
     BlockId newer = named.getFirst().at();
     log.trim(named.getLast().at());
+    if (named.stream().allMatch(shelf::has)) {
+      shelf.forgetDamaged();
+    }
     shelf.removeIf(
         old ->
             old.at().cluster() == newer.cluster()

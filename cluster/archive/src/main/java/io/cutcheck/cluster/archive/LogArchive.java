@@ -85,7 +85,10 @@ public interface LogArchive {
   void read(Snapshot snapshot, SnapshotFile.ContentReader rows)
       throws IOException, InterruptedException;
 
-  /** Removes what lies before the older of the two snapshots that a confirmed block names. */
+  /**
+   * Removes what lies before the older of the two snapshots that a confirmed block names. The
+   * leader calls it every minute or so, and in a bucket it also reads a little back.
+   */
   void trim(LogBlock confirmed) throws IOException, InterruptedException;
 
   /**
@@ -106,7 +109,7 @@ public interface LogArchive {
   LogBlock restart(LongestChain chain, Snapshot base, int level, byte[] payload)
       throws IOException, InterruptedException;
 
-  /** On the leader: whether a holder is away, still fetching, or yet to be replaced. */
+  /** On the leader: whether a holder is away, fetching or yet to be replaced, or an object lost. */
   boolean isUnderReplicated(LogBlock confirmed);
 
   /** Whether this node is a holder that is still fetching. */

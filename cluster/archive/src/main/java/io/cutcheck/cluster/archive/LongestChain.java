@@ -7,7 +7,7 @@ import java.util.Set;
 /**
  * What a rebuild can replay: the snapshot, or empty rows, and every block from there to the last.
  *
- * @param last empty if the archive has no unbroken chain at all
+ * @param last empty if no block can be replayed. A snapshot may then be all that is left
  * @param highest the highest position seen anywhere, in the chain or not
  * @param doubts why the chain may be short, or is not the only one, in words for an operator
  * @param answered the nodes that were heard; none in a bucket

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 record SnapshotShelf(Path folder) {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotShelf.class);
   private static final String UNFINISHED = ".part";
+  private static final String DAMAGED = "damaged";
   private static final Pattern NAME =
       Pattern.compile(
           "([0-9a-f]{16})-([0-9]{18})-([0-9a-f]{64})-([0-9a-f]{64})-([0-9]{1,18})\\.snapshot");
@@ -112,8 +113,13 @@ record SnapshotShelf(Path folder) {
       }
     }
     LOG.warn("{} is damaged, and is fetched again", file);
-    Files.move(file, folder.resolve("damaged"), StandardCopyOption.REPLACE_EXISTING);
+    Files.move(file, folder.resolve(DAMAGED), StandardCopyOption.REPLACE_EXISTING);
     return false;
+  }
+
+  /** The last damaged file is kept until newer snapshots have made it worthless. */
+  void forgetDamaged() throws IOException {
+    Files.deleteIfExists(folder.resolve(DAMAGED));
   }
 
   void removeIf(Predicate<Snapshot> obsolete) throws IOException {

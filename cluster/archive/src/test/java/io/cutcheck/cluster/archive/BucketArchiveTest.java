@@ -248,6 +248,48 @@ class BucketArchiveTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"log/", "rows/"})
+  void aLostObjectIsNoticedAndPutBehindTwoNewSnapshots(String prefix) {
+    withLeader(
+        true,
+        leader -> {
+          leader.snapshot().write(100).snapshot().write(100);
+          bucket.objects().remove(keys(prefix).get(keys(prefix).size() * 3 / 4));
+          int snapshots = 0;
+
+          for (int minute = 0; minute < 10; minute++) {
+            cluster.clock().sleep(Duration.ofMinutes(1));
+            leader.write(1).archive.trim(leader.head);
+            if (leader.archive.wantsSnapshot(leader.head)) {
+              assertThat(leader.archive.isUnderReplicated(leader.head)).isTrue();
+              leader.snapshot();
+              snapshots++;
+            }
+          }
+
+          assertThat(snapshots).isEqualTo(2);
+          assertFinds(leader);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withoutBlocksASnapshotIsWhatIsLeft(boolean honours) {
+    withLeader(
+        honours,
+        leader -> {
+          leader.snapshot().snapshot();
+          keys("log/").forEach(bucket.objects()::remove);
+
+          LongestChain chain = open().survey(ANY);
+
+          assertThat(chain.snapshot()).contains(leader.head.snapshots().getFirst());
+          assertThat(chain.last()).isEmpty();
+          assertThat(chain.doubts()).isNotEmpty();
+        });
+  }
+
   private void withLeader(boolean honours, Story story) {
     play(
         0,

@@ -255,6 +255,23 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void withoutBlocksASnapshotIsWhatIsLeft() {
+    playMany(
+        1,
+        cluster -> {
+          var nodes = new DiskNodes(cluster, 1, "a");
+          var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot().snapshot();
+          Files.delete(nodes.disks.get("a").files().getFirst());
+
+          LongestChain chain = nodes.start("a").survey(ANY);
+
+          assertThat(chain.snapshot()).contains(leader.head.snapshots().getFirst());
+          assertThat(chain.last()).isEmpty();
+          assertThat(chain.doubts()).isNotEmpty();
+        });
+  }
+
+  @Test
   void anotherClustersDiskStopsNothingAndIsDoubtedOnlyIfTheClusterIsUnknown() {
     playMany(
         1,

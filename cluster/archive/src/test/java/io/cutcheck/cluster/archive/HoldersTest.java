@@ -206,6 +206,27 @@ class HoldersTest {
   }
 
   @Test
+  void aHolderThatCanFetchNothingIsReplacedAndCausesNoSnapshots() {
+    playMany(
+        HISTORIES,
+        cluster -> {
+          var nodes = new DiskNodes(cluster, 3, "a", "b", "c", "d");
+          var leader = new ScriptedLeader(nodes.archive("a")).write(3);
+          nodes.settle();
+          nodes.startWith("c", TestDisk.blank());
+          Stream.of("a", "b", "d").forEach(other -> cluster.network().cut("c", other));
+
+          for (int tick = 0; tick < 20; tick++) {
+            cluster.clock().sleep(Duration.ofSeconds(5));
+            assertThat(leader.write(1).archive.wantsSnapshot(leader.head)).isFalse();
+          }
+
+          assertThat(leader.head.home().holders()).containsExactly("a", "b", "d");
+          assertThat(leader.archive.isUnderReplicated(leader.head)).isFalse();
+        });
+  }
+
+  @Test
   void blocksOfTheLargestSizeReachAHolderThatFellBehind() {
     playMany(
         2,
