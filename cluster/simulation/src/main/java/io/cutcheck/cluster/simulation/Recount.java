@@ -70,9 +70,7 @@ public final class Recount {
       CheckTable.put(fresh, run, check);
       require(check.hasJob() || !check.needsJob() || run.isLost(), "no job finishes " + check);
     }
-    Checkpoints.CHECKPOINTS
-        .values(rows, run.id())
-        .forEach(it -> Checkpoints.put(fresh, run.id(), it));
+    Checkpoints.CHECKPOINTS.values(rows, run.id()).forEach(it -> Checkpoints.put(fresh, it));
     for (String name : run.batches()) {
       Optional<MemberRow> member =
           BatchTable.BATCHES
