@@ -28,6 +28,7 @@
     <module>previous/s3</module>
     <module>previous/node</module>
     <module>gate</module>
+    <module>migration</module>
     <module>client</module>
     <module>night</module>
     <module>local</module>

@@ -1,0 +1,193 @@
+package io.cutcheck.cluster.migration;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.gate.BatchService;
+import io.cutcheck.cluster.gate.SuiteSource;
+import io.cutcheck.cluster.keeper.Origin;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Upgrades the catalog of a version before 3.0. The leader of a cluster without blocks does it:
+ *
+ * <ol>
+ *   <li>The {@link Preconditions} must hold, before and after it locks the old tree.
+ *   <li>It streams the tree into rows, which the keeper stores as a snapshot.
+ *   <li>It seals the tree, and marks the disks and the bucket. There is no way back from the seal.
+ *   <li>Once block 1 is confirmed, the tree is deleted and the {@link Fingerprints} are read.
+ * </ol>
+ *
+ * The tree stays whole until block 1, so after any failure the next leader simply begins again.
+ */
+public final class Migration implements Origin {
+  private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
+  private static final Duration POLL = Duration.ofSeconds(1);
+
+  /** Reads a stored report. */
+  public interface Reports {
+    byte[] bytes(FileSlice report) throws IOException;
+  }
+
+  private final OldTree.Source trees;
+  private final OldDisk disk;
+  private final Optional<OldBucket> bucket;
+  private final Survey survey;
+  private final Preconditions preconditions;
+  private final Peers peers;
+  private final BackgroundTasks tasks;
+  private volatile Optional<String> olderNodes = Optional.empty();
+  private volatile boolean finished;
+
+  /** The copies and the retention are this node's flags. */
+  public Migration(
+      Path data,
+      int copies,
+      Duration retention,
+      Optional<Bucket> bucket,
+      CuratorFramework curator,
+      Peers peers,
+      BackgroundTasks tasks) {
+    this.trees = OldTree.of(curator);
+    this.disk = new OldDisk(data.resolve("store"));
+    this.bucket = bucket.map(OldBucket::new);
+    this.peers = peers;
+    this.tasks = tasks;
+    survey = new Survey(disk, trees, retention, peers);
+    preconditions = new Preconditions(survey, this.bucket, copies, tasks.clock());
+    until(
+        "older nodes",
+        () -> {
+          olderNodes = Preconditions.olderNodes(new OldCatalog(trees.current()));
+          return finished;
+        });
+  }
+
+  /** To be served whether or not the node is ready. */
+  public List<PeerEndpoint> endpoints() {
+    return survey.endpoints();
+  }
+
+  /** Beside older nodes there may be no leader to say it. This costs no traffic. */
+  public Optional<String> whyNotReady() {
+    return finished ? Optional.empty() : olderNodes;
+  }
+
+  @Override
+  public boolean fill(Target target) throws IOException, InterruptedException {
+    return OldTree.checked(
+        () -> {
+          var catalog = new OldCatalog(trees.current());
+          var lock = new TreeLock(catalog.tree());
+          if (!lock.isSealed() && !preconditions.checkAndLock(catalog, lock)) {
+            return false;
+          }
+          LOG.info("upgrading the catalog of an older version");
+          try {
+            new TreeImport(catalog, target).run(lock.catalogId().orElseThrow());
+          } catch (UpgradeRefused refused) {
+            lock.unlock();
+            throw preconditions.remember(refused);
+          }
+          CrashPoint.UPGRADE_IMPORTED.reach();
+          return true;
+        });
+  }
+
+  @Override
+  public void stored() throws IOException, InterruptedException {
+    CrashPoint.UPGRADE_STORED.reach();
+    OldTree.checked(
+        () -> {
+          var catalog = new OldCatalog(trees.current());
+          var lock = new TreeLock(catalog.tree());
+          preconditions.requireStillLocked(catalog, lock);
+          lock.seal();
+          CrashPoint.UPGRADE_SEALED.reach();
+          survey.markAll();
+          if (bucket.isPresent()) {
+            bucket.get().mark(disk.keepCopyOf(catalog.tree()));
+          }
+          return null;
+        });
+    CrashPoint.UPGRADE_MARKED.reach();
+  }
+
+  /**
+   * Call it once the catalog answers, and before the store uses this disk. It marks a disk that was
+   * away during the upgrade, and refuses one with the data of any other old catalog.
+   */
+  public void finish(Catalog catalog) throws IOException, InterruptedException {
+    OldTree.checked(
+        () -> {
+          List<String> marks = disk.catalogIds();
+          if (!marks.isEmpty()) {
+            if (disk.hasOldData()
+                && !catalog.read(new UpgradeRow.Read()).catalogs().containsAll(marks)) {
+              throw new UpgradeRefused(
+                  "%s has an older version's data, and this cluster was not upgraded from its catalog. Nothing was changed. If this node has joined the wrong cluster, correct its --keepers or --zookeeper. If the ZooKeeper servers' folders were lost, start all nodes with that version, run its \"cutcheck cluster rebuild --server URL\", and upgrade again"
+                      .formatted(disk.store()));
+            }
+            disk.mark();
+          }
+          return null;
+        });
+    finished = true;
+  }
+
+  /** Does what is left, in the background, once the store can be read. */
+  public void start(Catalog catalog, Reports reports, SuiteSource suites) {
+    until(
+        "the end of the upgrade",
+        () -> {
+          UpgradeRow upgrade = catalog.readRecent(new UpgradeRow.Read());
+          if (upgrade.ended()
+              || !peers.coordinators().stream()
+                  .limit(1)
+                  .anyMatch(node -> peers.isSelf(node.id()))) {
+            return upgrade.ended();
+          }
+          CrashPoint.UPGRADE_CONFIRMED.reach();
+          boolean grouped = Fingerprints.fill(catalog, reports);
+          var lock = new TreeLock(trees.current());
+          if (lock.catalogId().filter(upgrade.catalogs()::contains).isPresent()) {
+            lock.seal();
+            lock.clear();
+          }
+          if (grouped) {
+            new BatchService(catalog, suites, tasks.clock()).issues().rateOldMutes();
+            catalog.execute(new UpgradeRow.End());
+            LOG.info("the upgrade is complete");
+          }
+          return grouped;
+        });
+  }
+
+  private void until(String name, OldTree.Work<Boolean> isDone) {
+    tasks.once(
+        name,
+        () -> {
+          while (true) {
+            try {
+              if (OldTree.checked(isDone)) {
+                return;
+              }
+            } catch (IOException e) {
+              LOG.debug("{} must wait", name, e);
+            }
+            tasks.clock().sleep(POLL);
+          }
+        });
+  }
+}

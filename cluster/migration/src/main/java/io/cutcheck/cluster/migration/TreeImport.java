@@ -1,0 +1,148 @@
+package io.cutcheck.cluster.migration;
+
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.keeper.Origin.Target;
+import io.cutcheck.cluster.migration.OldRecords.Run;
+import io.cutcheck.cluster.migration.OldTree.Znode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** Streams the old tree into rows. Only what it knows of each batch as a whole stays in memory. */
+final class TreeImport {
+  private static final int TRANSACTION_BYTES = 4 << 20;
+
+  /**
+   * A run, with all that the tree has on it.
+   *
+   * @param changed the transaction that last wrote its record
+   * @param joined for each of its batches, in their order, the transaction that put it there
+   */
+  private record Read(RunImport run, long changed, Map<String, Long> joined) {}
+
+  private final OldCatalog catalog;
+  private final OldTree tree;
+  private final Target target;
+  private final Map<String, BatchImport> batches = new LinkedHashMap<>();
+
+  TreeImport(OldCatalog catalog, Target target) {
+    this.catalog = catalog;
+    this.tree = catalog.tree();
+    this.target = target;
+  }
+
+  void run(String id) throws IOException, InterruptedException {
+    var shared = new SharedImport(catalog);
+    target.write(tx -> shared.addCluster(tx, id));
+    write(shared.issues(), shared::addIssue);
+    write(suitesInOrder(), (tx, suite) -> OldSuites.add(tx, suite.name(), suite.as(String.class)));
+    write(
+        OldBatch.readAll(tree).values().stream(),
+        (tx, it) -> batches.put(it.name(), new BatchImport(tx, it)));
+    for (String shard : tree.paths("/runs").toList()) {
+      write(
+          OldTree.concurrently(tree.names(shard).stream(), this::read).flatMap(Optional::stream),
+          this::add);
+    }
+    for (String shard : tree.paths("/runs").toList()) {
+      write(tree.names(shard).stream(), this::giveChecksToBatches);
+    }
+    for (BatchImport batch : batches.values()) {
+      write(tree.children(OldCatalog.rejectedPath(batch.old().name())), batch::add);
+      target.write(batch::bind);
+    }
+  }
+
+  /** Their texts may be too large to hold together, so each is read twice. */
+  private Stream<Znode> suitesInOrder() {
+    return tree.children("/suites")
+        .map(suite -> Map.entry(suite.stat().getCzxid(), suite.path()))
+        .sorted(Map.Entry.comparingByKey())
+        .flatMap(suite -> tree.read(suite.getValue()).stream());
+  }
+
+  private Optional<Read> read(String name) {
+    return catalog.run(name).map(run -> read(name, run));
+  }
+
+  private Read read(String name, Run run) {
+    var joined = new LinkedHashMap<String, Long>();
+    for (String batch : run.batches()) {
+      Znode member =
+          catalog
+              .member(batch, name)
+              .orElseThrow(
+                  () -> UpgradeRefused.unsound("the batch " + batch + " lacks its run " + name));
+      joined.put(batch, member.stat().getCzxid());
+    }
+    String path = OldCatalog.runPath(name);
+    long changed = tree.read(path).orElseThrow().stat().getMzxid();
+    return new Read(new RunImport(name, run, tree.children(path).toList()), changed, joined);
+  }
+
+  /** A batch's deletion spares a run that is pinned and in no other, or was written since. */
+  private void add(Transaction tx, Read read) {
+    var stays = new ArrayList<>(read.joined.keySet());
+    boolean pinned = read.run.run().said().pinned();
+    for (var joining : read.joined.entrySet()) {
+      BatchImport batch = batches.get(joining.getKey());
+      if (batch.old().deletes(joining.getValue()) && (stays.size() > 1 || !pinned)) {
+        if (read.changed > batch.old().deletion().earliest()) {
+          batch.leaveUnfinished(tx);
+        } else {
+          stays.remove(joining.getKey());
+        }
+      }
+    }
+    if (stays.isEmpty() && !read.joined.isEmpty()) {
+      read.run.discard(tx);
+      return;
+    }
+    RunRow row = read.run.write(tx, stays);
+    stays.forEach(batch -> batches.get(batch).join(tx, row));
+    for (Znode check : read.run.suiteChecks()) {
+      askerOf(read, check.stat().getCzxid())
+          .filter(stays::contains)
+          .ifPresent(
+              batch -> batches.get(batch).noteAsked(OldSuites.version(check.name()).exactName()));
+    }
+  }
+
+  /** The batch that the run had last joined at that time, or the only one that it was ever in. */
+  private static Optional<String> askerOf(Read read, long asked) {
+    boolean shared = read.joined.size() + read.run.run().said().leftBatches().size() > 1;
+    return read.joined.entrySet().stream()
+        .filter(joining -> !shared || joining.getValue() <= asked)
+        .max(Comparator.comparingLong(Map.Entry::getValue))
+        .map(Map.Entry::getKey);
+  }
+
+  private void giveChecksToBatches(Transaction tx, String name) {
+    if (RunTable.RUNS.get(tx, name).orElse(null) instanceof RunRow run) {
+      CheckTable.of(tx, run.id())
+          .filter(check -> check.id().isSuite())
+          .forEach(check -> run.batches().forEach(batch -> batches.get(batch).follow(tx, check)));
+    }
+  }
+
+  private <T> void write(Stream<T> items, BiConsumer<Transaction, T> work)
+      throws IOException, InterruptedException {
+    for (Iterator<T> rest = items.iterator(); rest.hasNext(); ) {
+      target.write(
+          tx -> {
+            while (rest.hasNext() && tx.bytes() < TRANSACTION_BYTES) {
+              work.accept(tx, rest.next());
+            }
+          });
+    }
+  }
+}

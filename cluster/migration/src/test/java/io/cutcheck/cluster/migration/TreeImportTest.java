@@ -1,0 +1,147 @@
+package io.cutcheck.cluster.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.batch.Rejection;
+import io.cutcheck.cluster.catalog.batch.Rejections;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.simulation.Recount;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The rows against the old version's answers. {@code upgrade/} does that through real nodes. */
+class TreeImportTest {
+  /** Two batches share a run, and before 2.1 each one's checks were listed under the other too. */
+  private static final List<String> OTHERS =
+      List.of("monday nightly@v2", "tuesday nightly@v1", "tuesday other");
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @MethodSource("io.cutcheck.cluster.migration.Fixture#all")
+  void theRowsSayWhatTheOldVersionAnswered(String name) throws Exception {
+    try (var fixture = new Fixture(name, folder)) {
+      Rows rows = fixture.imported();
+
+      assertThat(Recount.problems(rows)).isEmpty();
+      assertThat(RunTable.RUNS.values(rows).map(RunRow::name))
+          .isEqualTo(texts(fixture.answer("/v1/runs").path("runs")));
+      for (RunRow run : RunTable.RUNS.values(rows).toList()) {
+        JsonNode said = fixture.answer("/v1/runs/" + run.name());
+        assertThat(run.isPinned()).as(run.name()).isEqualTo(said.path("pinned").asBoolean());
+        assertThat(run.batches()).as(run.name()).isEqualTo(texts(said.path("batches")));
+        assertThat(run.tags().values()).as(run.name()).hasSize(said.path("tags").size());
+        assertThat(CheckTable.of(rows, run.id()).filter(it -> it.id().isSuite()))
+            .hasSize(said.path("checks").size());
+      }
+      assertThat(BatchTable.BY_ID.values(rows).toList().reversed())
+          .isEqualTo(fixture.answer("/v1/batches").findValuesAsText("name"));
+      for (BatchRow batch : BatchTable.BATCHES.values(rows).toList()) {
+        JsonNode said = fixture.answer("/v1/batches/" + batch.name());
+        assertThat(Rejections.REJECTIONS.values(rows, batch.id()).map(Rejection::name))
+            .as(batch.name())
+            .isEqualTo(said.path("rejected").findValuesAsText("run"));
+        assertThat(
+                ResultTable.versions(rows, batch.id()).stream()
+                    .map(it -> SuiteTable.displayName(rows, it)))
+            .as(batch.name())
+            .isSubsetOf(texts(said.path("suites")))
+            .containsAll(
+                texts(said.path("suites")).stream()
+                    .filter(it -> !OTHERS.contains(batch.name() + " " + it))
+                    .toList());
+      }
+    }
+  }
+
+  @Test
+  void aBegunDeletionIsFinished() throws Exception {
+    try (var fixture = new Fixture("5939ae0c-disks", folder)) {
+      assertThat(fixture.catalog.tree().names("/batch-deletions")).containsExactly("doomed");
+      List<String> left =
+          fixture.catalog.runNames().filter(run -> run.matches("doomed-[1-9].*")).toList();
+      assertThat(left).isNotEmpty();
+
+      Rows rows = fixture.imported();
+
+      assertThat(members(rows, "doomed")).containsExactly("doomed-0");
+      assertThat(RunTable.RUNS.get(rows, "monday-0").orElseThrow().batches())
+          .containsExactly("monday");
+      assertThat(FileTable.REMOVALS.values(rows, "node-0"))
+          .anyMatch(it -> it.file().startsWith("runs/" + left.getFirst() + "/"));
+    }
+  }
+
+  @Test
+  void butARunThatWasWrittenSinceStaysAndTheBatchDoesNotPass() throws Exception {
+    try (var fixture = new Fixture("5939ae0c-disks", folder)) {
+      String run =
+          fixture
+              .catalog
+              .runNames()
+              .filter(it -> it.matches("doomed-[1-9].*"))
+              .findFirst()
+              .orElseThrow();
+      fixture.edit(OldCatalog.runPath(run), _ -> {});
+
+      Rows rows = fixture.imported();
+
+      assertThat(members(rows, "doomed")).containsExactly("doomed-0", run);
+      assertThat(Rejections.REJECTIONS.values(rows, idOf(rows, "doomed")).map(Rejection::name))
+          .containsExactly("unfinished-deletion");
+    }
+  }
+
+  @Test
+  void anExpiredRunThatFailedStillCounts() throws Exception {
+    try (var fixture = new Fixture("5939ae0c-disks", folder)) {
+      assertThat(members(fixture.imported(), "aged"))
+          .containsExactly(OldCatalog.EXPIRED_RUNS, "outlasts");
+
+      fixture.edit(
+          OldCatalog.rejectedPath("aged") + "/" + OldCatalog.EXPIRED_RUNS,
+          entry -> entry.withObject("/problem/statuses").put("nightly", "n,n,h"));
+      assertThat(members(fixture.imported(), "aged")).containsExactly("outlasts");
+    }
+  }
+
+  /** Version 1.0 drops what it does not know when it writes a record in a mixed cluster. */
+  @Test
+  void pinsAndTagsComeFromTheirCopyIfTheRecordHasLostThem() throws Exception {
+    try (var fixture = new Fixture("54240ace-disks", folder)) {
+      fixture.edit(OldCatalog.runPath("monday-3"), run -> run.remove("annotations"));
+
+      RunRow run = RunTable.RUNS.get(fixture.imported(), "monday-3").orElseThrow();
+
+      assertThat(run.isPinned()).isTrue();
+      assertThat(run.tags().values()).containsEntry("build", "7");
+    }
+  }
+
+  private static List<String> members(Rows rows, String batch) {
+    return MemberTable.MEMBERS.values(rows, idOf(rows, batch)).map(MemberRow::run).toList();
+  }
+
+  private static long idOf(Rows rows, String batch) {
+    return BatchTable.BATCHES.get(rows, batch).orElseThrow().id();
+  }
+
+  private static List<String> texts(JsonNode list) {
+    return list.valueStream().map(JsonNode::asText).toList();
+  }
+}
