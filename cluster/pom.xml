@@ -29,6 +29,7 @@
     <module>previous/node</module>
     <module>gate</module>
     <module>migration</module>
+    <module>jobs</module>
     <module>client</module>
     <module>night</module>
     <module>local</module>

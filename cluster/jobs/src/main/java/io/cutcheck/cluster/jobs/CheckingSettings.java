@@ -7,7 +7,7 @@ import io.cutcheck.trace.Limits;
  * What a node may spend on checking, and how it checks.
  *
  * @param memoryBytes the heap that checks may use between them; a seventh of it caches traces
- * @param querySpaceBytes how much of a ZooKeeper server's heap all ad-hoc queries may take
+ * @param querySpaceBytes how much of the catalog all ad-hoc queries may take
  * @param maxBudget the largest budget that a query may ask for
  * @param limits how large an uploaded run may be
  */

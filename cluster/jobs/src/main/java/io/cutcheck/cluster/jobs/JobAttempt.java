@@ -2,15 +2,14 @@ package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.InjectedFailure;
 import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.scheduling.Permit;
-import io.cutcheck.cluster.scheduling.TimeLimits;
+import io.cutcheck.cluster.scheduling.Relay;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.query.Outcome;
@@ -19,20 +18,17 @@ import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
-import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -47,11 +43,8 @@ import org.slf4j.LoggerFactory;
 final class JobAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(JobAttempt.class);
 
-  /** Questions that were never tried wait for a long one no more than so many short phases. */
-  private static final int PATIENCE_IN_SHORT_PHASES = 3;
-
   private final QueuedJob job;
-  private final RunEntry run;
+  private final RunRow run;
   private final Suite suite;
   private final Permit permit;
   private final Clock clock;
@@ -59,37 +52,39 @@ final class JobAttempt {
   private final List<Verdict> verdicts = new ArrayList<>();
   private final List<Integer> open = new ArrayList<>();
 
-  private RecordedVerdicts recorded;
+  private final RecordedVerdicts recorded;
+  private final boolean hasFailedBefore;
   private Report header;
   private boolean news;
   private boolean wanted = true;
   private boolean takenAway;
   private String failure;
-  private boolean hasFailedBefore;
   private volatile JobProgress progress = new JobProgress(-1, "loading the run");
 
-  JobAttempt(QueuedJob job, RunEntry run, Suite suite, Permit permit, Clock clock) {
+  /** Leaves out the questions that are cancelled, or that an earlier attempt has ended. */
+  JobAttempt(
+      QueuedJob job,
+      JobRecord record,
+      Optional<Report> stored,
+      Suite suite,
+      Permit permit,
+      Clock clock) {
     this.job = job;
-    this.run = run;
+    this.run = record.run();
     this.suite = suite;
     this.permit = permit;
     this.clock = clock;
     this.startedAtNanos = clock.nanoTime();
-    for (Question question : suite.questions()) {
-      open.add(verdicts.size());
-      verdicts.add(Verdict.running(question, "queued"));
-    }
-  }
-
-  /** Leaves out the questions that are cancelled, or that an earlier attempt has ended. */
-  synchronized void resume(CheckRecord record, Optional<Report> stored) {
-    recorded = new RecordedVerdicts(record);
+    recorded = new RecordedVerdicts(record.check().findings());
     hasFailedBefore = record.claim().failure() != null;
-    stored.ifPresent(report -> Collections.copy(verdicts, report.verdicts()));
-    open.removeIf(
-        at ->
-            verdicts.get(at).status() != Status.RUNNING
-                || StatusLetters.status(record.statuses(), at) == Status.CANCELLED);
+    for (Question question : suite.questions()) {
+      int at = verdicts.size();
+      verdicts.add(
+          stored.map(it -> it.verdicts().get(at)).orElse(Verdict.running(question, "queued")));
+      if (verdicts.get(at).status() == Status.RUNNING && recorded.status(at) != Status.CANCELLED) {
+        open.add(at);
+      }
+    }
   }
 
   /** Decides what it can. */
@@ -105,19 +100,25 @@ final class JobAttempt {
     progress = new JobProgress(-1, isStopped() ? "queued" : "storing the report");
   }
 
-  private Void decideAll(Trace trace, Function<QuestionContext, CheckOptions> options) {
+  private Void decideAll(Trace trace, Function<QuestionContext, CheckOptions> options)
+      throws IOException, InterruptedException {
     CrashPoint.JOB_STARTED.reach();
     synchronized (this) {
       header = Report.of(run.name(), trace, List.of());
     }
+    Relay.run(permit, relay -> takeTurns(relay, trace, options));
+    return null;
+  }
+
+  private void takeTurns(
+      Relay relay, Trace trace, Function<QuestionContext, CheckOptions> options) {
     var checker = new Checker(trace, clock::nanoTime);
-    for (int at; (at = next()) >= 0 && !isStopped(); ) {
-      if (!decide(at, checker, options)) {
+    for (int at; relay.hasBaton() && (at = next()) >= 0 && !isStopped() && !relay.resume(at); ) {
+      if (!decide(at, relay, trace, checker, options)) {
         // It was stopped at an arbitrary point, so what it has cached may be half made.
         checker = new Checker(trace, clock::nanoTime);
       }
     }
-    return null;
   }
 
   /** The open question that has had the fewest turns, or -1. */
@@ -125,51 +126,45 @@ final class JobAttempt {
     return open.stream().min(Comparator.comparingInt(job::turnsOf)).orElse(-1);
   }
 
-  private boolean decide(int at, Checker checker, Function<QuestionContext, CheckOptions> options) {
+  private synchronized List<Integer> openInTurn() {
+    return open.stream().sorted(Comparator.comparingInt(job::turnsOf)).toList();
+  }
+
+  private boolean decide(
+      int at,
+      Relay relay,
+      Trace trace,
+      Checker checker,
+      Function<QuestionContext, CheckOptions> options) {
     Question question = recorded.toAsk(at, suite.questions().get(at));
-    var limits =
-        TimeLimits.forQuestion(
-            job.usualClass(), run.record().events(), Math.max(0, job.turnsOf(at)));
-    boolean othersAreUntried = areOthersUntried(at);
-    Optional<Duration> slice = timeBeforeSwitching(othersAreUntried, limits);
-    BooleanSupplier timeIsUp =
-        () -> slice.isPresent() && permit.questionTime().compareTo(slice.get()) >= 0;
-    SafePoint safePoint =
-        () -> {
-          WorkerThread.SAFE_POINT.reach();
-          // Protection is for getting through a stretch with no checkpoint, so no turn cuts it up.
-          if (timeIsUp.getAsBoolean() && (othersAreUntried || !permit.isProtected())) {
-            throw new CancellationException("another question's turn");
-          }
-        };
-    Consumer<String> show = text -> progress = new JobProgress(at, text);
-    show.accept("deciding");
-    permit.beginQuestion(job.classOf(at), limits);
+    long memory = TraceLoader.memoryToSuspend(run, suite, question);
+    var turns =
+        new QuestionTurns(
+            at,
+            job,
+            this::openInTurn,
+            permit,
+            relay,
+            run.facts().events(),
+            memory,
+            () -> progress = new JobProgress(at, "deciding"));
     try {
-      permit.reach();
+      turns.begin(Duration.ZERO);
       InjectedFailure.beforeQuestion(question.name());
-      var context = new QuestionContext(job.id(), run, question, permit, safePoint, show);
-      decided(at, checker.check(question, options.apply(context).withSafePoint(safePoint)));
+      Consumer<String> show = text -> progress = new JobProgress(at, text);
+      var context =
+          new QuestionContext(job.id(), run, question, permit, turns, show, turns.searching());
+      Verdict verdict = checker.check(question, options.apply(context).withSafePoint(turns));
+      decided(at, recorded.orWithKeptWitness(at, verdict, trace.processNames()));
       return true;
     } catch (RuntimeException | Error e) {
-      if (!isStopped() && !(e instanceof CancellationException && timeIsUp.getAsBoolean())) {
+      if (isStopped() || turns.haveCancelled(e)) {
+        turns.endUnfinished();
+      } else {
         failAt(at, e);
-      } else if (isLong()) {
-        job.markLong(at, permit.hasHadItsTurn());
       }
       return false;
     }
-  }
-
-  private synchronized boolean areOthersUntried(int at) {
-    return open.stream().anyMatch(other -> other != at && job.turnsOf(other) < 0);
-  }
-
-  /** Empty if no other question is open. */
-  private synchronized Optional<Duration> timeBeforeSwitching(boolean untried, TimeLimits limits) {
-    Duration time =
-        untried ? limits.shortPhase().multipliedBy(PATIENCE_IN_SHORT_PHASES) : limits.turn();
-    return open.size() > 1 ? Optional.of(time) : Optional.empty();
   }
 
   private synchronized void decided(int at, Verdict verdict) {
@@ -211,10 +206,9 @@ final class JobAttempt {
     return permit.isCancelled() || permit.isPreempted();
   }
 
-  /** Whether the record has cancelled a question that this attempt still means to decide. */
-  synchronized boolean isCancelledBy(CheckRecord record) {
-    return open.stream()
-        .anyMatch(at -> StatusLetters.status(record.statuses(), at) == Status.CANCELLED);
+  /** Whether these statuses have cancelled a question that it still means to decide. */
+  synchronized boolean isCancelledBy(String statuses) {
+    return open.stream().anyMatch(at -> StatusLetters.status(statuses, at) == Status.CANCELLED);
   }
 
   void cancel() {
@@ -282,7 +276,7 @@ final class JobAttempt {
     return job.id();
   }
 
-  RunEntry runEntry() {
+  RunRow runRow() {
     return run;
   }
 }

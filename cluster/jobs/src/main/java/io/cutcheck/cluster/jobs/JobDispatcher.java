@@ -1,15 +1,14 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckTable.Job;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.QueueQueries.JobState;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
@@ -18,19 +17,19 @@ import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Trace;
-import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** Starts the jobs in this node's queue, each when the scheduler admits it. */
 public final class JobDispatcher {
-  private static final Duration RELIST_EVERY = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration REREAD_WHILE_SET_ASIDE = Duration.ofSeconds(3);
   private static final List<WorkClass> JOB_CLASSES =
@@ -42,32 +41,37 @@ public final class JobDispatcher {
   private static final int KEPT_TRACES_DIVISOR = 3;
 
   /**
-   * A job that an upload is about to record. It is held, so that it does not start before it has
-   * the upload's trace. Closing it puts it in line, where it is dropped if it was never recorded.
+   * Holds back the jobs of a run that an upload is about to record, so that its first check does
+   * not start before it has the upload's trace. Closing it puts them in line.
    */
   public final class Reservation implements AutoCloseable {
+    private final String run;
     private QueuedJob job;
 
-    private Reservation(CheckId id) {
-      job = new QueuedJob(id, JobOrigin.UPLOAD, clock.nanoTime());
+    private Reservation(String run) {
+      this.run = run;
     }
 
-    public void recorded(RunRecord run, Trace trace) {
+    /** The upload has made this run, and has claimed that check of it for this node. */
+    public void recorded(RunRow stored, CheckId check, Trace trace) {
       long kept = queue.keptBytes();
-      boolean fits =
-          kept == 0 || kept + run.memoryBytes() <= scheduler.memoryBytes() / KEPT_TRACES_DIVISOR;
+      long bytes = stored.facts().memoryBytes();
+      boolean fits = kept == 0 || kept + bytes <= scheduler.memoryBytes() / KEPT_TRACES_DIVISOR;
       job =
           QueuedJob.uploaded(
-              job.id(),
-              run,
+              check,
+              stored.facts(),
               Optional.of(trace).filter(_ -> fits),
-              scheduler.cost(run.memoryBytes()),
+              scheduler.cost(bytes),
               clock.nanoTime());
     }
 
     @Override
     public void close() {
-      queue.enqueue(job, WorkClass.UPLOAD);
+      if (job != null && queue.hold(job.id())) {
+        queue.enqueue(job, WorkClass.UPLOAD);
+      }
+      reserved.end(run).forEach(JobDispatcher.this::offer);
     }
   }
 
@@ -81,7 +85,7 @@ public final class JobDispatcher {
   private final BackgroundTasks tasks;
   private final Clock clock;
   private final JobQueue queue = new JobQueue();
-  private final Semaphore relist = new Semaphore(1);
+  private final ReservedRuns reserved = new ReservedRuns();
 
   private final Map<CheckId, Permit> underWay = new ConcurrentHashMap<>();
 
@@ -109,21 +113,13 @@ public final class JobDispatcher {
   }
 
   /** Starts on this node's queue. Closing the result ends the watch on it. */
-  public Closeable start() {
+  public Catalog.Watch start() {
     started = true;
     for (WorkClass workClass : JOB_CLASSES) {
       tasks.repeat("starting jobs", Duration.ZERO, () -> dispatchNext(workClass));
     }
-    tasks.repeat(
-        "listing jobs",
-        POLL,
-        () -> {
-          clock.await(RELIST_EVERY, relist::tryAcquire);
-          catalog.queues().of(peers.self().id()).forEach(job -> offer(job.id(), job.origin()));
-        });
-    return catalog
-        .queues()
-        .watch(peers.self().id(), job -> offer(job.id(), job.origin()), this::relistSoon);
+    return new QueueFollower(catalog, peers.self().id(), tasks, this::offer, queue::size)
+        .start(this::review);
   }
 
   public boolean hasStarted() {
@@ -154,9 +150,10 @@ public final class JobDispatcher {
     return queue.size();
   }
 
-  /** Reserves the job that an upload is about to record. Empty if this node holds it already. */
-  public Optional<Reservation> reserve(CheckId id) {
-    return queue.hold(id) ? Optional.of(new Reservation(id)) : Optional.empty();
+  /** For an upload that is about to record a run of this name. */
+  public Reservation reserve(String run) {
+    reserved.begin(run);
+    return new Reservation(run);
   }
 
   /**
@@ -167,30 +164,38 @@ public final class JobDispatcher {
     return queue.waitingCost();
   }
 
-  /**
-   * Drops the jobs that were cancelled or taken away, without waiting for the next look at them.
-   */
-  public void review() throws Unavailable {
-    catalog.catchUp();
-    executor.reviewAll();
-    for (QueuedJob job : queue.waitingUploads()) {
-      if (job.cost() > 0 && executor.ownJob(job.id()).isEmpty() && queue.withdraw(job)) {
+  /** Drops the jobs that were cancelled or taken away, before their turn would show that. */
+  private void review() throws Unavailable {
+    List<JobAttempt> attempts = executor.attempts();
+    List<QueuedJob> uploads =
+        queue.waitingUploads().stream().filter(job -> job.cost() > 0).toList();
+    List<CheckId> starting = queue.beingStarted();
+    var ids = new ArrayList<>(starting);
+    attempts.forEach(attempt -> ids.add(attempt.id()));
+    uploads.forEach(job -> ids.add(job.id()));
+    if (ids.isEmpty()) {
+      return;
+    }
+    var open = new HashMap<CheckId, JobState>();
+    catalog.readRecent(new QueueQueries.States(ids)).forEach(job -> open.put(job.check(), job));
+    attempts.forEach(attempt -> executor.review(attempt, open.get(attempt.id())));
+    Predicate<CheckId> isGone =
+        id -> !open.containsKey(id) || !peers.isSelf(open.get(id).claim().owner());
+    for (QueuedJob job : uploads) {
+      if (isGone.test(job.id()) && queue.withdraw(job)) {
         release(job);
       }
     }
-    queue.markAllChanged();
-  }
-
-  private void offer(CheckId id, JobOrigin origin) {
-    if (queue.hold(id)) {
-      var job = new QueuedJob(id, origin, clock.nanoTime());
-      queue.enqueue(job, job.usualClass());
+    if (starting.stream().anyMatch(isGone)) {
+      queue.markAllChanged();
     }
   }
 
-  private void relistSoon() {
-    relist.drainPermits();
-    relist.release();
+  private void offer(Job arrived) {
+    if (!reserved.defers(arrived) && queue.hold(arrived.check())) {
+      var job = new QueuedJob(arrived.check(), arrived.claim().origin(), clock.nanoTime());
+      queue.enqueue(job, job.usualClass());
+    }
   }
 
   private void dispatchNext(WorkClass workClass) throws IOException, InterruptedException {
@@ -202,31 +207,31 @@ public final class JobDispatcher {
       throw e;
     } finally {
       queue.passedOn(workClass);
+      queue.noLongerStarting(workClass);
     }
   }
 
   private void dispatch(QueuedJob job, WorkClass workClass, long changesSeen)
       throws IOException, InterruptedException {
-    RunEntry run = catalog.runs().read(job.id().run());
-    Optional<CheckEntry> check = executor.ownJob(job.id());
-    if (check.isEmpty() || !run.exists()) {
+    JobRecord record = executor.ownJob(job.id()).orElse(null);
+    if (record == null) {
       release(job);
       return;
     }
     if (stopped) {
       return;
     }
-    JobClaim claim = check.get().record().claim();
+    JobClaim claim = record.claim();
     job.learnFrom(claim);
-    if (RetryPolicy.isSetAside(claim) && !job.hasBackedOff()) {
+    if (claim.isSetAside() && !job.hasBackedOff()) {
       tasks.once("a job that is set aside", () -> backOff(job, workClass, claim));
       return;
     }
-    Suite suite = suites.of(check.get());
+    Suite suite = suites.of(record);
     boolean alone = RetryPolicy.runsAlone(claim) && workClass != WorkClass.LONG;
     long memory =
-        alone ? Permit.ALL_MEMORY : memoryFor(job, run.record(), suite) + suites.heapOf(job.id());
-    long cost = scheduler.cost(run.record().memoryBytes());
+        alone ? Permit.ALL_MEMORY : memoryFor(job, record.run(), suite) + suites.heapOf(record);
+    long cost = scheduler.cost(record.run().facts().memoryBytes());
     Permit permit = scheduler.request(workClass, job.history(), memory, cost);
     if (claim.moved()) {
       permit.markLate();
@@ -238,7 +243,7 @@ public final class JobDispatcher {
     }
     job.setBackedOff(false);
     if (begin(job, permit)) {
-      tasks.once("a job", () -> run(job, workClass, suite, permit));
+      tasks.once("a job", () -> run(job, workClass, record, suite, permit));
     } else {
       permit.close();
     }
@@ -251,7 +256,7 @@ public final class JobDispatcher {
     return !stopped;
   }
 
-  /** The pause is for this job alone, and not for a later one that has its name. */
+  /** The pause is for this claim alone, and not for one that a later call has made. */
   private void backOff(QueuedJob job, WorkClass workClass, JobClaim claim)
       throws InterruptedException {
     for (long start = clock.nanoTime(); !clock.hasElapsed(RetryPolicy.pause(claim), start); ) {
@@ -267,7 +272,7 @@ public final class JobDispatcher {
 
   private boolean hasChanged(CheckId id, JobClaim claim) {
     try {
-      return executor.ownJob(id).filter(check -> claim.equals(check.record().claim())).isEmpty();
+      return executor.ownJob(id).filter(job -> claim.equals(job.claim())).isEmpty();
     } catch (Unavailable notKnownYet) {
       return false;
     }
@@ -298,18 +303,20 @@ public final class JobDispatcher {
   }
 
   /** Anybody may ask ad-hoc queries, and many at once, so each is taken at its worst. */
-  private static long memoryFor(QueuedJob job, RunRecord run, Suite suite) {
+  private static long memoryFor(QueuedJob job, RunRow run, Suite suite) {
     long asked =
-        job.id().isAdHoc() ? QuestionMemory.of(suite.questions().getFirst(), run.processes()) : 0;
+        job.id().isAdHoc()
+            ? QuestionMemory.of(suite.questions().getFirst(), run.facts().processes())
+            : 0;
     return TraceLoader.memoryToCheck(run, suite) + asked;
   }
 
-  private void run(QueuedJob job, WorkClass workClass, Suite suite, Permit permit)
+  private void run(QueuedJob job, WorkClass workClass, JobRecord record, Suite suite, Permit permit)
       throws IOException, InterruptedException {
     JobAttempt attempt = null;
     boolean computed = false;
     try (permit) {
-      attempt = executor.begin(job, suite, permit).orElse(null);
+      attempt = executor.begin(job, record, suite, permit).orElse(null);
       if (attempt != null && stopped) {
         executor.withdraw(attempt); // Nothing is computed yet, so it moves with those that wait.
         attempt = null;
@@ -326,13 +333,13 @@ public final class JobDispatcher {
   }
 
   private boolean compute(QueuedJob job, JobAttempt attempt) throws InterruptedException {
-    RunEntry run = attempt.runEntry();
+    RunRow run = attempt.runRow();
     var beganAt = new AtomicLong(endStage(job, Stage.WAITING_TO_CHECK, job.queuedAtNanos()));
     boolean computed =
         executor.compute(
             attempt,
             () -> {
-              if (job.takeTrace(run.record()).orElse(null) instanceof Trace kept) {
+              if (job.takeTrace().orElse(null) instanceof Trace kept) {
                 return kept;
               }
               Trace trace = loader.load(run, job.id().isAdHoc());
@@ -366,12 +373,22 @@ public final class JobDispatcher {
    */
   private void release(QueuedJob job) {
     queue.release(job.id());
-    tasks.once(
-        "a job",
-        () ->
-            executor
-                .ownJob(job.id())
-                .ifPresent(check -> offer(job.id(), check.record().claim().origin())));
+    tasks.once("a job", () -> offerIfStillOwn(job.id()));
+  }
+
+  private void offerIfStillOwn(CheckId id) throws InterruptedException {
+    while (true) {
+      try {
+        for (JobState job : catalog.readRecent(new QueueQueries.States(List.of(id)))) {
+          if (peers.isSelf(job.claim().owner())) {
+            offer(new Job(id, job.claim()));
+          }
+        }
+        return;
+      } catch (Unavailable notKnownYet) {
+        clock.sleep(Duration.ofSeconds(1));
+      }
+    }
   }
 
   private void requeue(QueuedJob job, WorkClass workClass, Duration pause) {

@@ -2,11 +2,10 @@ package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.check.ChangeClaims;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
@@ -37,9 +36,12 @@ public final class JobExecutor {
   private static final Duration KEEP_RESULT = Duration.ofSeconds(30);
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
-  private static final Duration REVIEW_EVERY = Duration.ofSeconds(2);
+  private static final int CLAIM_TRIES = 3;
 
-  private static final BiFunction<RunEntry, String, String> STAYS = (_, owner) -> owner;
+  /** In MiB of trace. From here on a command is cheap beside the check. */
+  private static final int LEAST_COST_TO_COUNT_FIRST = 20;
+
+  private static final BiFunction<FileRow, String, String> STAYS = (_, owner) -> owner;
 
   /** What a node is doing about one of its jobs. */
   public enum Activity {
@@ -116,28 +118,40 @@ public final class JobExecutor {
     running.values().forEach(JobAttempt::cancel);
   }
 
-  /** The check's record, if it is an open job of this node's. */
-  Optional<CheckEntry> ownJob(CheckId id) throws Unavailable {
-    return catalog
-        .checks()
-        .read(id)
-        .filter(
-            check -> !check.record().finished() && peers.isSelf(check.record().claim().owner()));
+  /** The job, if it is this node's. */
+  Optional<JobRecord> ownJob(CheckId id) throws Unavailable {
+    return JobRecord.recent(catalog, id).filter(job -> job.isJobOf(peers.self().id()));
   }
 
-  /** Counts the attempt first: a job that takes the node down has no chance to do so after. */
-  Optional<JobAttempt> begin(QueuedJob job, Suite suite, Permit permit) throws IOException {
-    RunEntry run = catalog.runs().read(job.id().run());
-    CheckEntry check = ownJob(job.id()).orElse(null);
-    if (check == null || !run.exists()) {
-      return Optional.empty();
+  /**
+   * Counts the attempt first: a job that takes the node down has no chance to do so after. But a
+   * small upload's first attempt is counted only if it lasts, so that most runs cost no command.
+   *
+   * @return empty if the claim has changed since the record was read
+   */
+  Optional<JobAttempt> begin(QueuedJob job, JobRecord record, Suite suite, Permit permit)
+      throws IOException {
+    var attempt =
+        new JobAttempt(job, record, publisher.stored(record.check()), suite, permit, clock);
+    if (job.isFreshUpload() && job.cost() < LEAST_COST_TO_COUNT_FIRST) {
+      tasks.once("counting an attempt", () -> countIfItLasts(attempt, record));
+      return Optional.of(attempt);
     }
-    var attempt = new JobAttempt(job, run, suite, permit, clock);
-    attempt.resume(check.record(), publisher.stored(run, check));
-    CheckRecord counted = check.record().with(RetryPolicy.started(check.record().claim()));
-    return catalog.change(run).update(check, counted).commit()
-        ? Optional.of(attempt)
-        : Optional.empty();
+    return count(record) ? Optional.of(attempt) : Optional.empty();
+  }
+
+  private void countIfItLasts(JobAttempt attempt, JobRecord record)
+      throws Unavailable, InterruptedException {
+    clock.sleep(PAUSE);
+    if (running.get(attempt.id()) == attempt) {
+      count(record);
+    }
+  }
+
+  private boolean count(JobRecord job) throws Unavailable {
+    return !catalog
+        .execute(ChangeClaims.of(job.check(), RetryPolicy.started(job.claim())))
+        .isEmpty();
   }
 
   /** Takes back an attempt that has only been counted. */
@@ -203,23 +217,21 @@ public final class JobExecutor {
     return true;
   }
 
-  /**
-   * Stops the attempts whose jobs were cancelled, deleted or finished. One that was moved to
-   * another node goes on unless it is long, since it is likely to end first.
-   */
-  void reviewAll() throws Unavailable {
-    for (JobAttempt attempt : running.values()) {
-      review(attempt);
-    }
+  List<JobAttempt> attempts() {
+    return List.copyOf(running.values());
   }
 
-  private void review(JobAttempt attempt) throws Unavailable {
-    boolean sameRun = isOf(attempt, catalog.runs().read(attempt.id().run()));
-    CheckRecord check = catalog.checks().read(attempt.id()).map(CheckEntry::record).orElse(null);
-    if (!sameRun || check == null || check.finished() || attempt.isCancelledBy(check)) {
+  /**
+   * Stops the attempt if its job was cancelled, deleted or finished. One that was moved to another
+   * node goes on unless it is long, since it is likely to end first.
+   *
+   * @param job null if there is none any more
+   */
+  void review(JobAttempt attempt, QueueQueries.JobState job) {
+    if (job == null || attempt.isCancelledBy(job.statuses())) {
       attempt.cancel();
-    } else if (peers.isSelf(check.claim().owner())) {
-      attempt.job().learnFrom(check.claim());
+    } else if (peers.isSelf(job.claim().owner())) {
+      attempt.job().learnFrom(job.claim());
     } else if (attempt.isLong()) {
       attempt.takeAway();
     }
@@ -227,33 +239,12 @@ public final class JobExecutor {
 
   /** Tells the job's new owner what the move has cost, so that the bound on that goes with it. */
   private void passOnLoss(JobAttempt attempt) {
-    try {
-      for (int tries = 0; tries < Catalog.ATTEMPTS; tries++) {
-        RunEntry run = catalog.runs().read(attempt.id().run());
-        CheckEntry check = catalog.checks().read(attempt.id()).orElse(null);
-        if (!isOf(attempt, run) || check == null || check.record().finished()) {
-          return;
-        }
-        JobClaim claim = withLoss(check.record().claim(), attempt);
-        if (catalog.change(run).update(check, check.record().with(claim)).commit()) {
-          return;
-        }
-      }
-    } catch (IOException e) {
-      LOG.debug("can't record what {} has lost", attempt.id(), e);
-    }
+    changeClaim(attempt, job -> Optional.of(job.claim()));
   }
 
-  private static JobClaim withLoss(JobClaim claim, JobAttempt attempt) {
-    return claim.havingLost(attempt.job().history().lost().toSeconds());
-  }
-
-  /**
-   * While an attempt is slow: publishes the verdicts that it has, and asks if it is still wanted.
-   */
+  /** While an attempt is slow, publishes the verdicts that it has. */
   private void watch(JobAttempt attempt) throws InterruptedException {
     long savedAt = clock.nanoTime();
-    long reviewedAt = savedAt;
     for (clock.sleep(PAUSE); running.get(attempt.id()) == attempt; clock.sleep(PAUSE)) {
       if (attempt.isLong() || clock.hasElapsed(SAVE_EVERY, savedAt)) {
         savedAt = clock.nanoTime();
@@ -262,50 +253,50 @@ public final class JobExecutor {
             .filter(report -> !report.isFinal())
             .ifPresent(news -> tasks.once("saving verdicts", () -> publish(attempt, news)));
       }
-      if (clock.hasElapsed(REVIEW_EVERY, reviewedAt)) {
-        reviewedAt = clock.nanoTime();
-        tasks.once("reviewing a job", () -> review(attempt));
-      }
     }
   }
 
-  private Optional<CheckEntry> recordOf(JobAttempt attempt, RunEntry run) throws Unavailable {
-    return isOf(attempt, run) ? ownJob(attempt.id()) : Optional.empty();
-  }
-
-  private static boolean isOf(JobAttempt attempt, RunEntry run) {
-    return run.exists() && run.record().trace().equals(attempt.runEntry().record().trace());
+  /** Amends the claim of a job that is still this node's, and gives it to the successor. */
+  private void amendClaim(
+      JobAttempt attempt,
+      BiFunction<FileRow, String, String> successor,
+      UnaryOperator<JobClaim> amendment) {
+    String self = peers.self().id();
+    changeClaim(
+        attempt,
+        job ->
+            job.isJobOf(self)
+                ? Optional.of(
+                    amendment.apply(job.claim()).movedTo(successor.apply(job.logs(), self)))
+                : Optional.empty());
   }
 
   /**
    * If this is lost, the attempt counts as failed and the job stays here, which costs only time.
    */
-  private void amendClaim(
-      JobAttempt attempt,
-      BiFunction<RunEntry, String, String> successor,
-      UnaryOperator<JobClaim> amendment) {
+  private void changeClaim(JobAttempt attempt, Function<JobRecord, Optional<JobClaim>> change) {
+    long lostSeconds = attempt.job().history().lost().toSeconds();
     try {
-      RunEntry run = catalog.runs().read(attempt.id().run());
-      Optional<CheckEntry> check = recordOf(attempt, run);
-      if (check.isPresent()) {
-        JobClaim claim = withLoss(amendment.apply(check.get().record().claim()), attempt);
-        String owner = successor.apply(run, claim.owner());
-        catalog
-            .change(run)
-            .update(check.get(), check.get().record().with(claim.movedTo(owner)))
-            .commit();
+      for (int tries = 0; tries < CLAIM_TRIES; tries++) {
+        Optional<JobRecord> job =
+            JobRecord.recent(catalog, attempt.id()).filter(it -> it.check().hasJob());
+        JobClaim claim = job.flatMap(change).map(it -> it.havingLost(lostSeconds)).orElse(null);
+        if (claim == null
+            || !catalog.execute(ChangeClaims.of(job.get().check(), claim)).isEmpty()) {
+          return;
+        }
       }
-    } catch (IOException e) {
+    } catch (Unavailable e) {
       LOG.debug("can't amend the claim of {}", attempt.id(), e);
     }
   }
 
-  /** Keeps trying for a while, since a result is worth keeping through a ZooKeeper election. */
+  /** Keeps trying for a while, since a result is worth keeping through an election. */
   private void publish(JobAttempt attempt, Report report) throws IOException, InterruptedException {
     long start = clock.nanoTime();
     while (true) {
       try {
-        publisher.publish(attempt.id(), attempt.runEntry().record().trace(), report);
+        publisher.publish(attempt.id(), report);
         return;
       } catch (IOException e) {
         if (clock.hasElapsed(KEEP_RESULT, start)) {

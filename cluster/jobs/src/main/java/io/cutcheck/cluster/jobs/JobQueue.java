@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import java.util.Comparator;
@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /**
  * This node's jobs in memory, with a line for each class of work. It mirrors the node's queue in
@@ -26,6 +27,7 @@ final class JobQueue {
     long taken;
     long changes;
     long costBeingStarted;
+    CheckId beingStarted;
 
     WaitingLine(WorkClass workClass) {
       preferred =
@@ -80,6 +82,7 @@ final class JobQueue {
               .getFirst();
       remove(line, job);
       line.costBeingStarted = job.cost();
+      line.beingStarted = job.id();
       return job;
     }
   }
@@ -105,6 +108,15 @@ final class JobQueue {
       remove(line, line.preferred.ceiling(job));
     }
     return waiting;
+  }
+
+  /** The jobs that were last taken, and are not yet admitted or put off. */
+  synchronized List<CheckId> beingStarted() {
+    return lines.values().stream().flatMap(line -> Stream.ofNullable(line.beingStarted)).toList();
+  }
+
+  synchronized void noLongerStarting(WorkClass workClass) {
+    lines.get(workClass).beingStarted = null;
   }
 
   /** The job that was last taken is known to the scheduler now, or has been put off. */
@@ -141,6 +153,7 @@ final class JobQueue {
     return new TreeSet<>(
         Comparator.comparing(QueuedJob::history, order)
             .thenComparing(job -> job.id().run())
+            .thenComparingLong(job -> job.id().runId())
             .thenComparing(job -> job.id().name()));
   }
 }

@@ -1,32 +1,27 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.QueueTable.Queued;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunTransaction;
+import io.cutcheck.cluster.catalog.check.ChangeClaims;
+import io.cutcheck.cluster.catalog.check.ChangeClaims.Change;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobExecutor.Activity;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.peer.Transport;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,38 +66,20 @@ public final class JobStealer {
 
   private static final int CANDIDATES_A_CORE = 3 * JOBS_A_CORE;
 
-  private record Candidate(RunEntry run, CheckEntry check) {
-    JobClaim claim() {
-      return check.record().claim();
-    }
-
-    boolean wasJustUploaded() {
-      return origin() == JobOrigin.UPLOAD && claim().attempts() == 0 && !claim().moved();
-    }
-
-    JobOrigin origin() {
-      return claim().origin();
-    }
-  }
-
-  private record Move(CheckId job, RunTransaction change) {}
-
   private final Catalog catalog;
   private final Peers peers;
   private final BackgroundTasks tasks;
-  private final BooleanSupplier idle;
   private final BiPredicate<WorkClass, Long> hasRoom;
-  private final Function<RunEntry, List<String>> nodesFor;
+  private final Function<FileRow, List<String>> nodesFor;
   private final int cores;
   private boolean lookEverywhere = true;
   private long busyAtNanos;
   private long idleAtNanos;
   private boolean afterBurst;
   private long lookedAtLoneJobAtNanos;
-  private CheckEntry loneJob;
+  private JobRecord loneJob;
 
   /**
-   * @param idle whether this node has a core to spare, and is fit to use it
    * @param hasRoom as {@link io.cutcheck.cluster.scheduling.Scheduler#hasRoomFor}
    * @param nodesFor as {@link io.cutcheck.cluster.store.RunStore#nodesFor}
    */
@@ -110,14 +87,12 @@ public final class JobStealer {
       Catalog catalog,
       Peers peers,
       BackgroundTasks tasks,
-      BooleanSupplier idle,
       BiPredicate<WorkClass, Long> hasRoom,
-      Function<RunEntry, List<String>> nodesFor,
+      Function<FileRow, List<String>> nodesFor,
       int cores) {
     this.catalog = catalog;
     this.peers = peers;
     this.tasks = tasks;
-    this.idle = idle;
     this.hasRoom = hasRoom;
     this.nodesFor = nodesFor;
     this.cores = cores;
@@ -126,11 +101,14 @@ public final class JobStealer {
     this.lookedAtLoneJobAtNanos = busyAtNanos;
   }
 
-  public void start() {
-    tasks.repeat("stealing jobs", SHORTEST_PAUSE, this::stealIfIdle);
+  /**
+   * @param idle whether this node has a core to spare, and is fit to use it
+   */
+  public void start(BooleanSupplier idle) {
+    tasks.repeat("stealing jobs", SHORTEST_PAUSE, () -> stealIfIdle(idle));
   }
 
-  private void stealIfIdle() throws Unavailable, InterruptedException {
+  private void stealIfIdle(BooleanSupplier idle) throws Unavailable, InterruptedException {
     if (!peers.isWorker() || !idle.getAsBoolean()) {
       busyAtNanos = tasks.clock().nanoTime();
       afterBurst = tasks.clock().hasElapsed(A_BURST, idleAtNanos);
@@ -140,8 +118,7 @@ public final class JobStealer {
     // A node that has just joined, or has just found work, is likely to find more.
     List<Member> others = lookEverywhere ? peers.all() : peers.sample(SAMPLED_QUEUES);
     List<String> nodes = others.stream().map(Member::id).filter(id -> !peers.isSelf(id)).toList();
-    Optional<String> victim = withLongQueue(nodes);
-    lookEverywhere = victim.isPresent() && stealFrom(victim.get());
+    lookEverywhere = stealFromLongQueue(nodes);
     if (!lookEverywhere) {
       lookAtLoneJob(nodes);
       tasks.clock().sleep(PAUSE_A_NODE.multipliedBy(peers.all().size()));
@@ -157,83 +134,87 @@ public final class JobStealer {
       return;
     }
     lookedAtLoneJobAtNanos = tasks.clock().nanoTime();
-    CheckEntry before = loneJob;
+    JobRecord before = loneJob;
     loneJob = null;
     Optional<String> victim =
-        before == null ? withOneJob(nodes) : Optional.of(before.record().claim().owner());
+        before == null ? withOneJob(nodes) : Optional.of(before.claim().owner());
     Member owner = victim.filter(peers::trusts).flatMap(peers::find).orElse(null);
     if (owner == null) {
       return;
     }
-    List<CheckId> ids = catalog.queues().of(owner.id()).stream().limit(1).map(Queued::id).toList();
-    for (Candidate job : movableAmong(ids, owner.id())) {
-      if (hasRoomFor(job, false) && isInLine(owner, job)) {
-        if (!job.check().equals(before)) {
-          loneJob = job.check();
-        } else if (claim(job, job.claim()).change().commit()) {
-          LOG.info("took the one waiting job of {}: {}", owner.id(), ids);
-          peers.tell(owner, JobCanceller.REVIEW_PATH);
+    for (JobRecord job : movable(owner.id(), 1)) {
+      if (hasRoomFor(job, false) && activities(owner, List.of(job)).contains(Activity.IN_LINE)) {
+        if (before == null || !job.check().equals(before.check())) {
+          loneJob = job;
+        } else {
+          take(List.of(claim(job, job.claim())), owner.id());
         }
       }
     }
   }
 
-  /** Version 1.0 does not say, and never starts a job whose suite it can't read. */
-  private boolean isInLine(Member owner, Candidate job) {
-    List<Activity> ifUntold = job.claim().waits() ? List.of(Activity.IN_LINE) : List.of();
-    return activities(owner, List.of(job.check().id()), ifUntold).contains(Activity.IN_LINE);
-  }
-
   private Optional<String> withOneJob(List<String> nodes) throws Unavailable {
-    List<Integer> lengths = catalog.queues().lengths(nodes);
-    return anyOf(nodes, at -> lengths.get(at) == 1);
+    List<Long> lengths = lengths(nodes);
+    return anyOf(lengths, length -> length == 1).map(nodes::get);
   }
 
-  /** One of those whose queue is at least half as long as the longest. */
-  private Optional<String> withLongQueue(List<String> nodes) throws Unavailable {
-    List<Integer> lengths = catalog.queues().lengths(nodes);
-    int enough = Math.max(2, lengths.stream().max(Integer::compare).orElse(0) / 2);
-    return anyOf(nodes, at -> lengths.get(at) >= enough);
+  /** Robs one of those whose queue is at least half as long as the longest. */
+  private boolean stealFromLongQueue(List<String> nodes) throws Unavailable {
+    List<Long> lengths = lengths(nodes);
+    long enough = Math.max(2, lengths.stream().max(Long::compare).orElse(0L) / 2);
+    Optional<Integer> victim = anyOf(lengths, length -> length >= enough);
+    return victim.isPresent() && stealFrom(nodes.get(victim.get()), lengths.get(victim.get()));
   }
 
-  private Optional<String> anyOf(List<String> nodes, IntPredicate atPlace) {
-    int[] candidates = IntStream.range(0, nodes.size()).filter(atPlace).toArray();
-    return candidates.length == 0
+  private List<Long> lengths(List<String> nodes) throws Unavailable {
+    return nodes.isEmpty() ? List.of() : catalog.readRecent(new QueueQueries.Lengths(nodes));
+  }
+
+  /** The place of one that will do. */
+  private Optional<Integer> anyOf(List<Long> lengths, LongPredicate willDo) {
+    int[] places =
+        IntStream.range(0, lengths.size()).filter(at -> willDo.test(lengths.get(at))).toArray();
+    return places.length == 0
         ? Optional.empty()
-        : Optional.of(nodes.get(candidates[tasks.random().nextInt(candidates.length)]));
+        : Optional.of(places[tasks.random().nextInt(places.length)]);
   }
 
   /** Whether it had jobs to spare. Another thief may have got them. */
-  private boolean stealFrom(String victim) throws Unavailable {
-    var queue = new ArrayList<>(catalog.queues().of(victim));
-    Collections.shuffle(queue, tasks.random());
-    queue.sort(Comparator.comparing(Queued::origin));
-    List<Candidate> candidates =
-        movableAmong(
-            queue.stream().limit(CANDIDATES_A_CORE * cores).map(Queued::id).toList(), victim);
-    candidates = candidates.stream().filter(job -> hasRoomFor(job, false)).toList();
-    if (queue.size() <= 2
-        && !afterBurst
-        && !tasks.clock().hasElapsed(IDLE_BEFORE_READING_AGAIN, busyAtNanos)) {
-      candidates = candidates.stream().filter(job -> !job.wasJustUploaded()).toList();
-    }
-    List<Move> moves = claimUnstarted(candidates, queue.size() / 2);
+  private boolean stealFrom(String victim, long length) throws Unavailable {
+    boolean sparesFreshUploads =
+        length <= 2
+            && !afterBurst
+            && !tasks.clock().hasElapsed(IDLE_BEFORE_READING_AGAIN, busyAtNanos);
+    List<JobRecord> candidates =
+        movable(victim, CANDIDATES_A_CORE * cores).stream()
+            .filter(job -> hasRoomFor(job, false))
+            .filter(job -> !(sparesFreshUploads && wasJustUploaded(job.claim())))
+            .toList();
+    List<Change> moves = claimUnstarted(candidates, length / 2);
     if (moves.isEmpty()) {
       moves = claimStalled(candidates, victim);
     }
-    if (!moves.isEmpty()
-        && RunTransaction.commitTogether(moves.stream().map(Move::change).toList())) {
-      List<CheckId> ids = moves.stream().map(Move::job).toList();
-      LOG.info("took {} waiting jobs from {}: {}", ids.size(), victim, ids);
-      peers.find(victim).ifPresent(node -> peers.tell(node, JobCanceller.REVIEW_PATH));
+    if (!moves.isEmpty()) {
+      take(moves, victim);
     }
     return !moves.isEmpty();
   }
 
-  private List<Move> claimUnstarted(List<Candidate> candidates, int fairShare) {
-    List<Candidate> waiting = candidates.stream().filter(job -> job.claim().waits()).toList();
+  private static boolean wasJustUploaded(JobClaim claim) {
+    return claim.origin() == JobOrigin.UPLOAD && claim.attempts() == 0 && !claim.moved();
+  }
+
+  private void take(List<Change> moves, String victim) throws Unavailable {
+    List<CheckId> taken = catalog.execute(new ChangeClaims(moves));
+    if (!taken.isEmpty()) {
+      LOG.info("took {} waiting jobs from {}: {}", taken.size(), victim, taken);
+    }
+  }
+
+  private List<Change> claimUnstarted(List<JobRecord> candidates, long fairShare) {
+    List<JobRecord> waiting = candidates.stream().filter(job -> job.claim().waits()).toList();
     // Somebody waits for an urgent job, so none may queue up again behind another.
-    boolean urgent = waiting.stream().anyMatch(job -> job.origin() != JobOrigin.BACKGROUND);
+    boolean urgent = waiting.stream().anyMatch(job -> job.claim().origin() != JobOrigin.BACKGROUND);
     return waiting.stream()
         .limit(Math.min(fairShare, urgent ? cores : JOBS_A_CORE * cores))
         .map(job -> claim(job, job.claim()))
@@ -241,13 +222,12 @@ public final class JobStealer {
   }
 
   /** Only the owner knows which started jobs have no core. One is taken, since it may lose work. */
-  private List<Move> claimStalled(List<Candidate> candidates, String victim) {
+  private List<Change> claimStalled(List<JobRecord> candidates, String victim) {
     Optional<Member> owner = peers.find(victim).filter(node -> peers.trusts(node.id()));
     if (candidates.isEmpty() || owner.isEmpty()) {
       return List.of();
     }
-    List<CheckId> ids = candidates.stream().map(job -> job.check().id()).toList();
-    List<Activity> activities = activities(owner.get(), ids, List.of());
+    List<Activity> activities = activities(owner.get(), candidates);
     int inLine = activities.indexOf(Activity.IN_LINE);
     int paused = activities.indexOf(Activity.PAUSED);
     if (inLine >= 0) {
@@ -260,54 +240,36 @@ public final class JobStealer {
   }
 
   /** A job that had to wait here too, or that put out another, would only be stolen again. */
-  private boolean hasRoomFor(Candidate job, boolean knownToBeLong) {
-    long memory = TraceLoader.memoryToCheck(job.run().record());
+  private boolean hasRoomFor(JobRecord job, boolean knownToBeLong) {
+    long memory = TraceLoader.memoryToCheck(job.run());
     boolean mayBeLong = knownToBeLong || job.claim().lostSeconds() > 0;
-    return hasRoom.test(QueuedJob.classFor(job.origin()), memory)
+    return hasRoom.test(QueuedJob.classFor(job.claim().origin()), memory)
         && (!mayBeLong || hasRoom.test(WorkClass.LONG, memory));
   }
 
   /** None if the owner does not answer. */
-  private List<Activity> activities(Member owner, List<CheckId> ids, List<Activity> ifUntold) {
+  private List<Activity> activities(Member owner, List<JobRecord> jobs) {
+    List<CheckId> ids = jobs.stream().map(JobRecord::id).toList();
     try {
       return List.of(peers.post(owner, ACTIVITY_PATH, ids, Activity[].class, ASK_TIMEOUT));
     } catch (IOException e) {
       LOG.debug("{} does not say what its jobs are doing: {}", owner.id(), e.getMessage());
-      return Transport.ErrorReply.isUnknownCall(e) ? ifUntold : List.of();
+      return List.of();
     }
   }
 
   /** The most urgent first, and then those that are cheap to read here. */
-  private List<Candidate> movableAmong(List<CheckId> ids, String owner) throws Unavailable {
-    List<RunEntry> runs = catalog.runs().readAll(ids.stream().map(CheckId::run).toList());
-    List<Optional<CheckEntry>> checks = catalog.checks().readAll(ids);
-    var movable = new ArrayList<Candidate>();
-    for (int i = 0; i < ids.size(); i++) {
-      if (runs.get(i).exists()
-          && checks.get(i).orElse(null) instanceof CheckEntry check
-          && isMovable(check.record(), owner)) {
-        movable.add(new Candidate(runs.get(i), check));
-      }
-    }
-    movable.sort(
-        Comparator.comparing(Candidate::origin)
-            .thenComparing(job -> !nodesFor.apply(job.run()).contains(peers.self().id())));
-    return movable;
+  private List<JobRecord> movable(String owner, int most) throws Unavailable {
+    return catalog
+        .readRecent(new QueueQueries.Movable(owner, tasks.random().nextLong(), most))
+        .stream()
+        .sorted(
+            Comparator.comparing((JobRecord job) -> job.claim().origin())
+                .thenComparing(job -> !nodesFor.apply(job.logs()).contains(peers.self().id())))
+        .toList();
   }
 
-  private Move claim(Candidate job, JobClaim claim) {
-    CheckRecord moved = job.check().record().with(claim.movedTo(peers.self().id()));
-    return new Move(job.check().id(), catalog.change(job.run()).update(job.check(), moved));
-  }
-
-  /**
-   * A job that is set aside waits on purpose, and one that has failed was sent to its owner so that
-   * it is tried on another node.
-   */
-  private static boolean isMovable(CheckRecord check, String owner) {
-    return !check.finished()
-        && check.claim().owner().equals(owner)
-        && check.claim().failure() == null
-        && !RetryPolicy.isSetAside(check.claim());
+  private Change claim(JobRecord job, JobClaim claim) {
+    return job.changeTo(claim.movedTo(peers.self().id()));
   }
 }

@@ -1,13 +1,11 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.QueueTable.Queued;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunTransaction;
+import io.cutcheck.cluster.catalog.check.ChangeClaims;
+import io.cutcheck.cluster.catalog.check.ChangeClaims.Change;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckTable.Job;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
@@ -16,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,17 +27,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a dead node's jobs to other nodes: first checks to those that can finish them soonest, and
- * the rest to those that have their runs. The coordinators do it for every queue whose owner has no
- * ZooKeeper session.
+ * Moves jobs away from a node that is still a member, and can't do them: first checks to those that
+ * can finish them soonest, and the rest to those that have their runs. The catalog's leader deals
+ * out only the jobs of a node whose session has ended.
  *
- * <p>Any node does it sooner, for uploads and ad-hoc queries, when the owner refuses a connection
- * or does not answer a knock. That is safe because a job may run twice, and an owner that was only
- * slow finishes what it has begun. Refusals that go on for longer than a session lasts are blamed
- * on this node's own link, and ignored.
+ * <p>Any node does it for uploads and ad-hoc queries, when the owner refuses a connection or does
+ * not answer a knock. That is safe because a job may run twice, and an owner that was only slow
+ * finishes what it has begun. Refusals that go on for longer than a session lasts are blamed on
+ * this node's own link, and ignored.
  */
 public final class JobTakeover {
   private static final Logger LOG = LoggerFactory.getLogger(JobTakeover.class);
+  private static final List<JobOrigin> URGENT = List.of(JobOrigin.AD_HOC, JobOrigin.UPLOAD);
   private static final int MOVES_AT_ONCE = 50;
 
   private static final Duration TIME_TO_START = Duration.ofSeconds(5);
@@ -66,7 +66,6 @@ public final class JobTakeover {
   public void start(BackgroundTasks tasks) {
     peers.onSilence(node -> refused(node, tasks.clock().nanoTime()));
     tasks.repeat("takeover", Duration.ofMillis(200), this::moveFromUnreachable);
-    tasks.repeat("takeover", Duration.ofMillis(500), this::moveFromDeparted);
   }
 
   void refused(String node, long atNanos) {
@@ -81,7 +80,7 @@ public final class JobTakeover {
 
   void moveFromUnreachable() throws Unavailable, InterruptedException {
     for (String node : closed) {
-      move(node, urgentJobsOf(node), false);
+      move(node, jobsOf(node, URGENT), false);
       closed.remove(node);
     }
   }
@@ -90,10 +89,7 @@ public final class JobTakeover {
   public void giveAwayWaitingJobs(Predicate<CheckId> isUnderWay)
       throws Unavailable, InterruptedException {
     String self = peers.self().id();
-    move(
-        self,
-        urgentJobsOf(self).stream().filter(job -> !isUnderWay.test(job.id())).toList(),
-        false);
+    move(self, jobsOf(self, URGENT).stream().filter(isUnderWay.negate()).toList(), false);
   }
 
   /**
@@ -108,7 +104,8 @@ public final class JobTakeover {
           while (!canStartThem.getAsBoolean()) {
             try {
               String self = peers.self().id();
-              move(self, catalog.queues().of(self).stream().limit(MOVES_AT_ONCE).toList(), true);
+              List<CheckId> jobs = jobsOf(self, List.of(JobOrigin.values()));
+              move(self, jobs.stream().limit(MOVES_AT_ONCE).toList(), true);
             } catch (Unavailable e) {
               LOG.debug("can't pass on this node's jobs: {}", e.getMessage());
             }
@@ -117,76 +114,59 @@ public final class JobTakeover {
         });
   }
 
-  private List<Queued> urgentJobsOf(String node) throws Unavailable {
-    return catalog.queues().of(node).stream()
-        .filter(job -> job.origin() != JobOrigin.BACKGROUND)
+  private List<CheckId> jobsOf(String node, List<JobOrigin> origins) throws Unavailable {
+    return catalog.readRecent(new QueueQueries.Arrivals(node, origins, Map.of())).stream()
+        .map(Job::check)
         .toList();
   }
 
   /** Counts the job for the node that it chooses. */
-  private Optional<String> leastBusy(List<String> nodes, Map<String, Integer> queueLengths)
+  private Optional<String> leastBusy(List<String> nodes, Map<String, Long> queueLengths)
       throws Unavailable {
-    for (String node : nodes) {
-      if (!queueLengths.containsKey(node)) {
-        queueLengths.put(node, catalog.queues().length(node));
-      }
+    List<String> unknown = nodes.stream().filter(node -> !queueLengths.containsKey(node)).toList();
+    if (!unknown.isEmpty()) {
+      Iterator<Long> lengths = catalog.readRecent(new QueueQueries.Lengths(unknown)).iterator();
+      unknown.forEach(node -> queueLengths.put(node, lengths.next()));
     }
     Optional<String> best =
         nodes.stream()
             .min(
                 Comparator.<String, Boolean>comparing(node -> !peers.trusts(node))
                     .thenComparing(queueLengths::get));
-    best.ifPresent(node -> queueLengths.merge(node, 1, Integer::sum));
+    best.ifPresent(node -> queueLengths.merge(node, 1L, Long::sum));
     return best;
   }
 
-  private void moveFromDeparted() throws Unavailable, InterruptedException {
-    if (peers.isCoordinator()) {
-      for (String node : catalog.queues().owners()) {
-        if (peers.find(node).isEmpty()) {
-          List<Queued> jobs = catalog.queues().of(node);
-          move(node, jobs, false);
-          if (jobs.isEmpty()) {
-            catalog.queues().removeIfEmpty(node);
-          }
-        }
+  private void move(String node, List<CheckId> jobs, boolean onlyToBidders)
+      throws Unavailable, InterruptedException {
+    for (List<CheckId> ids : jobs.stream().gather(Gatherers.windowFixed(MOVES_AT_ONCE)).toList()) {
+      List<Change> changes = successors(node, ids, onlyToBidders);
+      int moved = changes.isEmpty() ? 0 : catalog.execute(new ChangeClaims(changes)).size();
+      if (moved > 0) {
+        LOG.info("moved {} jobs away from {}", moved, node);
+        metrics.counter("cutcheck.takeovers").increment(moved);
       }
     }
   }
 
-  private void move(String node, List<Queued> jobs, boolean onlyToBidders)
+  private List<Change> successors(String node, List<CheckId> ids, boolean onlyToBidders)
       throws Unavailable, InterruptedException {
-    for (List<CheckId> ids :
-        jobs.stream().map(Queued::id).gather(Gatherers.windowFixed(MOVES_AT_ONCE)).toList()) {
-      List<RunEntry> runs = catalog.runs().readAll(ids.stream().map(CheckId::run).toList());
-      List<Optional<CheckEntry>> checks = catalog.checks().readAll(ids);
-      var changes = new ArrayList<RunTransaction>();
-      SuccessorBids bids = null;
-      var queueLengths = new HashMap<String, Integer>();
-      for (int i = 0; i < ids.size(); i++) {
-        RunEntry run = runs.get(i);
-        CheckEntry check = checks.get(i).orElse(null);
-        CheckRecord record = check == null ? null : check.record();
-        if (run.exists()
-            && record != null
-            && !record.finished()
-            && record.claim().owner().equals(node)) {
-          Optional<String> bidder = Optional.empty();
-          if (onlyToBidders || record.claim().origin() == JobOrigin.UPLOAD) {
-            bids = bids == null ? SuccessorBids.collect(peers, node) : bids;
-            bidder = bids.take();
-          }
-          (onlyToBidders || bidder.isPresent()
-                  ? bidder
-                  : leastBusy(owners.others(run, node), queueLengths))
-              .map(successor -> record.with(record.claim().movedTo(successor)))
-              .ifPresent(moved -> changes.add(catalog.change(run).update(check, moved)));
+    var changes = new ArrayList<Change>();
+    var queueLengths = new HashMap<String, Long>();
+    SuccessorBids bids = null;
+    for (JobRecord job : catalog.readRecent(new JobRecord.Read(ids))) {
+      if (job.isJobOf(node)) {
+        Optional<String> successor = Optional.empty();
+        if (onlyToBidders || job.claim().origin() == JobOrigin.UPLOAD) {
+          bids = bids == null ? SuccessorBids.collect(peers, node) : bids;
+          successor = bids.take();
         }
-      }
-      if (!changes.isEmpty() && RunTransaction.commitTogether(changes)) {
-        LOG.info("moved {} jobs away from {}", changes.size(), node);
-        metrics.counter("cutcheck.takeovers").increment(changes.size());
+        if (successor.isEmpty() && !onlyToBidders) {
+          successor = leastBusy(owners.others(job.logs(), node), queueLengths);
+        }
+        successor.ifPresent(next -> changes.add(job.changeTo(job.claim().movedTo(next))));
       }
     }
+    return changes;
   }
 }

@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.trace.Trace;
@@ -36,7 +36,7 @@ final class QueuedJob {
   private boolean backedOff;
 
   /** What an upload on this node has handed over, until the first attempt. */
-  private RunRecord uploaded;
+  private RunFacts uploaded;
 
   private SoftReference<Trace> trace;
   private long cost;
@@ -65,7 +65,7 @@ final class QueuedJob {
    * short.
    */
   static QueuedJob uploaded(
-      CheckId id, RunRecord run, Optional<Trace> trace, long cost, long nowNanos) {
+      CheckId id, RunFacts run, Optional<Trace> trace, long cost, long nowNanos) {
     var job =
         new QueuedJob(
             id,
@@ -78,12 +78,17 @@ final class QueuedJob {
     return job;
   }
 
-  /** The trace that the upload has handed over, once, if it is still here and still that run's. */
-  Optional<Trace> takeTrace(RunRecord run) {
-    Trace kept = trace != null && uploaded.trace().equals(run.trace()) ? trace.get() : null;
+  /** The trace that the upload has handed over, once, if it is still here. */
+  Optional<Trace> takeTrace() {
+    Trace kept = trace != null ? trace.get() : null;
     trace = null;
     uploaded = null;
     return Optional.ofNullable(kept);
+  }
+
+  /** Whether this node has just read the run, and no attempt has begun since. */
+  boolean isFreshUpload() {
+    return uploaded != null;
   }
 
   long keptBytes() {

@@ -1,7 +1,11 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.check.Certification;
-import io.cutcheck.cluster.catalog.CheckRecord;
+import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.check.Findings;
+import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.gate.FailureRows;
+import io.cutcheck.cluster.gate.Witnesses;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
@@ -10,32 +14,58 @@ import io.cutcheck.query.Span;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the catalog knows of a check's final verdicts, which is all that is left of them once their
  * report is lost. A new report must have the same statuses, though another engine may decide more
  * or less than the one that gave them.
  */
-record RecordedVerdicts(CheckRecord record) {
+record RecordedVerdicts(Findings found) {
+  private static final String RECORDED = "recorded";
   private static final String LOST = "the report of an earlier engine was lost";
 
   /** Whether this engine gave all of them, so that it must give the very same again. */
   boolean areOwn() {
-    return Report.ENGINE.equals(record.engine()) || !StatusLetters.anyFinal(record.statuses());
+    return Report.ENGINE.equals(found.engine()) || !found.results().anyFinal();
   }
 
   Status status(int at) {
-    return StatusLetters.status(record.statuses(), at);
+    return StatusLetters.status(found.results().statuses(), at);
   }
 
-  /** The question as it is to be asked. Only a new witness can bring another engine's back. */
+  /** The question as it is to be asked. A witness that was not kept must be found again. */
   Question toAsk(int at, Question question) {
-    boolean hadWitness = status(at) == Status.HELD || status(at) == Status.MEASURED;
-    return hadWitness && !areOwn() ? AmpleBudget.appliedTo(question) : question;
+    boolean mustBeFound = hadWitness(at) && !areOwn() && !found.witnesses().containsKey(at);
+    return mustBeFound ? AmpleBudget.appliedTo(question) : question;
+  }
+
+  /** The verdict, or the recorded one with its witness where this engine leaves that open. */
+  Verdict orWithKeptWitness(int at, Verdict second, List<String> processes) {
+    if (areOwn() || !hadWitness(at) || second.status().isDecided()) {
+      return second;
+    }
+    return Optional.ofNullable(found.witnesses().get(at))
+        .flatMap(text -> Witnesses.decode(text, processes))
+        .<Outcome>map(
+            cut ->
+                status(at) == Status.HELD
+                    ? new Outcome.Held(RECORDED, cut)
+                    : new Outcome.Measured(RECORDED, found.results().peaks().get(at), cut))
+        .map(outcome -> restored(second, outcome, note(at, second)))
+        .orElse(second);
+  }
+
+  private boolean hadWitness(int at) {
+    return status(at) == Status.HELD || status(at) == Status.MEASURED;
   }
 
   /** Whether the verdict is final, and shows a bug or bad hardware. */
@@ -43,7 +73,7 @@ record RecordedVerdicts(CheckRecord record) {
     Status first = status(at);
     if (first == second.status()) {
       return second.outcome() instanceof Outcome.Measured peak
-          && peak.value() != record.peaks().getOrDefault(at, peak.value());
+          && peak.value() != found.results().peaks().getOrDefault(at, peak.value());
     }
     return areOwn()
         ? first.isFinal() && second.status().isFinal()
@@ -66,29 +96,63 @@ record RecordedVerdicts(CheckRecord record) {
     return Optional.of(computed.withVerdicts(verdicts));
   }
 
-  /** The values of the peaks, also of those that the report can't show. */
-  Map<Integer, Long> peaksWith(Report report) {
-    Map<Integer, Long> peaks = new TreeMap<>(report.peaks());
-    peaks.putAll(record.peaks());
-    return peaks;
+  /**
+   * What the row is to keep of this report. What it has of a final verdict stays as it is, since a
+   * report that was made again may show less.
+   */
+  Findings with(Report report) {
+    String statuses = StatusLetters.of(report, found.results().statuses());
+    List<Integer> partial =
+        IntStream.range(0, statuses.length())
+            .filter(at -> Certification.isPartial(report.verdicts().get(at)))
+            .boxed()
+            .toList();
+    var peaks = new TreeMap<>(report.peaks());
+    peaks.putAll(found.results().peaks());
+    var witnesses = new TreeMap<>(Witnesses.of(report));
+    witnesses.putAll(found.witnesses());
+    return new Findings(
+        new Results(statuses, !report.warnings().isEmpty(), partial, peaks),
+        failuresWith(report),
+        areOwn() ? Report.ENGINE : null,
+        witnesses);
+  }
+
+  private List<Failure> failuresWith(Report report) {
+    List<Failure> kept =
+        found.failures().stream()
+            .filter(it -> it.question() != Failure.WHOLE_RUN && status(it.question()).isFinal())
+            .toList();
+    Set<Integer> places = kept.stream().map(Failure::question).collect(Collectors.toSet());
+    return Stream.concat(
+            kept.stream(),
+            FailureRows.of(report).stream().filter(it -> !places.contains(it.question())))
+        .sorted(Comparator.comparingInt(Failure::question))
+        .toList();
+  }
+
+  private String note(int at, Verdict second) {
+    return "%s, in which it was %s; engine %s says %s"
+        .formatted(LOST, status(at).word(), Report.ENGINE, second.status().word());
   }
 
   private Verdict inPlaceOf(int at, Verdict second) {
-    String word = status(at).word();
-    String note =
-        "%s, in which it was %s; engine %s says %s"
-            .formatted(LOST, word, Report.ENGINE, second.status().word());
+    String note = note(at, second);
     Outcome outcome =
         switch (status(at)) {
-          case NEVER_HELD -> new Outcome.NeverHeld("recorded", note);
-          case AVOIDABLE -> new Outcome.Avoidable("recorded", Optional.empty());
-          case INCOMPLETE -> new Outcome.Incomplete("recorded", note, 0);
+          case NEVER_HELD -> new Outcome.NeverHeld(RECORDED, note);
+          case AVOIDABLE -> new Outcome.Avoidable(RECORDED, Optional.empty());
+          case INCOMPLETE -> new Outcome.Incomplete(RECORDED, note, 0);
           case INVALID -> new Outcome.Invalid(note, new Span(0, 0));
           // No cut is ever shown that the checker has not confirmed.
           default ->
               new Outcome.Failed(
                   note + ", so it has no witness to show; ask it ad hoc with a larger budget");
         };
+    return restored(second, outcome, note);
+  }
+
+  private static Verdict restored(Verdict second, Outcome outcome, String note) {
     Map<String, Json> details = new TreeMap<>(second.details());
     details.keySet().retainAll(List.of("description", "expanded", "owner"));
     details.put("restored", Json.string(note));
@@ -108,7 +172,7 @@ record RecordedVerdicts(CheckRecord record) {
   /** What failed under {@code --strict} must not come to pass. */
   private Verdict stillWarning(int at, Verdict verdict) {
     if (!status(at).isFinal()
-        || !StatusLetters.warned(record.statuses(), at)
+        || !StatusLetters.warned(found.results().statuses(), at)
         || !verdict.warnings().isEmpty()) {
       return verdict;
     }

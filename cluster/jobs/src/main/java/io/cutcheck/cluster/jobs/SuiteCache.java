@@ -3,8 +3,11 @@ package io.cutcheck.cluster.jobs;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
@@ -15,10 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
-/**
- * The parsed suites. A suite never changes, unless the catalog is restored, so a node reads it once
- * a session.
- */
+/** The parsed suites. A version never changes, and no other ever has its id. */
 public final class SuiteCache {
   /** As {@link SuiteReader#parts} counts them, in a suite that is new. */
   private static final int MOST_PARTS = 500_000;
@@ -38,8 +38,26 @@ public final class SuiteCache {
   private static final int HEAVY_FROM = CACHED_WEIGHT / 16;
   private static final long BYTES_A_WEIGHT = 20;
 
-  /** The name is a suite's, or else the text of an ad-hoc query, which no name can equal. */
-  private record Key(long session, String name) {}
+  /** A version's id and exact name, or else zero and the text of an ad-hoc query. */
+  private record SuiteKey(long id, String name) {}
+
+  /** The version that an exact name is, or that a bare one means. */
+  public record FindVersion(String name) implements Query<Optional<SuiteRow>> {
+    @Override
+    public Optional<SuiteRow> read(Rows rows) {
+      return SuiteTable.resolve(rows, name);
+    }
+  }
+
+  /** The text of a version, unless a rebuild has dropped it. */
+  public record ReadText(long id, String version) implements Query<Optional<String>> {
+    @Override
+    public Optional<String> read(Rows rows) {
+      return SuiteTable.resolve(rows, version)
+          .filter(row -> row.id() == id)
+          .flatMap(_ -> SuiteTable.text(rows, version));
+    }
+  }
 
   private record Parsed(Suite suite, int weight) {
     boolean isHeavy() {
@@ -49,15 +67,15 @@ public final class SuiteCache {
 
   private record Loan(Parsed parsed, int calls) {}
 
-  private final Map<Key, Loan> lent = new HashMap<>();
+  private final Map<SuiteKey, Loan> lent = new HashMap<>();
   private long lentWeight;
 
   private final Catalog catalog;
-  private final Cache<Key, Parsed> cache =
+  private final Cache<SuiteKey, Parsed> cache =
       Caffeine.newBuilder()
           .softValues()
           .maximumWeight(CACHED_WEIGHT)
-          .<Key, Parsed>weigher((_, parsed) -> parsed.weight())
+          .<SuiteKey, Parsed>weigher((_, parsed) -> parsed.weight())
           .executor(Runnable::run)
           .build();
 
@@ -78,51 +96,66 @@ public final class SuiteCache {
     }
   }
 
-  /** Empty only if no node has acknowledged a suite under this {@link SuiteVersion#storedName}. */
-  public Optional<Suite> suite(String name) throws Unavailable {
-    return parsed(name).map(Parsed::suite);
+  /** The version with this exact name. Empty only if no node has acknowledged one. */
+  public Optional<Suite> suite(String version) throws Unavailable {
+    Optional<SuiteRow> row = catalog.readRecent(new FindVersion(version));
+    row = row.isPresent() ? row : catalog.read(new FindVersion(version));
+    return row.isEmpty() ? Optional.empty() : Optional.of(of(row.get()));
   }
 
-  /** The heap that a check's questions take, if they are a suite's. */
-  long heapOf(CheckId check) throws Unavailable {
-    return check.isSuite() ? BYTES_A_WEIGHT * parsed(check.name()).orElseThrow().weight() : 0;
+  public Suite of(SuiteRow version) throws Unavailable {
+    return parsed(new SuiteKey(version.id(), version.version())).suite();
   }
 
-  /**
-   * The most that the verdicts of this suite add to a check's record: a letter, a place, a peak.
-   */
-  int bytesOfVerdicts(String name) throws Unavailable {
-    return suite(name).stream()
-        .flatMap(suite -> suite.questions().stream())
-        .mapToInt(question -> question.query().modality().isPeak() ? 36 : 7)
-        .sum();
+  /** What a check asks. */
+  public Suite of(CheckRow check) throws Unavailable {
+    String name = check.id().name();
+    return check.id().isSuite()
+        ? suite(name).orElseThrow(() -> gone(name))
+        : cache.get(new SuiteKey(0, check.question()), key -> parse(key.name())).suite();
   }
 
-  private Optional<Parsed> parsed(String name) throws Unavailable {
-    var key = new Key(catalog.session(), name);
+  /** The same, with no call to the catalog once it is parsed. */
+  Suite of(JobRecord job) throws Unavailable {
+    return job.id().isSuite() ? parsed(keyOf(job)).suite() : of(job.check());
+  }
+
+  /** The heap that a job's questions take, if they are a suite's. */
+  long heapOf(JobRecord job) throws Unavailable {
+    return job.id().isSuite() ? BYTES_A_WEIGHT * parsed(keyOf(job)).weight() : 0;
+  }
+
+  private static SuiteKey keyOf(JobRecord job) {
+    return new SuiteKey(job.suiteId(), job.id().name());
+  }
+
+  private Parsed parsed(SuiteKey key) throws Unavailable {
     Parsed parsed = lentOut(key).orElseGet(() -> cache.getIfPresent(key));
     if (parsed == null) {
-      catalog.catchUp();
-      Optional<String> text = catalog.suites().read(name).filter(stored -> !stored.isEmpty());
-      if (text.isEmpty()) {
-        return Optional.empty();
-      }
+      String text =
+          catalog
+              .readRecent(new ReadText(key.id(), key.name()))
+              .orElseThrow(() -> gone(key.name()));
       parsing.lock();
       try {
-        parsed = lentOut(key).orElseGet(() -> cache.get(key, _ -> parse(text.get())));
+        parsed = lentOut(key).orElseGet(() -> cache.get(key, _ -> parse(text)));
       } finally {
         parsing.unlock();
       }
     }
-    return Optional.of(SuiteLoans.CURRENT.isBound() ? lend(key, parsed) : parsed);
+    return SuiteLoans.CURRENT.isBound() ? lend(key, parsed) : parsed;
   }
 
-  private synchronized Optional<Parsed> lentOut(Key key) {
+  private static Unavailable gone(String version) {
+    return new Unavailable("a rebuild of the catalog has dropped the suite " + version);
+  }
+
+  private synchronized Optional<Parsed> lentOut(SuiteKey key) {
     return Optional.ofNullable(lent.get(key)).map(Loan::parsed);
   }
 
   /** All calls share one copy. */
-  private synchronized Parsed lend(Key key, Parsed parsed) throws Unavailable {
+  private synchronized Parsed lend(SuiteKey key, Parsed parsed) throws Unavailable {
     Loan loan = lent.getOrDefault(key, new Loan(parsed, 0));
     if (loan.calls() == 0) {
       // A digest needs two at once: tonight's, and one of an earlier night.
@@ -140,20 +173,13 @@ public final class SuiteCache {
     return loan.parsed();
   }
 
-  private synchronized void giveBack(Key key) {
+  private synchronized void giveBack(SuiteKey key) {
     Loan loan = lent.remove(key);
     if (loan.calls() > 1) {
       lent.put(key, new Loan(loan.parsed(), loan.calls() - 1));
     } else {
       lentWeight -= loan.parsed().weight();
     }
-  }
-
-  /** What a check asks. */
-  public Suite of(CheckEntry check) throws Unavailable {
-    return check.id().isSuite()
-        ? suite(check.id().name()).orElseThrow()
-        : cache.get(new Key(0, check.record().question()), key -> parse(key.name())).suite();
   }
 
   /** Whether this text may be stored as a suite. */

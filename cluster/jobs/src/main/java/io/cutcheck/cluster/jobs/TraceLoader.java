@@ -2,11 +2,13 @@ package io.cutcheck.cluster.jobs;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
@@ -27,6 +29,7 @@ public final class TraceLoader {
       new Limits(1 << 30, Character.MAX_VALUE, 1 << 30, Long.MAX_VALUE, 32L << 30);
 
   private static final long BASE_BYTES = 24 << 20;
+  private static final long SUSPENDED_BASE_BYTES = 8 << 20;
   private static final long CHECKING_BYTES_AN_EVENT = 200;
   private static final int INDEXES_A_TRACE = 2;
   private static final int QUESTIONS_THAT_INDEX_ALL = 30;
@@ -52,12 +55,12 @@ public final class TraceLoader {
   }
 
   /** The heap that it takes to hold a run's trace and ask it one question. */
-  public static long memoryToCheck(RunRecord run) {
-    return memoryToCheck(run.memoryBytes(), run.events(), 1);
+  public static long memoryToCheck(RunRow run) {
+    return memoryToCheck(run.facts().memoryBytes(), run.facts().events(), 1);
   }
 
-  public static long memoryToCheck(RunRecord run, Suite suite) {
-    return memoryToCheck(run.memoryBytes(), run.events(), suite.questions().size());
+  public static long memoryToCheck(RunRow run, Suite suite) {
+    return memoryToCheck(run.facts().memoryBytes(), run.facts().events(), suite.questions().size());
   }
 
   /**
@@ -72,13 +75,22 @@ public final class TraceLoader {
         + (long) (indexed * INDEXES_A_TRACE * traceBytes);
   }
 
+  /** What one of the suite's questions holds beside the trace, while another has its turn. */
+  static long memoryToSuspend(RunRow run, Suite suite, Question question) {
+    long shared = BASE_BYTES + run.facts().memoryBytes();
+    return SUSPENDED_BASE_BYTES
+        + memoryToCheck(run, suite)
+        - shared
+        + QuestionMemory.of(question, run.facts().processes());
+  }
+
   /** For a caller that has a permit for the memory. Only what it asks to {@code keep} is cached. */
-  public Trace load(RunEntry run, boolean keep) throws IOException {
-    Trace trace = cache.getIfPresent(run.record().trace());
+  public Trace load(RunRow run, boolean keep) throws IOException {
+    Trace trace = cache.getIfPresent(storedLogs(run).blob());
     if (trace == null) {
       trace = read(run, source -> Traces.read(source, ADMITTED));
       if (keep) {
-        cache.put(run.record().trace(), trace);
+        cache.put(storedLogs(run).blob(), trace);
       }
     }
     return trace;
@@ -89,10 +101,9 @@ public final class TraceLoader {
     return RunSource.of(run, tar).withProgressHook(WorkerThread.SAFE_POINT::reach);
   }
 
-  public <T> T read(RunEntry run, LogsReader<T> reader) throws IOException {
+  public <T> T read(RunRow run, LogsReader<T> reader) throws IOException {
     return store.read(
-        run,
-        run.record().trace(),
+        storedLogs(run),
         file -> {
           try {
             return reader.read(logs(run.name(), file));
@@ -100,5 +111,13 @@ public final class TraceLoader {
             throw new IOException("the stored run " + run.name() + " can't be read", e);
           }
         });
+  }
+
+  private static FileSlice storedLogs(RunRow run) throws Unavailable {
+    if (run.isLost()) {
+      throw new Unavailable(
+          "every copy of the logs of " + run.name() + " is lost; upload it again");
+    }
+    return run.logs();
   }
 }

@@ -1,16 +1,19 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.check.Certification;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.Findings;
+import io.cutcheck.cluster.catalog.check.Publish;
+import io.cutcheck.cluster.catalog.check.RaiseAlarm;
+import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Report;
@@ -23,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class VerdictPublisher {
   private static final Logger LOG = LoggerFactory.getLogger(VerdictPublisher.class);
+
+  private static final int ATTEMPTS = 8;
 
   private final Catalog catalog;
   private final RunStore store;
@@ -46,15 +50,15 @@ public final class VerdictPublisher {
   }
 
   /** The verdicts so far. One that failed, and has been asked for again, is {@code running}. */
-  public Optional<Report> stored(RunEntry run, CheckEntry check) throws IOException {
-    Blob file = check.record().file();
+  public Optional<Report> stored(CheckRow check) throws IOException {
+    FileSlice file = check.report();
     if (file == null) {
       return Optional.empty();
     }
-    String letters = check.record().statuses();
+    String letters = check.statuses();
     return Optional.of(
         keepingFailures(
-            Report.parse(store.bytes(run, file)),
+            Report.parse(store.bytes(file)),
             at ->
                 StatusLetters.status(letters, at) == Status.FAILED
                     || StatusLetters.status(letters, at).isFinal()));
@@ -70,66 +74,61 @@ public final class VerdictPublisher {
     return report.withVerdicts(verdicts);
   }
 
-  /** Adds the report's final verdicts to the check, if the run is still the one with this trace. */
-  void publish(CheckId id, Blob trace, Report result) throws IOException, InterruptedException {
-    for (int attempt = 0; attempt < Catalog.ATTEMPTS; attempt++) {
-      RunEntry run = catalog.runs().read(id.run());
-      CheckEntry check = catalog.checks().read(id).orElse(null);
-      if (check == null || !run.exists() || !run.record().trace().equals(trace)) {
-        return;
-      }
-      Optional<Report> stored = stored(run, check);
-      // Only a job that has failed before can end as failed. Any other was asked for afresh, and
-      // this result comes late, from an attempt before that.
-      JobClaim job = check.record().claim();
-      Report news = keepingFailures(result, _ -> job != null && job.failure() != null);
-      var recorded = new RecordedVerdicts(check.record());
-      Report report =
-          stored.isEmpty()
-              ? restored(id, recorded, news).orElse(null)
-              : merge(id, recorded, stored.get(), news);
-      if (report == null) {
-        return;
-      }
-      String before = check.record().statuses();
-      String statuses = StatusLetters.of(report, before);
-      boolean nothingNew =
-          stored.isPresent()
-              ? statuses.equals(before)
-              : !StatusLetters.anyFinal(statuses) && !StatusLetters.anyFailed(statuses);
-      if (nothingNew || check.record().finished()) {
-        return;
-      }
-      Blob file = store.save(run, report.toBytes());
-      CrashPoint.VERDICT_REPLICATED.reach();
-      JobClaim claim =
-          StatusLetters.anyRunning(statuses)
-              ? RetryPolicy.afterProgress(check.record().claim())
-              : null;
-      boolean warned = !report.warnings().isEmpty();
-      List<Integer> partial =
-          IntStream.range(0, statuses.length())
-              .filter(at -> Certification.isPartial(report.verdicts().get(at)))
-              .boxed()
-              .toList();
-      var record =
-          new CheckRecord(
-                  check.record().question(),
-                  claim,
-                  file,
-                  statuses,
-                  warned,
-                  partial,
-                  recorded.peaksWith(report))
-              .decidedBy(recorded.areOwn() ? Report.ENGINE : null);
-      if (catalog.change(run).update(check, record).commit()) {
-        CrashPoint.VERDICT_RECORDED.reach();
-        logFinal(id, trace, report, file);
-        count(before, report);
+  /** Adds the report's final verdicts to the check, unless its run has gone. */
+  void publish(CheckId id, Report result) throws IOException, InterruptedException {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      JobRecord job = JobRecord.recent(catalog, id).orElse(null);
+      Report report = job == null ? null : withNews(job.check(), result).orElse(null);
+      if (report == null || record(job, report)) {
         return;
       }
     }
-    throw Catalog.contended(id);
+    throw new Unavailable("other nodes keep changing the check " + id);
+  }
+
+  /** The check's next report. Empty if there is nothing to add. */
+  private Optional<Report> withNews(CheckRow check, Report result) throws IOException {
+    Optional<Report> stored = stored(check);
+    // Only a job that has failed before can end as failed. Any other was asked for afresh, and
+    // this result comes late, from an attempt before that.
+    Report news = keepingFailures(result, _ -> check.hasJob() && check.claim().failure() != null);
+    var recorded = new RecordedVerdicts(check.findings());
+    Optional<Report> next =
+        stored.isEmpty()
+            ? restored(check.id(), recorded, news)
+            : Optional.of(merge(check.id(), recorded, stored.get(), news));
+    return next.filter(
+        report -> {
+          Results now = check.results().withStatuses(StatusLetters.of(report, check.statuses()));
+          return check.hasJob()
+              && (stored.isPresent()
+                  ? !now.equals(check.results())
+                  : now.anyFinal() || now.any(Results.FAILED));
+        });
+  }
+
+  /** False if the check has changed since it was read. */
+  private boolean record(JobRecord job, Report report) throws IOException, InterruptedException {
+    CheckRow check = job.check();
+    Findings findings = new RecordedVerdicts(check.findings()).with(report);
+    StoredFile file = store.save(job.run().name(), job.run().logs(), report.toBytes());
+    CrashPoint.VERDICT_REPLICATED.reach();
+    var item = new Publish.Item(check.id(), check.report(), file.whole(), findings);
+    Publish.Outcome outcome;
+    try {
+      outcome = catalog.execute(new Publish(file, List.of(item))).getFirst();
+    } catch (Unavailable e) {
+      store.discard(file);
+      throw e;
+    }
+    if (outcome == Publish.Outcome.RECORDED) {
+      CrashPoint.VERDICT_RECORDED.reach();
+      logFinal(check.id(), job.run().logs().blob(), report, file.blob());
+      count(check.statuses(), report);
+    } else if (outcome == Publish.Outcome.CONTRADICTS) {
+      metrics.counter("cutcheck.alarms").increment();
+    }
+    return outcome == Publish.Outcome.RECORDED || outcome == Publish.Outcome.CONTRADICTS;
   }
 
   /** A report that was lost is replaced only by one that has all its statuses. */
@@ -172,7 +171,7 @@ public final class VerdictPublisher {
             .formatted(id, second.status().word(), second.name(), first.word());
     LOG.error("ALARM {}; the second is {}", message, second);
     metrics.counter("cutcheck.alarms").increment();
-    catalog.checks().raiseAlarm(id, message);
+    catalog.execute(new RaiseAlarm(id, message));
   }
 
   private static void logFinal(CheckId id, Blob trace, Report report, Blob file) {

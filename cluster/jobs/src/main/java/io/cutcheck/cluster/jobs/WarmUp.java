@@ -3,9 +3,14 @@ package io.cutcheck.cluster.jobs;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.QueueTable.Queued;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
@@ -55,7 +60,22 @@ public final class WarmUp {
   private static final Duration LONGEST = Duration.ofSeconds(60);
   private static final Duration LONGEST_QUESTION = Duration.ofSeconds(6);
 
-  private record Rehearsal(RunEntry run, Suite suite) {}
+  private record Rehearsal(RunRow run, Suite suite) {}
+
+  /** The first few of a node's jobs that are no ad-hoc queries. */
+  public record SuiteJobs(String owner) implements Query<List<JobRecord>> {
+    @Override
+    public List<JobRecord> read(Rows rows) {
+      return CheckTable.JOBS
+          .after(rows, JobOrigin.AD_HOC.ordinal(), owner)
+          .map(entry -> entry.value().check())
+          .limit(QueueQueries.PAGE)
+          .filter(CheckId::isSuite)
+          .limit(JOBS_A_QUEUE)
+          .map(id -> JobRecord.of(rows, id).orElseThrow())
+          .toList();
+    }
+  }
 
   private final Catalog catalog;
   private final Peers peers;
@@ -93,16 +113,9 @@ public final class WarmUp {
 
   private Optional<Rehearsal> choose() throws Unavailable {
     for (Member peer : peers.sample(SAMPLED_QUEUES)) {
-      List<Queued> jobs =
-          catalog.queues().of(peer.id()).stream()
-              .filter(job -> job.id().isSuite())
-              .limit(JOBS_A_QUEUE)
-              .toList();
-      for (Queued job : jobs) {
-        RunEntry run = catalog.runs().read(job.id().run());
-        Optional<CheckEntry> check = catalog.checks().read(job.id()).filter(WarmUp::isHarmless);
-        if (run.exists() && isLarge(run) && check.isPresent()) {
-          return Optional.of(new Rehearsal(run, suites.of(check.get())));
+      for (JobRecord job : catalog.readRecent(new SuiteJobs(peer.id()))) {
+        if (isLarge(job.run().facts()) && isHarmless(job.claim())) {
+          return Optional.of(new Rehearsal(job.run(), suites.of(job)));
         }
       }
     }
@@ -110,14 +123,13 @@ public final class WarmUp {
   }
 
   /** Many events may take little memory, and few events with large maps much. */
-  private boolean isLarge(RunEntry run) {
-    return run.record().events() >= LEAST_EVENTS
-        || scheduler.cost(run.record().memoryBytes()) >= LEAST_COST;
+  private boolean isLarge(RunFacts run) {
+    return run.events() >= LEAST_EVENTS || scheduler.cost(run.memoryBytes()) >= LEAST_COST;
   }
 
   /** A job that has been started more than once may be what took its nodes down. */
-  private static boolean isHarmless(CheckEntry check) {
-    return check.record().finished() || check.record().claim().attempts() <= 1;
+  private static boolean isHarmless(JobClaim claim) {
+    return claim.attempts() <= 1;
   }
 
   private void warmUp(Rehearsal first, Clock clock) throws IOException, InterruptedException {
@@ -140,7 +152,7 @@ public final class WarmUp {
 
   /** False if it was cut short. */
   private boolean rehearse(Rehearsal job, BooleanSupplier timeIsUp) throws InterruptedException {
-    long memory = TraceLoader.memoryToCheck(job.run().record(), job.suite());
+    long memory = TraceLoader.memoryToCheck(job.run(), job.suite());
     try (Permit permit = scheduler.request(WorkClass.SPARE, memory, 0)) {
       permit.requireAdmission(LONGEST_FOR_MEMORY);
       WorkerThread.call(permit, timeIsUp, () -> askAll(job, permit));

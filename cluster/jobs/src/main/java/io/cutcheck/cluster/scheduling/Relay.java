@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /**
  * Lets tasks that have no checkpoints take turns under one permit, and lose nothing. A task that is
@@ -18,31 +19,34 @@ import java.util.concurrent.Semaphore;
  * nobody else wants it, and the task is cancelled as soon as somebody does.
  */
 public final class Relay {
-  private static final int MOST_SUSPENDED = 16;
+  private static final int MOST_SUSPENDED = 3;
   private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
   private final Permit permit;
-  private final Runnable loop;
+  private final Consumer<Relay> loop;
   private final Map<Integer, Semaphore> suspended = new HashMap<>();
   private final Queue<WorkerThread.Started<Void>> others = new ConcurrentLinkedQueue<>();
   private volatile Thread runner;
   private volatile boolean ended;
 
-  /**
-   * @param loop does one task after another, for as long as its thread {@link #hasBaton}. Before it
-   *     begins one, it tries to {@link #resume} it
-   */
-  public Relay(Permit permit, Runnable loop) {
+  private Relay(Permit permit, Consumer<Relay> loop) {
     this.permit = permit;
     this.loop = loop;
   }
 
-  /** Runs the loop on the permit's worker thread, and returns once all threads have ended. */
-  public void run() throws IOException, InterruptedException {
+  /**
+   * Runs the loop, first on the permit's worker thread, and returns once all threads have ended.
+   *
+   * @param loop does one task after another, for as long as its thread {@link #hasBaton}. Before it
+   *     begins one, it tries to {@link #resume} it
+   */
+  public static void run(Permit permit, Consumer<Relay> loop)
+      throws IOException, InterruptedException {
+    var relay = new Relay(permit, loop);
     try {
-      runLoop();
+      relay.runLoop();
     } finally {
-      joinOthers();
+      relay.joinOthers();
     }
   }
 
@@ -108,7 +112,7 @@ public final class Relay {
       runner = Thread.currentThread();
     }
     try {
-      loop.run();
+      loop.accept(this);
       return null;
     } finally {
       // A loop that has failed must not leave the suspended tasks waiting for ever.

@@ -57,7 +57,7 @@ final class SearchCheckpoints {
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + checkpoint.state().length);
     bytes.putLong(checkpoint.steps()).put(checkpoint.state());
     try {
-      checkpoints.save(context.job(), context.run().record().trace(), key, bytes.array());
+      checkpoints.save(context.job(), key, bytes.array());
       savedSteps = checkpoint.steps();
       LOG.info("{} has saved a search at {} steps", context.job(), savedSteps);
       return true;
@@ -70,7 +70,7 @@ final class SearchCheckpoints {
   private Optional<Checkpoint> read() {
     try {
       return checkpoints
-          .load(context.run(), key)
+          .load(context.run().id(), key)
           .filter(bytes -> bytes.length >= Long.BYTES)
           .map(
               bytes ->

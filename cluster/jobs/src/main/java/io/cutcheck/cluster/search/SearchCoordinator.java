@@ -76,6 +76,7 @@ final class SearchCoordinator implements WorkerSession {
     this.helpers = new HelperRecruiter(peers, tasks, units, invitation);
     this.checkpoints = new SearchCheckpoints(checkpoints, context, invitation.key());
     context.progress().accept("searching");
+    context.searching().set(true);
   }
 
   @Override
@@ -160,6 +161,7 @@ final class SearchCoordinator implements WorkerSession {
     units.close();
     spareThreads.close();
     helpers.dismiss();
+    context.searching().set(false);
   }
 
   private void save(Optional<Checkpoint> state) throws InterruptedException {
@@ -186,7 +188,7 @@ final class SearchCoordinator implements WorkerSession {
         spareThreads.startOnBehalfOf(context.permit(), this::runAll);
       }
     }
-    long alone = LEAST_NANOS_ALONE + NANOS_ALONE_AN_EVENT * context.run().record().events();
+    long alone = LEAST_NANOS_ALONE + NANOS_ALONE_AN_EVENT * context.run().facts().events();
     if (submitted && now - startedAtNanos >= alone) {
       helpers.invite();
     }

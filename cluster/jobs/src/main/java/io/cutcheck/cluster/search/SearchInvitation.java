@@ -42,7 +42,7 @@ public record SearchInvitation(
     return new SearchInvitation(
         Report.ENGINE,
         context.run().name(),
-        context.run().record().trace(),
+        context.run().logs().blob(),
         question.query().text(),
         question.unset(),
         question.skew().toString(),

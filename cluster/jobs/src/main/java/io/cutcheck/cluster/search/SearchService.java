@@ -2,7 +2,10 @@ package io.cutcheck.cluster.search;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.CheckpointStore;
@@ -31,6 +34,14 @@ public final class SearchService {
 
   private static final Logger LOG = LoggerFactory.getLogger(SearchService.class);
   private static final SearchInvitation.Answer DECLINED = new SearchInvitation.Answer(false, 0);
+
+  /** Empty if no run has the name. */
+  public record FindRun(String name) implements Query<Optional<RunRow>> {
+    @Override
+    public Optional<RunRow> read(Rows rows) {
+      return RunTable.RUNS.get(rows, name);
+    }
+  }
 
   private final SearchSettings settings;
   private final CheckOptions options;
@@ -109,9 +120,9 @@ public final class SearchService {
   private void help(SearchInvitation invitation, HelperSession mine)
       throws IOException, InterruptedException {
     try {
-      RunEntry run = catalog.runs().read(invitation.run());
-      if (run.exists() && run.record().trace().equals(invitation.trace())) {
-        long memory = TraceLoader.memoryToCheck(run.record());
+      RunRow run = catalog.readRecent(new FindRun(invitation.run())).orElse(null);
+      if (run != null && !run.isLost() && run.logs().blob().equals(invitation.trace())) {
+        long memory = TraceLoader.memoryToCheck(run);
         try (Permit permit = scheduler.request(WorkClass.SPARE, memory, 0)) {
           if (permit.awaitAdmission(Duration.ZERO)) {
             WorkerThread.call(permit, mine::isOver, () -> work(run, mine));
@@ -126,7 +137,7 @@ public final class SearchService {
     }
   }
 
-  private Void work(RunEntry run, HelperSession mine) throws IOException {
+  private Void work(RunRow run, HelperSession mine) throws IOException {
     LOG.info("helping with a search of {}", run.name());
     if (!mine.work(loader.load(run, true), options)) {
       foreignKey = mine.key();

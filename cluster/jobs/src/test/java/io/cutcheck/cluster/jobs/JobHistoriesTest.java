@@ -1,16 +1,19 @@
 package io.cutcheck.cluster.jobs;
 
+import static io.cutcheck.cluster.simulation.RowFixtures.claim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
-import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.check.AskCheck;
+import io.cutcheck.cluster.catalog.check.CancelCheck;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.simulation.Recount;
+import io.cutcheck.cluster.simulation.RowFixtures;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -42,8 +45,8 @@ class JobHistoriesTest {
           for (String id : NODES) {
             start(cluster, id);
           }
-          recordRuns(cluster);
-          cluster.zooKeeper().loseReplies(0.05);
+          RowFixtures rows = recordRuns(cluster);
+          cluster.keepers().loseAnswers(0.05);
           // By run: whether its job must be open. A call that failed may have had either effect.
           var open = new TreeMap<String, Boolean>();
           for (int step = 0; step < 12; step++) {
@@ -53,18 +56,11 @@ class JobHistoriesTest {
           }
           heal(cluster);
           String lost = NODES.get(random.nextInt(NODES.size()));
-          moved.addAndGet(cluster.node(lost).catalog().queues().length(lost));
+          moved.addAndGet(rows.jobsOf(lost).size());
           cluster.node(lost).kill();
           cluster.clock().sleep(Duration.ofSeconds(10));
 
-          verify(
-              cluster.nodes().stream()
-                  .filter(SimulatedNode::isRunning)
-                  .findFirst()
-                  .orElseThrow()
-                  .catalog(),
-              lost,
-              open);
+          verify(rows, lost, open);
         });
     assertThat(moved).as("jobs that had to be taken over").hasPositiveValue();
   }
@@ -77,16 +73,10 @@ class JobHistoriesTest {
           for (String id : NODES) {
             start(cluster, id);
           }
-          recordRuns(cluster);
+          RowFixtures rows = recordRuns(cluster);
           SimulatedNode reader = cluster.node("a");
-          Catalog catalog = reader.catalog();
-          RunEntry run = catalog.runs().read("r0");
-          String owner = run.record().replicas().getLast();
-          var id = new CheckId("r0", "suite");
-          catalog
-              .change(run)
-              .add(id, CheckRecord.pending(null, new JobClaim(owner, JobOrigin.UPLOAD, 1, null)))
-              .commit();
+          String owner = rows.replicasOf("r0").getLast();
+          CheckId id = rows.assign("r0", "suite", claim(owner, JobOrigin.UPLOAD, 1, null));
           reader
               .tasks()
               .repeat(
@@ -100,14 +90,12 @@ class JobHistoriesTest {
             cluster.node(owner).resume();
             cluster.clock().sleep(Duration.ofMillis(500));
           }
-          assertThat(catalog.checks().read(id).orElseThrow().record().claim().owner())
-              .isEqualTo(owner);
+          assertThat(rows.check(id).claim().owner()).isEqualTo(owner);
 
           cluster.node(owner).pause();
           cluster.clock().sleep(Duration.ofSeconds(4));
           assertThat(reader.peers().find(owner)).as("it is still a member").isPresent();
-          assertThat(catalog.checks().read(id).orElseThrow().record().claim().owner())
-              .isNotEqualTo(owner);
+          assertThat(rows.check(id).claim().owner()).isNotEqualTo(owner);
         });
   }
 
@@ -118,20 +106,19 @@ class JobHistoriesTest {
   }
 
   private static OwnerSelector owners(SimulatedNode node) {
-    return new OwnerSelector(node.peers(), run -> run.record().replicas(), node.tasks().random());
+    return new OwnerSelector(node.peers(), FileRow::replicas, node.tasks().random());
   }
 
-  private static void recordRuns(SimulatedCluster cluster) throws IOException {
-    Catalog catalog = cluster.node("a").catalog();
-    catalog.open();
-    catalog.suites().put("suite", SUITE);
+  private static RowFixtures recordRuns(SimulatedCluster cluster) throws IOException {
+    cluster.keepers().recordMembersOf(cluster.zooKeeper());
+    var rows = new RowFixtures(cluster.keepers().catalog());
+    rows.addSuite("suite", SUITE, 2);
     for (String run : RUNS) {
       var replicas = new ArrayList<>(NODES);
       replicas.remove(cluster.random().nextInt(replicas.size()));
-      var record =
-          new RunRecord(Sha256.of(new byte[0]), replicas, List.of(), 1, 1, 1, true, "", 0, 0);
-      assertThat(catalog.change(catalog.runs().read(run)).put(record).commit()).isTrue();
+      rows.addRun(run, replicas);
     }
+    return rows;
   }
 
   private static void call(
@@ -146,12 +133,10 @@ class JobHistoriesTest {
     try {
       node.call(
           () -> {
-            catalog.catchUp();
+            Call call = Call.at(catalog.barrier());
             return submit
-                ? new JobSubmitter(catalog, owners(node), 0, cluster.clock())
-                    .check(List.of(run), "suite")
-                : new JobCanceller(catalog, node.peers(), new SuiteCache(catalog))
-                    .cancel(List.of(new CheckId(run, "suite")));
+                ? catalog.execute(new AskCheck(call, run, "suite"))
+                : catalog.execute(new CancelCheck(call, run, "suite"));
           });
       open.put(run, submit);
     } catch (IOException unknown) {
@@ -186,7 +171,7 @@ class JobHistoriesTest {
 
   private static void heal(SimulatedCluster cluster) throws InterruptedException {
     cluster.zooKeeper().setDown(false);
-    cluster.zooKeeper().loseReplies(0);
+    cluster.keepers().loseAnswers(0);
     cluster.network().heal();
     for (SimulatedNode node : cluster.nodes()) {
       revive(cluster, node);
@@ -194,30 +179,20 @@ class JobHistoriesTest {
     cluster.clock().sleep(Duration.ofSeconds(2));
   }
 
-  private static void verify(Catalog catalog, String lost, Map<String, Boolean> open)
-      throws IOException {
-    catalog.catchUp();
-    var queued = new TreeMap<String, List<String>>();
-    for (String owner : catalog.queues().owners()) {
-      catalog
-          .queues()
-          .of(owner)
-          .forEach(
-              job -> queued.computeIfAbsent(job.id().run(), _ -> new ArrayList<>()).add(owner));
-    }
+  private static void verify(RowFixtures rows, String lost, Map<String, Boolean> open) {
+    assertThat(rows.catalog().inspect(Recount::problems)).isEmpty();
     for (String run : RUNS) {
-      CheckRecord check =
-          catalog.checks().read(new CheckId(run, "suite")).map(CheckEntry::record).orElse(null);
-      boolean hasJob = check != null && !check.finished();
+      var id = new CheckId(rows.run(run).id(), run, "suite@v1");
+      CheckRow check = rows.catalog().inspect(all -> CheckTable.get(all, id)).orElse(null);
+      List<String> queues = NODES.stream().filter(node -> rows.jobsOf(node).contains(id)).toList();
+      boolean hasJob = check != null && check.hasJob();
       assertThat(hasJob).as("%s has a job", run).isEqualTo(open.getOrDefault(run, hasJob));
       if (hasJob) {
-        assertThat(queued.get(run)).containsExactly(check.claim().owner());
-        assertThat(check.claim().owner())
-            .isNotEqualTo(lost)
-            .isIn(catalog.runs().read(run).record().replicas());
-        assertThat(check.hasCancelledVerdicts()).isFalse();
+        assertThat(queues).containsExactly(check.claim().owner());
+        assertThat(check.claim().owner()).isNotEqualTo(lost).isIn(rows.replicasOf(run));
+        assertThat(check.statuses()).isEqualTo("rr");
       } else {
-        assertThat(queued).doesNotContainKey(run);
+        assertThat(queues).isEmpty();
         assertThat(check == null ? "cc" : check.statuses()).isEqualTo("cc");
       }
     }

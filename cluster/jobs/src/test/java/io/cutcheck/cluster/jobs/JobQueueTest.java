@@ -2,20 +2,18 @@ package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class JobQueueTest {
-  private static final RunRecord RUN =
-      new RunRecord(Sha256.of(new byte[0]), List.of(), List.of(), 1, 1, 1, true, "", 0, 0);
+  private static final RunFacts RUN = new RunFacts(Sha256.of(new byte[0]), 1, 1, 1, true);
 
   @Test
   void newerRunsPassAFirstCheckWhoseTraceWasDroppedForHalfAMinuteAtMost() throws Exception {
@@ -34,6 +32,7 @@ class JobQueueTest {
 
   private static void enqueue(JobQueue queue, String run, Optional<Trace> trace, int second) {
     long now = Duration.ofSeconds(second).toNanos();
-    queue.enqueue(QueuedJob.uploaded(new CheckId(run, "s"), RUN, trace, 1, now), WorkClass.UPLOAD);
+    queue.enqueue(
+        QueuedJob.uploaded(new CheckId(1, run, "s"), RUN, trace, 1, now), WorkClass.UPLOAD);
   }
 }

@@ -2,53 +2,53 @@ package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.LoneStore;
-import io.cutcheck.cluster.Neighbour;
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.simulation.RowFixtures;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated
 class JobTakeoverTest {
   /** Behind a firewall that rejects, every port seems closed, and no long job would ever end. */
   @Test
-  void aNodeThatAllRefuseDoesNotPassAJobRoundForEver(@TempDir Path folder) throws Exception {
-    try (var founder = LoneStore.start(folder);
-        var _ = new Neighbour(founder, folder, "a", 0);
-        var _ = new Neighbour(founder, folder, "b", 0);
-        var cutOff = new Neighbour(founder, folder, "c", 0)) {
-      Catalog catalog = founder.catalog();
-      var id = new CheckId("run", "suite");
-      var run =
-          new RunRecord(
-              founder.keep("run", "logs"), List.of("a", "b"), List.of(), 1, 1, 1, true, "", 0, 0);
-      var job = CheckRecord.pending(null, new JobClaim("a", JobOrigin.UPLOAD, 0, null));
-      assertThat(catalog.change(catalog.runs().read("run")).put(run).add(id, job).commit())
-          .isTrue();
+  void aNodeThatAllRefuseDoesNotPassAJobRoundForEver() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          cluster.start("a", "");
+          cluster.start("b", "");
+          SimulatedNode cutOff = cluster.start("c", "");
+          cluster.keepers().recordMembersOf(cluster.zooKeeper());
+          cluster.clock().sleep(Duration.ofSeconds(1));
+          var rows = new RowFixtures(cluster.keepers().catalog());
+          rows.addRun("run", List.of("a", "b"));
+          rows.addSuite("suite", "", 1);
+          CheckId id = rows.assign("run", "suite", JobClaim.of("a", JobOrigin.UPLOAD));
+          var takeover =
+              new JobTakeover(
+                  cutOff.catalog(),
+                  cutOff.peers(),
+                  new OwnerSelector(cutOff.peers(), FileRow::replicas, cluster.random()),
+                  new SimpleMeterRegistry());
 
-      var takeover =
-          new JobTakeover(
-              catalog,
-              cutOff.peers(),
-              new OwnerSelector(cutOff.peers(), cutOff.store()::nodesFor, new Random()),
-              new SimpleMeterRegistry());
-      var owners = new StringBuilder();
-      for (int second : List.of(0, 1, 8, 9, 16, 24, 60, 61)) {
-        String owner = catalog.checks().read(id).orElseThrow().record().claim().owner();
-        owners.append(owner);
-        takeover.refused(owner, TimeUnit.SECONDS.toNanos(second));
-        takeover.moveFromUnreachable();
-      }
-      assertThat(owners).as("it rests while the refusals go on").hasToString("ababaaab");
-    }
+          var owners = new StringBuilder();
+          for (int second : List.of(0, 1, 8, 9, 16, 24, 60, 61)) {
+            String owner = rows.check(id).claim().owner();
+            owners.append(owner);
+            takeover.refused(owner, TimeUnit.SECONDS.toNanos(second));
+            takeover.moveFromUnreachable();
+          }
+
+          assertThat(owners).as("it rests while the refusals go on").hasToString("ababaaab");
+        });
   }
 }

@@ -1,21 +1,22 @@
 package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cutcheck.check.Certification;
 import io.cutcheck.check.CheckOptions;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.catalog.RunRecord;
+import io.cutcheck.check.Checker;
+import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.Findings;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.simulation.RowFixtures;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
@@ -23,6 +24,7 @@ import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.util.HashMap;
 import java.util.List;
@@ -45,40 +47,88 @@ class LostWitnessTest {
     assertThat(List.of(statusAfter("r"), statusAfter("i"))).containsOnly(Status.INCOMPLETE);
   }
 
-  /** Expected to fail, and then counts as skipped. */
   @Test
   void oneThatNoBudgetFindsComesBackToo() {
-    var tooLarge = new Outcome.Incomplete("search", "nothing", 0);
-    var verdicts = List.of(Verdict.of(Question.adHoc("possibly true"), tooLarge, List.of()));
-    var computed =
-        new Report("run", Report.ENGINE, 1, 2, true, false, List.of(), verdicts, Map.of());
-    Report restored = new RecordedVerdicts(record("h")).restoredFrom(computed).orElseThrow();
-    assumeTrue(
-        restored.verdicts().getFirst().status() == Status.HELD,
-        "an open bug: journal/bugs/lost-witness-is-not-found-again.md");
+    var cut = new Outcome.Witness(List.of("b", "a"), List.of(70_000, 0));
+    Question question = Question.adHoc("possibly true");
+    var tooLarge = Verdict.of(question, new Outcome.Incomplete("search", "nothing", 0), List.of());
+    var recorded =
+        new RecordedVerdicts(
+            byAnEarlierEngine(Verdict.of(question, new Outcome.Held("search", cut), List.of())));
+
+    Verdict again = recorded.orWithKeptWitness(0, tooLarge, List.of("a", "b"));
+    Verdict restored = recorded.restoredFrom(report(again)).orElseThrow().verdicts().getFirst();
+
+    assertThat(restored.outcome())
+        .isEqualTo(
+            new Outcome.Held(
+                "recorded", new Outcome.Witness(List.of("a", "b"), List.of(0, 70_000))));
+    assertThat(Certification.isPartial(restored)).isTrue();
   }
 
+  @Test
+  void aKeptPeakComesBackWithinItsOwnBudget() throws Exception {
+    Question question = Suite.parse(SUITE).questions().getFirst();
+    Verdict first =
+        new Checker(trace()).check(question.withBudget(Long.MAX_VALUE), CheckOptions.DEFAULT);
+    var peak = (Outcome.Measured) first.outcome();
+
+    assertThat(verdictAfter(byAnEarlierEngine(first)).outcome())
+        .isEqualTo(new Outcome.Measured("recorded", peak.value(), peak.witness()));
+  }
+
+  @Test
+  void aKeptWitnessHidesNoContradiction() {
+    Question question = Question.adHoc("possibly true");
+    var held = new Outcome.Held("search", new Outcome.Witness(List.of("a"), List.of(1)));
+    var recorded = new RecordedVerdicts(byAnEarlierEngine(Verdict.of(question, held, List.of())));
+    var never = Verdict.of(question, new Outcome.NeverHeld("linear", "all"), List.of());
+
+    assertThat(recorded.areContradictedBy(0, recorded.orWithKeptWitness(0, never, List.of("a"))))
+        .isTrue();
+  }
+
+  private static Findings byAnEarlierEngine(Verdict verdict) {
+    Findings found = new RecordedVerdicts(Findings.none(1)).with(report(verdict));
+    return new Findings(found.results(), found.failures(), "1.0", found.witnesses());
+  }
+
+  private static Report report(Verdict verdict) {
+    return new Report(
+        "run", Report.ENGINE, 1, 2, true, false, List.of(), List.of(verdict), Map.of());
+  }
+
+  /** With no witness in the row, as when the report was lost before 3.0. */
   private static Status statusAfter(String letters) throws Exception {
+    return verdictAfter(Findings.none(1).with(Results.running(1).withStatuses(letters))).status();
+  }
+
+  private static Trace trace() throws Exception {
     Map<String, String> logs = new HashMap<>();
     for (int process = 0; process < 9; process++) {
       logs.put("n" + process + ".jsonl", "{\"set\":{\"x\":%d}}\n".repeat(4).formatted(2, 4, 6, 8));
     }
-    var stored =
-        new RunRecord(Sha256.of(new byte[0]), List.of("a"), List.of(), 1, 1, 1, true, "", 0, 0);
-    var job = new QueuedJob(new CheckId("run", "suite"), JobOrigin.BACKGROUND, 0);
-    var scheduler = new Scheduler(1, 1 << 30, Processor.SYSTEM, Clock.SYSTEM);
-    try (Permit permit = scheduler.request(WorkClass.RECHECK, 1, 1)) {
-      var run = new RunEntry("run", stored, 0, 0, 1);
-      var attempt = new JobAttempt(job, run, Suite.parse(SUITE), permit, Clock.SYSTEM);
-      attempt.resume(record(letters), Optional.empty());
-      attempt.run(() -> Traces.read(RunSource.ofLogs("run", logs)), _ -> CheckOptions.DEFAULT);
-      Report computed = attempt.report(false).orElseThrow();
-      return computed.verdicts().getFirst().status();
-    }
+    return Traces.read(RunSource.ofLogs("run", logs));
   }
 
-  private static CheckRecord record(String letters) {
-    return CheckRecord.pending(null, new JobClaim("a", JobOrigin.BACKGROUND, 0, null))
-        .withStatuses(letters);
+  private static Verdict verdictAfter(Findings recorded) throws Exception {
+    var rows = new RowFixtures(new MemoryCatalog());
+    rows.addRun("run", List.of("a"));
+    rows.addSuite("suite", SUITE, 1);
+    CheckId id = rows.assign("run", "suite", JobClaim.of("a", JobOrigin.BACKGROUND));
+    rows.update(id, check -> check.with(null, recorded));
+    var scheduler = new Scheduler(1, 1 << 30, Processor.SYSTEM, Clock.SYSTEM);
+    try (Permit permit = scheduler.request(WorkClass.RECHECK, 1, 1)) {
+      var attempt =
+          new JobAttempt(
+              new QueuedJob(id, JobOrigin.BACKGROUND, 0),
+              JobRecord.recent(rows.catalog(), id).orElseThrow(),
+              Optional.empty(),
+              Suite.parse(SUITE),
+              permit,
+              Clock.SYSTEM);
+      attempt.run(LostWitnessTest::trace, _ -> CheckOptions.DEFAULT);
+      return attempt.report(false).orElseThrow().verdicts().getFirst();
+    }
   }
 }

@@ -3,9 +3,14 @@ package io.cutcheck.cluster.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.RowFixtures;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import java.util.List;
@@ -13,9 +18,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Isolated;
 
-@Isolated
 class SuiteCacheTest {
   @Test
   void aSmallSuiteThatWouldTakeMuchHeapIsRefused() {
@@ -35,99 +38,82 @@ class SuiteCacheTest {
   }
 
   @Test
-  void aSuiteThatWasStoredBeforeTheseLimitsIsStillReadAndOnlyOnce() {
+  void aSuiteThatWasStoredBeforeTheseLimitsIsStillReadAndOnlyOnce() throws Exception {
     String suite =
         "[define]\nd0 = '1'\n"
             + lines(100, n -> "d%d = 'd%d'".formatted(n + 1, n))
             + questions(1, "d100+".repeat(3000) + "1", "");
-    SimulatedCluster.play(
-        0,
-        cluster -> {
-          Catalog catalog = cluster.start("a", "").catalog();
-          catalog.open();
-          catalog.suites().put("old", suite);
-          var suites = new SuiteCache(catalog);
+    var catalog = new MemoryCatalog();
+    put(catalog, "old", suite);
+    var suites = new SuiteCache(catalog);
 
-          Suite read = suites.suite("old").orElseThrow();
+    Suite read = suites.suite("old@v1").orElseThrow();
 
-          assertThat(read.questions().getFirst().query().text())
-              .isEqualTo("possibly " + "1+".repeat(3000) + "1 < 0");
-          assertThat(suites.suite("old")).containsSame(read);
-        });
+    assertThat(read.questions().getFirst().query().text())
+        .isEqualTo("possibly " + "1+".repeat(3000) + "1 < 0");
+    assertThat(suites.suite("old@v1")).containsSame(read);
   }
 
   @Test
-  void anErrorInAnUnusedDefinitionRefusesANewSuiteAndNoStoredOne() {
+  void anErrorInAnUnusedDefinitionRefusesANewSuiteAndNoStoredOne() throws Exception {
     String suite = "[define]\nbroken = '1 < 2 < 3'\n" + questions(1, "1", "");
-    SimulatedCluster.play(
-        0,
-        cluster -> {
-          Catalog catalog = cluster.start("a", "").catalog();
-          catalog.open();
-          catalog.suites().put("old", suite);
-          var suites = new SuiteCache(catalog);
+    var catalog = new MemoryCatalog();
+    put(catalog, "old", suite);
+    var suites = new SuiteCache(catalog);
 
-          assertThatThrownBy(() -> suites.parseNew(suite)).hasMessageContaining("don't chain");
-          assertThat(suites.suite("old").orElseThrow().questions()).hasSize(1);
-        });
+    assertThatThrownBy(() -> suites.parseNew(suite)).hasMessageContaining("don't chain");
+    assertThat(suites.suite("old@v1").orElseThrow().questions()).hasSize(1);
   }
 
   @Test
-  void readersShareTheSuitesThatTheyKeepAndMayKeepOnlyAFewHeavyOnes() {
+  void readersShareTheSuitesThatTheyKeepAndMayKeepOnlyAFewHeavyOnes() throws Exception {
     String heavy =
         "[define]\nd0 = '1'\n"
             + lines(100, n -> "d%d = 'd%d'".formatted(n + 1, n))
             + questions(3, "d100+".repeat(1500) + "1", "");
-    SimulatedCluster.play(
-        0,
-        cluster -> {
-          Catalog catalog = cluster.start("a", "").catalog();
-          catalog.open();
-          for (String name : List.of("a", "b", "c")) {
-            catalog.suites().put(name, heavy);
-          }
-          catalog.suites().put("light", questions(1, "1", ""));
-          var suites = new SuiteCache(catalog);
+    var catalog = new MemoryCatalog();
+    for (String name : List.of("a", "b", "c")) {
+      put(catalog, name, heavy);
+    }
+    put(catalog, "light", questions(1, "1", ""));
+    var suites = new SuiteCache(catalog);
 
+    SuiteLoans.during(
+        () -> {
+          Suite a = suites.suite("a@v1").orElseThrow();
+          Suite b = suites.suite("b@v1").orElseThrow();
           SuiteLoans.during(
               () -> {
-                Suite a = suites.suite("a").orElseThrow();
-                Suite b = suites.suite("b").orElseThrow();
-                SuiteLoans.during(
-                    () -> {
-                      assertThatThrownBy(() -> suites.suite("c")).hasMessageContaining("too many");
-                      assertThat(suites.suite("a").orElseThrow() == a).isTrue();
-                      assertThat(suites.suite("b").orElseThrow() == b).isTrue();
-                      assertThat(suites.suite("light")).isPresent();
-                    });
+                assertThatThrownBy(() -> suites.suite("c@v1")).hasMessageContaining("too many");
+                assertThat(suites.suite("a@v1").orElseThrow() == a).isTrue();
+                assertThat(suites.suite("b@v1").orElseThrow() == b).isTrue();
+                assertThat(suites.suite("light@v1")).isPresent();
               });
-
-          SuiteLoans.during(() -> assertThat(suites.suite("c")).isPresent());
-          assertThat(suites.heapOf(new CheckId("run", "c"))).isGreaterThan(20 << 20);
         });
+
+    SuiteLoans.during(() -> assertThat(suites.suite("c@v1")).isPresent());
+    var rows = new RowFixtures(catalog);
+    rows.addRun("run", List.of("a"));
+    CheckId id = rows.assign("run", "c", JobClaim.of("a", JobOrigin.BACKGROUND));
+    assertThat(suites.heapOf(JobRecord.recent(catalog, id).orElseThrow())).isGreaterThan(20 << 20);
   }
 
   /** A digest has tonight's version and an earlier night's. */
   @Test
-  void twoOfTheHeaviestSuitesCanBeReadAtOnce() {
+  void twoOfTheHeaviestSuitesCanBeReadAtOnce() throws Exception {
     String heaviest =
         "[define]\nd0 = '1'\n"
             + lines(100, n -> "d%d = 'd%d'".formatted(n + 1, n))
             + questions(6, "d100+".repeat(1500) + "1", "");
-    SimulatedCluster.play(
-        0,
-        cluster -> {
-          Catalog catalog = cluster.start("a", "").catalog();
-          catalog.open();
-          catalog.suites().put("a", heaviest);
-          catalog.suites().put("b", heaviest);
-          var suites = new SuiteCache(catalog);
+    var catalog = new MemoryCatalog();
+    put(catalog, "a", heaviest);
+    put(catalog, "b", heaviest);
+    var suites = new SuiteCache(catalog);
 
-          SuiteLoans.during(
-              () -> {
-                assertThat(suites.suite("a")).isPresent();
-                assertThat(suites.suite("b")).isPresent();
-              });
+    SuiteLoans.during(
+        () -> {
+          assertThat(suites.suite("a@v1")).isPresent();
+          assertThat(suites.suite("b@v1")).isPresent();
         });
   }
 
@@ -147,22 +133,24 @@ class SuiteCacheTest {
   }
 
   @Test
-  void aNameThatGetsAnotherTextAfterARestoreIsReadAgain() {
-    SimulatedCluster.play(
-        0,
-        cluster -> {
-          Catalog catalog = cluster.start("a", "").catalog();
-          catalog.open();
-          var suites = new SuiteCache(catalog);
-          long backup = cluster.zooKeeper().backUp();
-          catalog.suites().put("nightly", "[before]\nquery = \"possibly true\"");
-          suites.suite("nightly");
+  void aNameThatGetsAnotherTextAfterARestoreIsReadAgain() throws Unavailable {
+    var catalog = new MemoryCatalog();
+    var suites = new SuiteCache(catalog);
+    put(catalog, "nightly", "[before]\nquery = \"possibly true\"");
+    suites.suite("nightly@v1");
 
-          cluster.zooKeeper().restore(backup);
-          catalog.suites().put("nightly", "[after]\nquery = \"possibly false\"");
-
-          assertThat(suites.suite("nightly").orElseThrow().questions().getFirst().name())
-              .isEqualTo("after");
+    catalog.commit(
+        tx -> {
+          SuiteTable.add(
+              tx, SuiteVersion.numbered("nightly", 1), "[after]\nquery = \"possibly false\"", 1);
+          return null;
         });
+
+    assertThat(suites.suite("nightly@v1").orElseThrow().questions().getFirst().name())
+        .isEqualTo("after");
+  }
+
+  private static void put(MemoryCatalog catalog, String name, String text) throws Unavailable {
+    new RowFixtures(catalog).addSuite(name, text, 1);
   }
 }

@@ -1,15 +1,22 @@
 package io.cutcheck.cluster.jobs;
 
+import static io.cutcheck.cluster.simulation.RowFixtures.claim;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.LoneStore;
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckEntry;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.check.Alarms;
+import io.cutcheck.cluster.catalog.check.CancelCheck;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.Findings;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.check.Publish;
+import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.run.LostFiles;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
@@ -27,25 +34,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A verdict is written once, whoever finishes when. */
 class VerdictPublisherTest {
-  private static final CheckId ID = new CheckId("run", "suite");
   private static final Outcome RUNNING = new Outcome.Running("queued");
   private static final Outcome NEVER = new Outcome.NeverHeld("linear", "all");
   private static final Outcome OPEN = new Outcome.Incomplete("search", "some", 0);
 
-  private LoneStore node;
-  private Catalog catalog;
+  private LoneNode node;
+  private MemoryCatalog catalog;
   private VerdictPublisher publisher;
-  private Blob trace;
+  private CheckId id;
 
   @BeforeEach
-  void recordAJob(@TempDir Path folder) throws IOException {
-    node = LoneStore.start(folder);
+  void recordAJob(@TempDir Path folder) throws Exception {
+    node = LoneNode.start(folder);
     catalog = node.catalog();
     publisher = new VerdictPublisher(catalog, node.store(), new SimpleMeterRegistry());
-    trace = node.keep("run", "logs");
-    node.record(catalog.runs().read("run"), trace);
-    var job = CheckRecord.pending(null, new JobClaim(node.self(), JobOrigin.UPLOAD, 4, null));
-    assertThat(catalog.change(catalog.runs().read("run")).add(ID, job).commit()).isTrue();
+    node.addRun("run", "logs");
+    node.rows().addSuite("suite", "", 2);
+    id = node.rows().assign("run", "suite", claim(LoneNode.ID, JobOrigin.UPLOAD, 4, null));
   }
 
   @AfterEach
@@ -55,120 +60,123 @@ class VerdictPublisherTest {
 
   @Test
   void partialResultsAddUpAndALateOneTakesNothingBack() throws Exception {
-    publisher.publish(ID, trace, report(held(1), RUNNING));
-    assertThat(check().record().claim().attempts()).isEqualTo(1);
-    assertThat(catalog.queues().of(node.self())).hasSize(1);
-    publisher.publish(ID, trace, report(RUNNING, NEVER));
-    publisher.publish(ID, trace, report(held(1), RUNNING));
+    publisher.publish(id, report(held(1), RUNNING));
+    assertThat(check().claim().attempts()).isEqualTo(1);
+    assertThat(node.rows().jobsOf(LoneNode.ID)).hasSize(1);
+    publisher.publish(id, report(RUNNING, NEVER));
+    publisher.publish(id, report(held(1), RUNNING));
     assertThat(stored()).isEqualTo(report(held(1), NEVER));
-    assertThat(catalog.queues().of(node.self())).isEmpty();
-    assertThat(catalog.checks().alarms()).isEmpty();
+    assertThat(node.rows().jobsOf(LoneNode.ID)).isEmpty();
+    assertThat(alarms()).isEmpty();
   }
 
   @Test
   void aFailureThatIsPublishedAgainDoesNotEndALaterAsking() throws Exception {
-    JobClaim fresh = check().record().claim();
-    update(check().record().with(fresh.withAttempts(2, "once before")));
+    JobClaim fresh = check().claim();
+    update(check().with(fresh.withAttempts(2, "once before")));
     Report failed = report(NEVER, new Outcome.Failed("twice"));
-    publisher.publish(ID, trace, failed);
-    assertThat(check().record().statuses()).isEqualTo("nf");
-    assertThat(check().record().finished()).isTrue();
+    publisher.publish(id, failed);
+    assertThat(check().statuses()).isEqualTo("nf");
+    assertThat(check().hasJob()).isFalse();
 
-    update(check().record().withStatuses(StatusLetters.reopened("nf")).with(fresh));
-    publisher.publish(ID, trace, failed);
+    update(check().with(check().results().reopened()).with(fresh));
+    publisher.publish(id, failed);
     assertThat(stored()).isEqualTo(report(NEVER, RUNNING));
-    assertThat(check().record().finished()).isFalse();
+    assertThat(check().hasJob()).isTrue();
 
-    publisher.publish(ID, trace, report(RUNNING, NEVER));
+    publisher.publish(id, report(RUNNING, NEVER));
     assertThat(stored()).isEqualTo(report(NEVER, NEVER));
   }
 
   @Test
   void aSecondResultThatDiffersRaisesAnAlarmAndReplacesNothing() throws Exception {
-    publisher.publish(ID, trace, report(held(1), NEVER));
-    publisher.publish(ID, trace, report(held(2), NEVER));
+    publisher.publish(id, report(held(1), NEVER));
+    publisher.publish(id, report(held(2), NEVER));
     assertThat(stored()).isEqualTo(report(held(1), NEVER));
-    assertThat(catalog.checks().alarms()).singleElement().asString().contains("run,suite");
+    assertThat(alarms()).singleElement().asString().contains("run,suite");
   }
 
   @Test
   void aLostReportIsReplacedOnlyByOneWithItsStatuses() throws Exception {
-    publisher.publish(ID, trace, report(held(1), NEVER));
-    catalog.change(catalog.runs().read("run")).forgetFile(check(), node.self()).commit();
-    publisher.publish(ID, trace, report(held(1), RUNNING));
-    publisher.publish(ID, trace, report(NEVER, NEVER));
-    assertThat(check().record().file()).isNull();
-    assertThat(catalog.checks().alarms()).hasSize(1);
-    publisher.publish(ID, trace, report(held(1), NEVER));
+    publisher.publish(id, report(held(1), NEVER));
+    loseReport();
+    publisher.publish(id, report(held(1), RUNNING));
+    publisher.publish(id, report(NEVER, NEVER));
+    assertThat(check().report()).isNull();
+    assertThat(alarms()).hasSize(1);
+    publisher.publish(id, report(held(1), NEVER));
     assertThat(stored()).isEqualTo(report(held(1), NEVER));
   }
 
   @Test
   void anEarlierEnginesLostReportComesBackWithItsStatuses() throws Exception {
-    update(check().record().withStatuses("inaxNr"));
-    publisher.publish(ID, trace, report(held(1), OPEN, OPEN, NEVER, RUNNING, RUNNING));
-    assertThat(check().record().file()).isNull();
-    publisher.publish(ID, trace, report(held(1), OPEN, OPEN, NEVER, NEVER, RUNNING));
-    publisher.publish(ID, trace, report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
+    setStatuses("inaxNr");
+    publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, RUNNING, RUNNING));
+    assertThat(check().report()).isNull();
+    publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, NEVER, RUNNING));
+    publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
     assertThat(StatusLetters.of(stored(), "")).isEqualTo("inaxNh");
-    assertThat(check().record().partlyConfirmed()).containsExactly(1, 2);
-    assertThat(check().record().isFinal()).isTrue();
+    assertThat(check().results().partlyConfirmed()).containsExactly(1, 2);
+    assertThat(check().isFinal()).isTrue();
 
     Report first = stored();
-    catalog.change(catalog.runs().read("run")).forgetFile(check(), node.self()).commit();
-    publisher.publish(ID, trace, report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
+    loseReport();
+    publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
     assertThat(stored()).isEqualTo(first);
-    assertThat(catalog.checks().alarms()).isEmpty();
+    assertThat(alarms()).isEmpty();
   }
 
   @Test
   void aLostWitnessThatThisEngineCannotFindIsAFailureAndHoldsUpNothing() throws Exception {
-    update(check().record().withStatuses("hr"));
-    publisher.publish(ID, trace, report(OPEN, RUNNING));
-    publisher.publish(ID, trace, report(OPEN, NEVER));
+    setStatuses("hr");
+    publisher.publish(id, report(OPEN, RUNNING));
+    publisher.publish(id, report(OPEN, NEVER));
     assertThat(StatusLetters.of(stored(), "")).isEqualTo("fn");
-    assertThat(check().record().statuses()).isEqualTo("hn");
-    assertThat(check().record().isFinal()).isTrue();
-    assertThat(catalog.checks().alarms()).isEmpty();
+    assertThat(check().statuses()).isEqualTo("hn");
+    assertThat(check().isFinal()).isTrue();
+    assertThat(alarms()).isEmpty();
   }
 
   @Test
   void aContradictionOfAnEarlierEngineIsStillAnAlarm() throws Exception {
-    update(check().record().withStatuses("n"));
-    publisher.publish(ID, trace, report(held(1)));
-    assertThat(check().record().file()).isNull();
-    assertThat(catalog.checks().alarms()).hasSize(1);
+    setStatuses("n");
+    publisher.publish(id, report(held(1)));
+    assertThat(check().report()).isNull();
+    assertThat(alarms()).hasSize(1);
   }
 
   @Test
   void thisEngineMustDecideAgainWhatItDecided() throws Exception {
-    publisher.publish(ID, trace, report(NEVER));
-    catalog.change(catalog.runs().read("run")).forgetFile(check(), node.self()).commit();
-    publisher.publish(ID, trace, report(OPEN));
-    assertThat(check().record().file()).isNull();
-    assertThat(catalog.checks().alarms()).hasSize(1);
+    setStatuses("r");
+    publisher.publish(id, report(NEVER));
+    loseReport();
+    publisher.publish(id, report(OPEN));
+    assertThat(check().report()).isNull();
+    assertThat(alarms()).hasSize(1);
   }
 
   @Test
   void aLostPeakDoesNotComeBackWithAnotherValue() throws Exception {
+    setStatuses("r");
     var cut = Outcome.Witness.of(List.of("n1"), new int[1]);
-    publisher.publish(ID, trace, report(new Outcome.Measured("linear", 1, cut)));
-    catalog.change(catalog.runs().read("run")).forgetFile(check(), node.self()).commit();
-    publisher.publish(ID, trace, report(new Outcome.Measured("linear", 2, cut)));
-    assertThat(check().record().file()).isNull();
-    assertThat(catalog.checks().alarms()).hasSize(1);
+    publisher.publish(id, report(new Outcome.Measured("linear", 1, cut)));
+    loseReport();
+    publisher.publish(id, report(new Outcome.Measured("linear", 2, cut)));
+    assertThat(check().report()).isNull();
+    assertThat(alarms()).hasSize(1);
   }
 
   @Test
   void aReportThatTwoEnginesWorkedOnNamesBoth() throws Exception {
     List<Verdict> half = report(held(1), RUNNING).verdicts();
     var old = new Report("run", "1.0", 1, 2, true, false, List.of(), half, Map.of());
-    Blob file = node.store().save(catalog.runs().read("run"), old.toBytes());
-    update(new CheckRecord(null, check().record().claim(), file, "hr", false));
-    publisher.publish(ID, trace, report(held(2), NEVER));
+    StoredFile file = node.store().save("run", node.rows().run("run").logs(), old.toBytes());
+    Findings found = Findings.none(2).with(Results.running(2).withStatuses("hr"));
+    catalog.execute(new Publish(file, List.of(new Publish.Item(id, null, file.whole(), found))));
+    publisher.publish(id, report(held(2), NEVER));
     assertThat(stored().engine()).isEqualTo("1.0+" + Report.ENGINE);
     assertThat(stored().verdicts()).isEqualTo(report(held(1), NEVER).verdicts());
-    assertThat(catalog.checks().alarms()).isEmpty();
+    assertThat(alarms()).isEmpty();
   }
 
   @Test
@@ -184,28 +192,78 @@ class VerdictPublisherTest {
             .verdicts()
             .get(1)
             .withDetail("certified", json -> json.writeString("confirmed in part: out of steps"));
-    publisher.publish(ID, trace, plain.withVerdicts(List.of(whole, part)));
+    publisher.publish(id, plain.withVerdicts(List.of(whole, part)));
 
-    assertThat(check().record().partlyConfirmed()).containsExactly(1);
+    assertThat(check().results().partlyConfirmed()).containsExactly(1);
   }
 
   @Test
   void aResultForEarlierLogsOfThatNameIsDropped() throws Exception {
-    publisher.publish(ID, node.keep("run", "earlier logs"), report(NEVER, NEVER));
-    assertThat(check().record().finished()).isFalse();
+    CheckId earlier = id;
+    catalog.execute(new DeleteRun(node.rows().now(), "run"));
+    node.addRun("run", "later logs");
+    id = node.rows().assign("run", "suite", JobClaim.of(LoneNode.ID, JobOrigin.UPLOAD));
+
+    publisher.publish(earlier, report(NEVER, NEVER));
+
+    assertThat(check().statuses()).isEqualTo("rr");
+    assertThat(check().hasJob()).isTrue();
   }
 
-  private void update(CheckRecord record) throws IOException {
-    assertThat(catalog.change(catalog.runs().read("run")).update(check(), record).commit())
-        .isTrue();
+  @Test
+  void aResultThatComesAfterACancellationIsDropped() throws Exception {
+    publisher.publish(id, report(held(1), RUNNING));
+    catalog.execute(new CancelCheck(node.rows().now(), "run", "suite"));
+
+    publisher.publish(id, report(held(1), NEVER));
+
+    assertThat(check().statuses()).isEqualTo("hc");
   }
 
-  private CheckEntry check() throws IOException {
-    return catalog.checks().read(ID).orElseThrow();
+  @Test
+  void whatTheRowKeepsOfAVerdictOutlivesItsReport() throws Exception {
+    publisher.publish(id, report(held(7), NEVER));
+    Findings first = check().findings();
+    assertThat(first.witnesses()).containsOnlyKeys(0);
+    assertThat(first.failures()).extracting(Failure::question).containsExactly(0);
+    loseReport();
+    update(
+        check()
+            .with(null, new Findings(first.results(), first.failures(), "1.0", first.witnesses())));
+
+    publisher.publish(id, report(OPEN, NEVER));
+
+    assertThat(check().isFinal()).isTrue();
+    assertThat(check().findings().failures()).isEqualTo(first.failures());
+    assertThat(check().findings().witnesses()).isEqualTo(first.witnesses());
+  }
+
+  private void setStatuses(String letters) {
+    update(check().with(check().results().withStatuses(letters)));
+  }
+
+  private void update(CheckRow row) {
+    node.rows().update(id, _ -> row);
+  }
+
+  private void loseReport() {
+    catalog.commit(
+        tx -> {
+          LostFiles.lose(tx, check().report().file());
+          return null;
+        });
+  }
+
+  private List<String> alarms() {
+    return catalog.inspect(Alarms::all);
+  }
+
+  private CheckRow check() {
+    return node.rows().check(id);
   }
 
   private Report stored() throws IOException {
-    return publisher.stored(catalog.runs().read("run"), check()).orElseThrow();
+    return publisher.stored(check()).orElseThrow();
   }
 
   private static Outcome held(int state) {

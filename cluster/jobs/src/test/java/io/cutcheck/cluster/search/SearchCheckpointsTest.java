@@ -3,20 +3,22 @@ package io.cutcheck.cluster.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutcheck.cluster.LoneStore;
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.RunEntry;
-import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.catalog.check.AskQuery;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.Checkpoints;
+import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.CheckpointStore;
+import io.cutcheck.cluster.jobs.LoneNode;
 import io.cutcheck.cluster.jobs.QuestionContext;
+import io.cutcheck.cluster.simulation.Recount;
 import io.cutcheck.detect.search.WorkerSession.Checkpoint;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.meter.SafePoint;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,17 +27,18 @@ class SearchCheckpointsTest {
   @Test
   void aBudgetResumesOnlyWhatLiesWithinItAndLeavesALaterCheckpointAlone(@TempDir Path folder)
       throws Exception {
-    try (var node = LoneStore.start(folder)) {
-      node.record(node.catalog().runs().read("run"), node.keep("run", "logs"));
+    try (var node = LoneNode.start(folder)) {
+      RunRow run = node.addRun("run", "logs");
       var store = new CheckpointStore(node.catalog(), node.store(), () -> 0);
       var context =
           new QuestionContext(
-              new CheckId("run", "suite"),
-              node.catalog().runs().read("run"),
+              new CheckId(run.id(), "run", "suite@v1"),
+              run,
               Question.adHoc("possibly true"),
               null,
               SafePoint.ON_INTERRUPT,
-              _ -> {});
+              _ -> {},
+              new AtomicBoolean());
       Supplier<SearchCheckpoints> search = () -> new SearchCheckpoints(store, context, "key");
 
       SearchCheckpoints first = search.get();
@@ -61,54 +64,53 @@ class SearchCheckpointsTest {
   @Test
   void thoseOfEndedJobsMakeWayAndThoseOfOpenOnesStayWithinTheSpace(@TempDir Path folder)
       throws Exception {
-    try (var node = LoneStore.start(folder)) {
-      Catalog catalog = node.catalog();
-      node.record(catalog.runs().read("run"), node.keep("run", "logs"));
-      RunEntry run = catalog.runs().read("run");
-      Blob trace = run.record().trace();
-      var store = new CheckpointStore(catalog, node.store(), () -> 2500);
-      var open = CheckRecord.pending("q", new JobClaim(node.self(), JobOrigin.AD_HOC, 0, null));
+    try (var node = LoneNode.start(folder)) {
+      long run = node.addRun("run", "logs").id();
+      var store = new CheckpointStore(node.catalog(), node.store(), () -> 2500);
+      CheckId first = ask(node, "run");
 
-      CheckId first = CheckId.adHoc("run", "first");
-      catalog.change(run).add(first, open).commit();
-      store.save(first, trace, "a", new byte[900]);
-      store.save(first, trace, "a", new byte[1000]);
+      store.save(first, "a", new byte[900]);
+      store.save(first, "a", new byte[1000]);
       for (int i = 0; i < 5; i++) {
-        store.save(CheckId.adHoc("run", "ended"), trace, "e" + i, new byte[1000 + i]);
+        store.save(
+            new CheckId(run, "run", CheckId.adHocName("ended")), "e" + i, new byte[1000 + i]);
       }
-      assertThat(catalog.checkpoints().oldestFirst())
-          .extracting(entry -> entry.checkpoint().key())
-          .containsExactly("a", "e4");
+      assertThat(keysOfQueries(node)).containsExactly("a", "e4");
       assertThat(store.load(run, "e3")).isEmpty();
 
-      store.save(first, trace, "b", new byte[1100]);
-      assertThatThrownBy(() -> store.save(first, trace, "c", new byte[1000]))
+      store.save(first, "b", new byte[1100]);
+      assertThatThrownBy(() -> store.save(first, "c", new byte[1000]))
           .hasMessageContaining("--query-space");
-      store.save(new CheckId("run", "suite"), trace, "c", new byte[1000]);
+      store.save(new CheckId(run, "run", "suite@v1"), "c", new byte[1000]);
       assertThat(store.load(run, "a").orElseThrow()).hasSize(1000);
       assertThat(store.load(run, "e4")).isEmpty();
+      assertThat(node.catalog().inspect(Recount::problems)).isEmpty();
     }
   }
 
   @Test
   void thoseOfDeletedRunsTakeNoRoom(@TempDir Path folder) throws Exception {
-    try (var node = LoneStore.start(folder)) {
-      Catalog catalog = node.catalog();
-      node.store().bind();
-      var store = new CheckpointStore(catalog, node.store(), () -> 1500);
-      var open = CheckRecord.pending("q", new JobClaim(node.self(), JobOrigin.AD_HOC, 0, null));
+    try (var node = LoneNode.start(folder)) {
+      var store = new CheckpointStore(node.catalog(), node.store(), () -> 1500);
       int logs = 0;
       for (String name : new String[] {"one", "other", "other", "one"}) {
-        node.record(catalog.runs().read(name), node.keep(name, "logs " + logs++));
-        RunEntry run = catalog.runs().read(name);
-        CheckId job = CheckId.adHoc(name, "endless");
-        catalog.change(run).add(job, open).commit();
-
+        long run = node.addRun(name, "logs " + logs++).id();
+        CheckId job = ask(node, name);
         assertThat(store.load(run, "key")).isEmpty();
-        store.save(job, run.record().trace(), "key", new byte[1000]);
-        assertThat(catalog.checkpoints().oldestFirst()).hasSize(1);
-        assertThat(catalog.runs().delete(catalog.runs().read(name))).isTrue();
+        store.save(job, "key", new byte[1000]);
+        assertThat(keysOfQueries(node)).hasSize(1);
+        assertThat(node.catalog().execute(new DeleteRun(node.rows().now(), name))).isTrue();
       }
     }
+  }
+
+  private static CheckId ask(LoneNode node, String run) throws Unavailable {
+    var query = new AskQuery(node.rows().now(), run, "q", Long.MAX_VALUE);
+    return node.catalog().execute(query).orElseThrow().id();
+  }
+
+  private static List<String> keysOfQueries(LoneNode node) {
+    return node.catalog()
+        .inspect(rows -> Checkpoints.oldestFirst(rows, true).map(saved -> saved.key()).toList());
   }
 }

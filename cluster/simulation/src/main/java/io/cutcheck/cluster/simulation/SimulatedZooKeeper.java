@@ -13,6 +13,7 @@ public final class SimulatedZooKeeper {
   private long sessionsMade;
   private boolean down;
   private String leader;
+  private Runnable listener = () -> {};
 
   SimulatedZooKeeper() {}
 
@@ -65,7 +66,12 @@ public final class SimulatedZooKeeper {
     announce();
   }
 
+  void onChange(Runnable step) {
+    listener = step;
+  }
+
   private void announce() {
+    listener.run();
     sessions.forEach(SimulatedSession::hearOfMembers);
   }
 }

@@ -1,0 +1,92 @@
+package io.cutcheck.cluster.jobs;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+
+/** Lets a client's call wait for a check, and says how far its job has come. */
+public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clock clock) {
+  static final String PROGRESS_PATH = "/peer/progress";
+
+  private static final Duration ASK_OWNER_EVERY = Duration.ofSeconds(1);
+
+  /** Empty if there is no such check. */
+  public record ReadCheck(CheckId id) implements Query<Optional<CheckRow>> {
+    @Override
+    public Optional<CheckRow> read(Rows rows) {
+      return CheckTable.get(rows, id);
+    }
+  }
+
+  /**
+   * The check as soon as it has no job, or as it is when the time is up. Empty once it has gone.
+   * The wait outlasts a change of the catalog's leader.
+   */
+  public Optional<CheckRow> awaitEnd(CheckId id, Duration limit)
+      throws Unavailable, InterruptedException {
+    long start = clock.nanoTime();
+    var query = new ReadCheck(id);
+    var changed = new Semaphore(0);
+    try (Catalog.Watch _ = catalog.watch(CheckTable.key(id), changed::release)) {
+      Optional<CheckRow> check = catalog.read(query);
+      while (check.filter(CheckRow::hasJob).isPresent() && !clock.hasElapsed(limit, start)) {
+        Duration slice = Collections.min(List.of(limit.minus(clock.since(start)), ASK_OWNER_EVERY));
+        if (!clock.<Boolean>await(slice, changed::tryAcquire)) {
+          // A closed port, or silence, starts the takeover.
+          peers.find(check.get().claim().owner()).ifPresent(peers::knock);
+        }
+        changed.drainPermits();
+        try {
+          check = clock.hasElapsed(limit, start) ? catalog.read(query) : catalog.readRecent(query);
+        } catch (Unavailable election) {
+          if (clock.hasElapsed(limit, start) || Thread.currentThread().isInterrupted()) {
+            throw election;
+          }
+        }
+      }
+      return check;
+    }
+  }
+
+  /** What the check's running verdicts show. */
+  public JobProgress progress(CheckRow check) {
+    if (!check.hasJob()) {
+      return JobProgress.QUEUED;
+    }
+    JobClaim claim = check.claim();
+    JobProgress progress = askOwner(check.id(), claim.owner());
+    boolean idle = progress.question() < 0 && claim.isSetAside();
+    return idle ? new JobProgress(-1, RetryPolicy.describe(claim)) : progress;
+  }
+
+  private JobProgress askOwner(CheckId id, String node) {
+    try {
+      Member owner = peers.find(node).orElseThrow(() -> new Unavailable("it has left"));
+      return peers.isSelf(node)
+          ? progressHere(id)
+          : peers.post(owner, PROGRESS_PATH, id, JobProgress.class, ASK_OWNER_EVERY);
+    } catch (IOException e) {
+      return new JobProgress(
+          -1,
+          node.isEmpty() ? "waiting for a node" : "waiting for " + node + ", or for its successor");
+    }
+  }
+
+  JobProgress progressHere(CheckId id) {
+    return executor.progress(id).orElse(JobProgress.QUEUED);
+  }
+}
