@@ -123,7 +123,7 @@ public final class CheckTable {
       var job = new Job(id, claim);
       tx.write(job.key(), CatalogCodec.write(job));
       JOB_COUNTS.add(tx, 1, claim.owner(), claim.origin().ordinal());
-      if (!NodeRow.isUp(tx, claim.owner())) {
+      if (!claim.owner().equals(Owners.NOBODY) && !NodeRow.isUp(tx, claim.owner())) {
         OrphanedJobs.note(tx, claim.owner());
       }
     }

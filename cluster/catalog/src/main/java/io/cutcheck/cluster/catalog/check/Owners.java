@@ -33,14 +33,13 @@ public final class Owners {
         .orElse(NOBODY);
   }
 
-  /**
-   * The live replicas of its logs or, if there are none, a few live nodes by a hash of its name.
-   */
+  /** The live replicas of its logs or, in a bucket, a few live nodes by a hash of its name. */
   private List<String> candidates(RunRow run) {
     List<String> replicas =
         run.isLost() ? List.of() : FileTable.locate(rows, run.logs()).file().replicas();
-    List<String> live = replicas.stream().filter(node -> NodeRow.isUp(rows, node)).toList();
-    return live.isEmpty() ? preferred(run.name(), workers()) : live;
+    return replicas.isEmpty()
+        ? preferred(run.name(), workers())
+        : replicas.stream().filter(node -> NodeRow.isUp(rows, node)).toList();
   }
 
   /** The same few of these nodes for each run, by rendezvous hashing. */
@@ -65,7 +64,7 @@ public final class Owners {
     return workers;
   }
 
-  static Stream<String> workers(Rows rows) {
+  private static Stream<String> workers(Rows rows) {
     return NodeRow.TABLE.values(rows).filter(node -> node.up() && node.works()).map(NodeRow::id);
   }
 }
