@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Bucket;
@@ -60,13 +61,14 @@ final class BucketFiles implements Collector.Place {
   }
 
   /** Needs no room on the disk. */
-  boolean hasSound(FileName file, Blob blob) throws IOException {
+  boolean hasSound(FileRow file) throws IOException {
+    Blob blob = file.blob();
     Slices.Sink<Blob> checker =
         in ->
             Sha256.copy(in, OutputStream.nullOutputStream(), Long.MAX_VALUE).equals(blob)
                 ? blob
                 : null;
-    return read(new FileSlice(file.toString(), 0, blob), checker).isPresent();
+    return read(new FileSlice(file.name(), 0, blob), checker).isPresent();
   }
 
   /** How often it was given wrong bytes. */

@@ -136,7 +136,7 @@ final class BucketStore implements RunStore {
         fence.discard(file, row.blob(), List.of(FileTable.BUCKET));
         throw replaced(file);
       }
-    } else if (!files.hasSound(file, row.blob())) {
+    } else if (!files.hasSound(row)) {
       catalog.execute(new LoseFile(row));
       throw noSoundCopy(file);
     }
@@ -169,7 +169,7 @@ final class BucketStore implements RunStore {
     FileName file = FileName.parse(slice.file());
     StoreView view = viewOf(file);
     FileRow row = view.file();
-    if (view.recomputable()
+    if (view.source() != null
         && !files.hasSound(file, row.blob())
         && catalog.execute(new LoseFile(row))) {
       LOG.warn("no copy is left of {}; it is computed again", file);

@@ -128,7 +128,7 @@ final class BucketSweeper {
       FileName file = FileName.parse(row.name());
       if (file.stamp() > startedAt
           || missing.size() == MOST_REPORTED
-          || files.hasSound(file, row.blob())
+          || files.hasSound(row)
           || views.current(row.name()).file() == null) {
         return;
       }

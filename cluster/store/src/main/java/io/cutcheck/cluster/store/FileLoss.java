@@ -9,6 +9,7 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
@@ -17,14 +18,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides what becomes of a file that no replica has confirmed. It is lost only if every replica
  * has denied it for a while, or was drained while it was down, and no other member has a copy
- * either. For what can be computed again, a majority will do.
+ * either. For a report whose logs are in reach, a majority will do.
  */
 record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, BackgroundTasks tasks) {
   private static final Logger LOG = LoggerFactory.getLogger(FileLoss.class);
 
-  /** Answers come one after the other, so a copy could slip between those of one round. */
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  /** A copy could slip between the answers of one round, or somebody may have moved a folder. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
 
+  private static final Duration PATIENCE_IF_GIVEN_UP = Duration.ofMinutes(1);
   private static final Duration PATIENCE_IF_RECOMPUTABLE = Duration.ofSeconds(1);
   private static final int MOST_SEARCHED = 64;
   private static final int ASKED_AT_ONCE = 16;
@@ -44,7 +46,8 @@ record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, Backgroun
   /**
    * @param replaced whether an upload has brought the content again
    */
-  Outcome search(StoreView view, ReplicaProbe probe, boolean replaced) throws IOException {
+  Outcome search(StoreView view, ReplicaProbe probe, boolean replaced)
+      throws IOException, InterruptedException {
     Peers peers = holders.peers();
     FileRow row = view.file();
     FileName file = FileName.parse(row.name());
@@ -61,12 +64,13 @@ record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, Backgroun
                     probe.denying().contains(node)
                         || view.drain().givenUp().contains(node) && peers.find(node).isEmpty())
             .count();
-    boolean recomputable = view.recomputable();
+    boolean recomputable = without > row.replicas().size() / 2 && isInReach(view.source());
     boolean allAnswered = probe.denying().size() == peers.live(row.replicas()).size();
-    boolean denied =
-        without == row.replicas().size()
-            || recomputable && allAnswered && without > row.replicas().size() / 2;
-    Duration patience = recomputable ? PATIENCE_IF_RECOMPUTABLE : PATIENCE;
+    boolean denied = without == row.replicas().size() || recomputable && allAnswered;
+    Duration patience =
+        recomputable
+            ? PATIENCE_IF_RECOMPUTABLE
+            : probe.denying().isEmpty() ? PATIENCE_IF_GIVEN_UP : PATIENCE;
     Duration deniedFor = repairs.denied(file, denied);
     if (!denied || !replaced && deniedFor.compareTo(patience) < 0) {
       return new Undecided();
@@ -82,6 +86,13 @@ record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, Backgroun
     return new Lost();
   }
 
+  private boolean isInReach(FileRow logs) throws InterruptedException {
+    return logs != null
+        && !ReplicaProbe.of(holders, Hold.look(logs), logs.replicas(), new HashSet<>())
+            .sound()
+            .isEmpty();
+  }
+
   void found(FileName file) {
     repairs.denied(file, false);
   }
@@ -90,7 +101,7 @@ record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, Backgroun
   private List<String> othersWith(FileName file, StoreView view) throws Unavailable {
     List<Member> members =
         Peers.rank(file.run(), holders.peers().all()).stream().limit(MOST_SEARCHED).toList();
-    var look = Hold.of(file, view.file().blob(), view.stamp(), List.of(), Hold.Mode.LOOK);
+    var look = Hold.look(view.file());
     var found = new CopyOnWriteArrayList<String>();
     SideBySide.forEach(
         tasks,

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
 import java.util.List;
@@ -48,11 +49,8 @@ record Hold(FileName file, Blob blob, long stamp, List<String> sources, Mode mod
     return new Hold(file, blob, stamp, sources, mode, ProtocolLog.address());
   }
 
-  Hold as(Mode other) {
-    return new Hold(file, blob, stamp, sources, other, replyTo);
-  }
-
-  Hold stamped(long position) {
-    return new Hold(file, blob, position, sources, mode, replyTo);
+  /** It has no stamp, since no command names a copy by it. */
+  static Hold look(FileRow file) {
+    return of(FileName.parse(file.name()), file.blob(), 0, List.of(), Mode.LOOK);
   }
 }

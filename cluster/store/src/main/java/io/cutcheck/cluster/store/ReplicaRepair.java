@@ -87,8 +87,7 @@ record ReplicaRepair(
       this.caller = caller;
       row = view.file();
       sources = new ArrayList<>(row.replicas());
-      var look = Hold.of(file, row.blob(), view.stamp(), List.of(), Mode.LOOK);
-      probe = ReplicaProbe.of(holders, look, row.replicas(), silentToTwo);
+      probe = ReplicaProbe.of(holders, Hold.look(row), row.replicas(), silentToTwo);
     }
 
     State take() throws IOException, InterruptedException {

@@ -8,16 +8,17 @@ import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
 
 /**
  * What a writer or a repair must know of one state of the catalog.
  *
  * @param stamp a position that this state includes, and no lower than its fence
  * @param file the row that was asked for, or null if there is none
- * @param recomputable whether that file has no logs in it
+ * @param source the logs from which that file can be computed again, or null
  */
-public record StoreView(
-    Terms terms, DrainList drain, long stamp, FileRow file, boolean recomputable) {
+public record StoreView(Terms terms, DrainList drain, long stamp, FileRow file, FileRow source) {
   /**
    * Reads the view.
    *
@@ -32,10 +33,20 @@ public record StoreView(
           DrainList.read(rows),
           Math.max(known, ClusterState.fence(rows)),
           file == null ? null : FileTable.FILES.get(rows, file).orElse(null),
-          file != null
-              && FileTable.USES
-                  .values(rows, file)
-                  .noneMatch(use -> use.kind() == FileUse.Kind.LOGS));
+          file == null ? null : source(rows));
+    }
+
+    private FileRow source(Rows rows) {
+      if (FileTable.USES.values(rows, file).anyMatch(use -> use.kind() == FileUse.Kind.LOGS)) {
+        return null;
+      }
+      return FileTable.USES
+          .values(rows, file)
+          .findFirst()
+          .flatMap(use -> RunTable.find(rows, use.run(), use.runId()))
+          .map(RunRow::logs)
+          .map(logs -> FileTable.locate(rows, logs).file())
+          .orElse(null);
     }
   }
 

@@ -1,0 +1,126 @@
+package io.cutcheck.cluster.store;
+
+import static io.cutcheck.cluster.store.SimulatedStores.FORTNIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An object store that loses, denies or delays objects. */
+@Isolated
+class BucketFaultsTest {
+  @Test
+  void aDeleteThatLandsLateHitsNoLaterUploadOfTheSameBytes() {
+    play(
+        (cluster, stores) -> {
+          var held = new ArrayList<Runnable>();
+          stores.routeBucketThrough(
+              (verb, _, effect) -> {
+                if ("DELETE".equals(verb)) {
+                  held.add(effect);
+                  throw new Unavailable("timed out");
+                }
+              });
+          RunClient run = stores.upload("run");
+          run.delete();
+          stores.sleep(20);
+          run.upload();
+          assertThat(held).isNotEmpty();
+          held.forEach(Runnable::run);
+          run.assertReadable();
+          assertThat(stores.of(cluster.node("n0")).status().unreachable()).isFalse();
+        });
+  }
+
+  @Test
+  void aLostReportIsComputedAgainAtOnce() {
+    play(
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          String check = run.publish();
+          FileSlice report = run.check(check).report();
+          stores.bucket().objects().put(report.file(), new byte[1]);
+          SimulatedNode node = cluster.node("n1");
+          assertThatThrownBy(() -> node.call(() -> stores.of(node).bytes(report)))
+              .isInstanceOf(Unavailable.class);
+          assertThat(run.check(check).report()).isNull();
+          assertThat(run.check(check).hasJob()).isTrue();
+        });
+  }
+
+  @Test
+  void missingLogsAreReportedAndOutlastAnOutageAndAreLostOnlyAfterAnHour() {
+    play(
+        (cluster, stores) -> {
+          RunClient back = stores.upload("back");
+          RunClient repeated = stores.upload("repeated");
+          RunClient lost = stores.upload("lost");
+          byte[] saved = stores.bucket().objects().get(back.logsFile().name());
+          stores.objects().forEach(stores.bucket().objects()::remove);
+          assertThatThrownBy(back::assertReadable).isInstanceOf(Unavailable.class);
+          cluster.clock().sleep(Duration.ofMinutes(45));
+          assertThat(stores.lacking()).containsExactly("back", "lost", "repeated");
+
+          stores.bucket().objects().put(back.logsFile().name(), saved);
+          repeated.upload();
+          cluster.clock().sleep(Duration.ofMinutes(45));
+          back.assertReadable();
+          repeated.assertReadable();
+          assertThat(lost.row().orElseThrow().isLost()).isTrue();
+          assertThat(stores.lacking()).isEmpty();
+        });
+  }
+
+  @Test
+  void anOutageShowsWithoutAnyUpload() {
+    play(
+        (cluster, stores) -> {
+          stores.routeBucketThrough(
+              (_, _, _) -> {
+                throw new Unavailable("down");
+              });
+          stores.sleep(10);
+          assertThat(stores.of(cluster.node("n0")).status().unreachable()).isTrue();
+          stores.routeBucketThrough((_, _, _) -> {});
+          stores.sleep(10);
+          assertThat(stores.of(cluster.node("n0")).status().unreachable()).isFalse();
+        });
+  }
+
+  /** By the sweep's listing, every named object is missing, and there are many strays. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEmptyOrDisorderedListingChangesNothing(boolean empty) {
+    SimulatedStores.play(
+        1,
+        Medium.BUCKET,
+        3,
+        Duration.ofHours(4),
+        (cluster, stores) -> {
+          var runs = new ArrayList<RunClient>();
+          for (int i = 0; i < 600; i++) {
+            runs.add(stores.upload("run" + i));
+          }
+          stores.misleadListings(listing -> empty ? List.of() : listing.reversed());
+          cluster.clock().sleep(Duration.ofMinutes(90));
+          assertThat(stores.lacking()).isEmpty();
+          assertThat(stores.of(cluster.node("n0")).status().setAside()).isZero();
+          assertThat(stores.objects()).hasSameSizeAs(runs);
+          runs.getFirst().assertReadable();
+        });
+  }
+
+  private static void play(SimulatedStores.Scenario scenario) {
+    SimulatedStores.play(2, Medium.BUCKET, 3, FORTNIGHT, scenario);
+  }
+}

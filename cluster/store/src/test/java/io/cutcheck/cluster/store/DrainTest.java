@@ -1,0 +1,130 @@
+package io.cutcheck.cluster.store;
+
+import static io.cutcheck.cluster.store.SimulatedStores.FORTNIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.CancelDrain;
+import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.cluster.StartDrain;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Nodes that may go hold nothing that anybody needs. */
+@Isolated
+class DrainTest {
+  private static final String[] LEAVING = {"n3", "n4", "n5"};
+
+  @Test
+  void drainedNodesMayAllBeDestroyedAsSoonAsTheyAreTold() {
+    SimulatedStores.play(
+        10,
+        Medium.DISKS,
+        6,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          var acknowledged = new ArrayList<RunClient>();
+          var clients = new ArrayList<Future<?>>();
+          for (int i = 0; i < 30; i++) {
+            RunClient run =
+                new RunClient(cluster, stores, "run" + i)
+                    .with(
+                        file -> {
+                          stores.sleep(cluster.random().nextInt(8));
+                          return file;
+                        });
+            clients.add(
+                cluster
+                    .clients()
+                    .submit(
+                        () -> {
+                          stores.sleep(cluster.random().nextInt(20));
+                          run.upload();
+                          run.publish();
+                          return acknowledged.add(run);
+                        }));
+          }
+          stores.sleep(12);
+          stores.drain(LEAVING);
+          while (!stores.catalog().read(new DrainStatus.Read()).mayGo()) {
+            cluster.clock().sleep(Duration.ofMillis(10));
+          }
+          // First only cut off, so that their paused writers still send their commands.
+          for (String id : LEAVING) {
+            cluster.nodes().forEach(node -> cluster.network().cut(node.id(), id));
+          }
+          for (Future<?> client : clients) {
+            client.get();
+          }
+          for (String id : LEAVING) {
+            cluster.node(id).kill();
+          }
+          assertThat(stores.catalog().read(new DrainStatus.Read()).mayGo()).isTrue();
+          for (RunClient run : acknowledged) {
+            run.assertReadable();
+          }
+          stores.sleep(60);
+          stores.assertTidy(3);
+        });
+  }
+
+  @Test
+  void aNodeThatIsDownForLongDuringItsDrainIsNotGivenUp() {
+    SimulatedStores.play(
+        3,
+        Medium.DISKS,
+        0,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          var one = new StoreSettings(1, FORTNIGHT, Duration.ofSeconds(10), 0);
+          stores.start("n0", "", "n0", one);
+          stores.start("n1", "", "n1", one);
+          stores.awaitReady();
+          var run = new RunClient(cluster, stores, "run");
+          assertThat(run.tryUpload(cluster.node("n1"))).isTrue();
+          cluster.node("n1").kill();
+          stores.drain("n1");
+          stores.sleep(600);
+          assertThat(stores.catalog().read(new DrainStatus.Read()).nodes()).containsEntry("n1", 1);
+
+          stores.start("n1", "", "n1", one);
+          stores.sleep(10);
+          assertThat(stores.catalog().read(new DrainStatus.Read()).mayGo()).isTrue();
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void aDrainNeedsKnownNodesAndEnoughThatStayAndALateCallUndoesNone() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        4,
+        FORTNIGHT,
+        (_, stores) -> {
+          assertThatThrownBy(() -> stores.drain("nobody")).hasStackTraceContaining("member nobody");
+          assertThatThrownBy(() -> stores.drain("n2", "n3"))
+              .hasStackTraceContaining("only 2 nodes would stay");
+          MemoryCatalog catalog = stores.catalog();
+          var early = Call.at(catalog.position());
+          stores.drain("n3");
+          assertThatThrownBy(() -> catalog.execute(new CancelDrain(early, null)))
+              .hasMessageContaining("a later call");
+          assertThat(catalog.inspect(DrainList::read).nodes()).containsExactly("n3");
+
+          var start =
+              new StartDrain(
+                  Call.at(catalog.position()), List.of("n3"), List.of(), List.of("n0"), 1);
+          catalog.execute(new CancelDrain(Call.at(catalog.position()), List.of("n3")));
+          assertThatThrownBy(() -> catalog.execute(start)).hasMessageContaining("a later call");
+          assertThat(catalog.read(new DrainStatus.Read()).mayGo()).isFalse();
+        });
+  }
+}

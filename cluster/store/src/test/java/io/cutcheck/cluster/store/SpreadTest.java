@@ -1,0 +1,298 @@
+package io.cutcheck.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Copies lie on different machines, and in different zones. A node's first letter says where it is.
+ */
+@Isolated
+class SpreadTest {
+  private static final StoreSettings FLAGS =
+      new StoreSettings(3, Duration.ofDays(14), Duration.ofSeconds(10), 0);
+  private static final List<String> NODES = List.of("a0", "a1", "a2", "b0", "b1", "c0", "c1");
+
+  /** What the nodes of one letter share. */
+  enum Place {
+    MACHINE,
+    /** A machine on which each node has a host name of its own, as containers do. */
+    KERNEL,
+    /** A machine on which each node has a kernel of its own, as some containers pretend to. */
+    HOST,
+    ZONE
+  }
+
+  private interface Scenario {
+    void play(SimulatedCluster cluster, SimulatedStores stores) throws Exception;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachCopyGoesToAnotherPlace(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          for (RunClient run : upload(cluster, stores)) {
+            assertThat(places(run.logsFile().replicas())).hasSize(3);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void slowNodesElsewhereLeaveNoAcknowledgedRunInOnePlace(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          for (int i = 0; i < 10; i++) {
+            List.of("b1", "c1").forEach(id -> cluster.network().cut("a0", id));
+            var run = new RunClient(cluster, stores, "run" + i);
+            assertThat(run.tryUpload(cluster.node("a0"))).isTrue();
+            assertThat(places(holders(cluster, stores, run, 1))).hasSizeGreaterThan(1);
+            cluster.network().heal();
+            cluster.clock().sleep(Duration.ofSeconds(15));
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nothingIsAcknowledgedWhileNoOtherPlaceAnswers(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          List.of("b0", "b1", "c0", "c1").forEach(id -> cluster.network().cut("a0", id));
+          assertThat(new RunClient(cluster, stores, "run").tryUpload(cluster.node("a0"))).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsAndRepeatedUploadsNeedASecondPlaceToo(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          cluster.node("c0").kill();
+          cluster.node("c1").kill();
+          cluster.node("b1").kill();
+          cluster.clock().sleep(Duration.ofSeconds(10));
+          SimulatedNode node = cluster.node("a0");
+          var run = new RunClient(cluster, stores, "run");
+          assertThat(run.tryUpload(node)).isTrue();
+          cluster.clock().sleep(Duration.ofSeconds(2));
+          List.of("a0", "a1", "a2").forEach(id -> cluster.network().cut(id, "b0"));
+          assertThat(run.tryPublish(node)).isFalse();
+          assertThat(run.tryUpload(node)).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void copiesMoveToAPlaceThatReturnsAndAreCountedUntilThen(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          List<RunClient> runs = upload(cluster, stores);
+          for (RunClient run : runs) {
+            run.publish();
+          }
+          cluster.node("b0").kill();
+          cluster.node("b1").kill();
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          assertThat(stores.lacking()).isEmpty();
+
+          stores.wipe("b0");
+          start(
+              stores,
+              place,
+              "b0",
+              new StoreSettings(3, FLAGS.retention(), FLAGS.repairAfter(), Long.MAX_VALUE));
+          cluster.clock().sleep(Duration.ofSeconds(2));
+          assertThat(stores.lacking()).as("while that place has no room").hasSameSizeAs(runs);
+
+          start(stores, place, "b1", FLAGS);
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          assertThat(stores.lacking()).isEmpty();
+          for (RunClient run : runs) {
+            assertThat(places(holders(cluster, stores, run, 2))).hasSize(3);
+            run.assertReadable();
+            stores.assertTidy(3);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MACHINE", "KERNEL", "HOST"})
+  void nothingIsAcknowledgedOnOneMachineWhileTheOthersAreAway(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          for (String id : List.of("b0", "b1", "c0", "c1")) {
+            cluster.node(id).kill();
+          }
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          assertThat(isAcknowledged(cluster, stores, "first")).isFalse();
+
+          for (String id : List.of("a0", "a1", "a2")) {
+            start(stores, place, id, FLAGS);
+          }
+          stores.awaitReady();
+          assertThat(isAcknowledged(cluster, stores, "second")).as("after a restart").isFalse();
+
+          start(stores, place, "d0", FLAGS);
+          stores.awaitReady();
+          assertThat(isAcknowledged(cluster, stores, "third")).as("with a new machine").isTrue();
+        });
+  }
+
+  @Test
+  void aMachineIsNotWaitedForOnceItIsDrainedOrItsNodesHaveMoved() {
+    play(
+        Place.MACHINE,
+        (cluster, stores) -> {
+          cluster.node("c0").kill();
+          cluster.node("c1").kill();
+          for (String id : List.of("b0", "b1")) {
+            stores.start(id, "", "a", FLAGS);
+          }
+          cluster.clock().sleep(Duration.ofSeconds(20));
+          assertThat(isAcknowledged(cluster, stores, "first")).isFalse();
+
+          stores.drain("c0", "c1");
+          assertThat(isAcknowledged(cluster, stores, "second")).isTrue();
+        });
+  }
+
+  @Test
+  void aZoneThatIsLeftAloneTakesRunsOnTwoOfItsMachinesAndNotOnOne() {
+    play(
+        Place.ZONE,
+        (cluster, stores) -> {
+          for (String id : NODES) {
+            String zone = id.substring(0, 1);
+            stores.start(id, zone, ("a2".equals(id) ? "other" : zone) + "/" + id, FLAGS);
+          }
+          stores.awaitReady();
+          for (String id : List.of("b0", "b1", "c0", "c1")) {
+            cluster.node(id).kill();
+          }
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          var run = new RunClient(cluster, stores, "first");
+          assertThat(run.tryUpload(cluster.node("a0"))).isTrue();
+          assertThat(holders(cluster, stores, run, 1)).contains("a2");
+          cluster.node("a2").kill();
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          assertThat(isAcknowledged(cluster, stores, "second")).isFalse();
+        });
+  }
+
+  @Test
+  void theOnlyMachineIsNotTakenForASecondOneAfterItsReboot() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, FLAGS.retention())) {
+            for (String id : List.of("a2", "a1", "a0")) {
+              stores.start(id, "", "boot/old-name", FLAGS);
+              stores.awaitReady();
+            }
+            for (SimulatedNode node : cluster.nodes()) {
+              node.kill();
+            }
+            cluster.clock().sleep(Duration.ofSeconds(60));
+            for (String id : List.of("a0", "a1")) {
+              stores.start(id, "", "reboot/new-name", FLAGS);
+            }
+            stores.awaitReady();
+            assertThat(isAcknowledged(cluster, stores, "run")).isTrue();
+          }
+        });
+  }
+
+  @Test
+  void norWhileASessionFromBeforeItsRebootLasts() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, FLAGS.retention())) {
+            stores.start("a2", "", "boot/a2", FLAGS);
+            stores.awaitReady();
+            cluster.node("a2").kill();
+            for (String id : List.of("a0", "a1")) {
+              stores.start(id, "", "reboot/" + id, FLAGS);
+            }
+            assertThat(cluster.node("a0").peers().find("a2")).isPresent();
+            stores.awaitReady();
+            cluster.clock().sleep(Duration.ofSeconds(60));
+            assertThat(isAcknowledged(cluster, stores, "run")).isTrue();
+          }
+        });
+  }
+
+  private static boolean isAcknowledged(
+      SimulatedCluster cluster, SimulatedStores stores, String run) throws InterruptedException {
+    return new RunClient(cluster, stores, run).tryUpload(cluster.node("a0"));
+  }
+
+  private static void play(Place place, Scenario scenario) {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, FLAGS.retention())) {
+            for (String id : NODES) {
+              start(stores, place, id, FLAGS);
+            }
+            stores.awaitReady();
+            scenario.play(cluster, stores);
+          }
+        });
+  }
+
+  private static void start(SimulatedStores stores, Place place, String id, StoreSettings flags)
+      throws Exception {
+    String letter = id.substring(0, 1);
+    switch (place) {
+      case MACHINE -> stores.start(id, "", letter, flags);
+      case KERNEL -> stores.start(id, "", letter + "/" + id, flags);
+      case HOST -> stores.start(id, "", id + "/" + letter, flags);
+      case ZONE -> stores.start(id, letter, id, flags);
+    }
+  }
+
+  private static List<RunClient> upload(SimulatedCluster cluster, SimulatedStores stores)
+      throws InterruptedException {
+    var runs = new ArrayList<RunClient>();
+    for (int i = 0; i < 10; i++) {
+      runs.add(new RunClient(cluster, stores, "run" + i));
+      runs.getLast().upload();
+    }
+    return runs;
+  }
+
+  private static List<String> holders(
+      SimulatedCluster cluster, SimulatedStores stores, RunClient run, int files)
+      throws IOException {
+    var holders = new ArrayList<String>();
+    for (SimulatedNode node : cluster.nodes()) {
+      if (stores.filesOnDisk(node, run.name()).size() == files) {
+        holders.add(node.id());
+      }
+    }
+    return holders;
+  }
+
+  private static List<Character> places(List<String> nodes) {
+    return nodes.stream().map(id -> id.charAt(0)).distinct().toList();
+  }
+}
