@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -34,6 +36,7 @@ import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -49,12 +52,17 @@ public final class S3Bucket implements Bucket {
   private static final Duration PUT_TIME = Duration.ofSeconds(15);
 
   private static final long LEAST_BYTES_A_SECOND = 1 << 20;
+  private static final int BAD_REQUEST = 400;
+  private static final int FORBIDDEN = 403;
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
 
   /** For an answer's head, and for all of a listing's page. */
   private static final Consumer<AwsRequestOverrideConfiguration.Builder> PROMPTLY =
       call -> call.apiCallAttemptTimeout(Duration.ofSeconds(60));
+
+  private static final Consumer<AwsRequestOverrideConfiguration.Builder> AS_STORED =
+      PROMPTLY.andThen(call -> call.putHeader("Accept-Encoding", "gzip"));
 
   /** What a listing says of an object. The ETag may be empty, and the size null. */
   record Listed(String tag, Long bytes) {
@@ -159,7 +167,7 @@ public final class S3Bucket implements Bucket {
 
   @Override
   public <T> Optional<T> get(String key, ObjectReader<T> reader) throws IOException {
-    return download(key, (_, in) -> reader.read(in));
+    return download(key, PROMPTLY, (_, in) -> reader.read(in));
   }
 
   /**
@@ -190,24 +198,42 @@ public final class S3Bucket implements Bucket {
     }
   }
 
+  /** Not every request asks for gzip, since a proxy might then compress what is stored plain. */
   private Optional<Digested> digested(String key, ObjectReader<?> reader) throws IOException {
-    return download(
-        key,
-        (head, in) -> {
-          var all = new DigestInputStream(in, md5());
-          reader.read(all);
-          all.transferTo(OutputStream.nullOutputStream());
-          boolean plain =
-              head.sseCustomerAlgorithm() == null
-                  && head.storageClass() != StorageClass.EXPRESS_ONEZONE
-                  && (head.serverSideEncryptionAsString() == null
-                      || head.serverSideEncryption() == ServerSideEncryption.AES256);
-          String md5 = HexFormat.of().formatHex(all.getMessageDigest().digest());
-          return new Digested(md5, in.bytesRead(), bare(head.eTag()), plain);
-        });
+    var transcoded = new AtomicBoolean();
+    Optional<Digested> plain =
+        download(
+            key,
+            PROMPTLY,
+            (head, in) -> {
+              transcoded.set(ContentEncoding.wasDecoded(head));
+              return transcoded.get() ? null : digest(key, head, in, reader);
+            });
+    return transcoded.get()
+        ? download(key, AS_STORED, (head, in) -> digest(key, head, in, reader))
+        : plain;
   }
 
-  /** Nothing if there is no such object, or listing is not allowed. */
+  private static Digested digest(
+      String key, GetObjectResponse head, SteadyStream in, ObjectReader<?> reader)
+      throws IOException {
+    var all = new DigestInputStream(in, md5());
+    try (InputStream content = ContentEncoding.decoded(key, head, all)) {
+      reader.read(content);
+    }
+    all.transferTo(OutputStream.nullOutputStream());
+    boolean plain =
+        head.sseCustomerAlgorithm() == null
+            && head.storageClass() != StorageClass.EXPRESS_ONEZONE
+            && (head.serverSideEncryptionAsString() == null
+                || head.serverSideEncryption() == ServerSideEncryption.AES256);
+    String md5 = HexFormat.of().formatHex(all.getMessageDigest().digest());
+    return new Digested(md5, in.bytesRead(), bare(head.eTag()), plain);
+  }
+
+  /**
+   * Nothing if there is no such object, or it can't be listed: directory buckets list only folders.
+   */
   Listed listed(String key) throws IOException {
     var found = new AtomicReference<>(Listed.NOTHING);
     try {
@@ -220,7 +246,7 @@ public final class S3Bucket implements Bucket {
             return false;
           });
     } catch (Unavailable e) {
-      if (!(e.getCause() instanceof S3Exception refusal && refusal.statusCode() == 403)) {
+      if (statusOf(e) != FORBIDDEN && statusOf(e) != BAD_REQUEST) {
         throw e;
       }
     }
@@ -231,7 +257,9 @@ public final class S3Bucket implements Bucket {
     return etag == null ? "" : etag.replace("\"", "").toLowerCase(Locale.ROOT);
   }
 
-  private <T> Optional<T> download(String key, AnswerReader<T> reader) throws IOException {
+  private <T> Optional<T> download(
+      String key, Consumer<AwsRequestOverrideConfiguration.Builder> options, AnswerReader<T> reader)
+      throws IOException {
     return call(
         "read",
         key,
@@ -241,7 +269,7 @@ public final class S3Bucket implements Bucket {
                   get ->
                       get.bucket(folder.bucket())
                           .key(folder.prefix() + key)
-                          .overrideConfiguration(PROMPTLY))) {
+                          .overrideConfiguration(options))) {
             T result = null;
             try {
               result = reader.read(in.response(), new SteadyStream(in, System::nanoTime));
@@ -364,6 +392,7 @@ public final class S3Bucket implements Bucket {
     return ListObjectsV2Request.builder()
         .bucket(folder.bucket())
         .prefix(folder.prefix() + prefix)
+        .encodingType(EncodingType.URL) // XML can't carry every key.
         .overrideConfiguration(PROMPTLY);
   }
 

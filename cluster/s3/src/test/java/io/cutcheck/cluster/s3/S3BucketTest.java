@@ -63,6 +63,14 @@ class S3BucketTest {
   }
 
   @Test
+  void aListingKeepsTheCharactersThatItsEncodingEscapes() throws IOException {
+    S3Bucket bucket = open("s3://store/a+b 100%");
+    bucket.put("c+d 5%/e", BYTES);
+
+    assertThat(keys(bucket)).containsExactly("c+d 5%/e");
+  }
+
+  @Test
   void aListingGoesOnPastItsFirstPage() throws IOException {
     Path folder = Files.createDirectories(server.folder().resolve("store/many"));
     for (int i = 0; i < 1100; i++) {
