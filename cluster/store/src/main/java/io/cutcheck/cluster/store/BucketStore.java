@@ -170,7 +170,8 @@ final class BucketStore implements RunStore {
     StoreView view = viewOf(file);
     FileRow row = view.file();
     if (view.source() != null
-        && !files.hasSound(file, row.blob())
+        && !files.hasSound(row)
+        && files.hasSound(view.source())
         && catalog.execute(new LoseFile(row))) {
       LOG.warn("no copy is left of {}; it is computed again", file);
     }

@@ -131,7 +131,8 @@ class CleanUpTest {
                   });
           long before = catalog.position();
           long start = cluster.clock().nanoTime();
-          assertThat(new RunClient(cluster, stores, "slow", 15 << 16).tryUpload(cluster.node("n0")))
+          assertThat(
+                  new RunClient(cluster, stores, "slow", 15 * 4096).tryUpload(cluster.node("n0")))
               .isTrue();
           assertThat(cluster.clock().since(start)).isGreaterThan(Duration.ofSeconds(44));
           slowly.set(false);

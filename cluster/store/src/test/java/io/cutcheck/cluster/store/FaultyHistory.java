@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.cluster.StartDrain;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.Recount;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
@@ -92,6 +93,7 @@ final class FaultyHistory {
       run.assertReadable();
     }
     stores.assertTidy(3);
+    assertThat(stores.catalog().inspect(Recount::problems)).isEmpty();
   }
 
   private Void work(RunClient run) throws InterruptedException {

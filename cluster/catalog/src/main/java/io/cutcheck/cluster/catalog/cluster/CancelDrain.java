@@ -18,7 +18,12 @@ public record CancelDrain(Call call, List<String> nodes) implements Command<Void
     long at = call.set(tx, before.at(), !left.equals(before.nodes()), "the list of draining nodes");
     new DrainList(left, without(before.givenUp()), at).write(tx);
 
-    // Or a drained machine would be waited for again once its name is off the list.
+    // Or a drained node or machine would be waited for again once its name is off the list.
+    for (String node : before.nodes()) {
+      if (!left.contains(node) && !NodeRow.isUp(tx, node)) {
+        NodeLimits.TABLE.delete(tx, node);
+      }
+    }
     Terms terms = Terms.read(tx);
     Terms fewer = terms.withoutMachinesOf(before.nodes());
     if (!fewer.equals(terms)) {
