@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-client</artifactId>
     </dependency>
     <dependency>

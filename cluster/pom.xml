@@ -30,6 +30,7 @@
     <module>gate</module>
     <module>migration</module>
     <module>jobs</module>
+    <module>node</module>
     <module>client</module>
     <module>night</module>
     <module>local</module>

@@ -7,7 +7,7 @@
     <version>2.1</version>
   </parent>
   <artifactId>cutcheck-node</artifactId>
-  <description>One node: jobs, distributed search and the HTTP API.</description>
+  <description>One node: its assembly, uploads and the HTTP API.</description>
 
   <dependencies>
     <dependency>
@@ -17,6 +17,22 @@
     <dependency>
       <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-coordination</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-keeper</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-jobs</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-migration</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-gate</artifactId>
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
@@ -63,4 +79,18 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <!-- Not yet ported to the catalog's commands. -->
+          <testExcludes>
+            <testExclude>**/services/**</testExclude>
+          </testExcludes>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,8 +1,10 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.cluster.client.ClusterClient;
-import io.cutcheck.previous.store.CatalogBackup;
+import io.cutcheck.cluster.keeper.BackupFile;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +38,7 @@ final class BackupCommand implements Callable<Integer> {
     Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".cutcheck-backup", null);
     try (ClusterClient cluster = servers.connect(servers.urls(), Duration.ofMinutes(1))) {
       cluster.backUp(draft);
-      int runs = CatalogBackup.open(draft).runs();
+      long runs = runsIn(draft);
       try (var channel = FileChannel.open(draft)) {
         channel.force(true);
       }
@@ -45,6 +47,16 @@ final class BackupCommand implements Callable<Integer> {
       return ExitCode.OK.number();
     } finally {
       Files.deleteIfExists(draft);
+    }
+  }
+
+  /** Reads a backup through, and fails unless it is whole. */
+  static long runsIn(Path backup) throws IOException, InterruptedException {
+    if (BackupFile.isOfOlderVersion(backup)) {
+      return PreviousNodeCommand.runsIn(backup);
+    }
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(backup))) {
+      return BackupFile.verify(in);
     }
   }
 }

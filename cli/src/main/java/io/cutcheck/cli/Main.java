@@ -66,7 +66,10 @@ public final class Main {
                   DeleteCommand.class)),
           new CommandGroup(
               "Operate a cluster",
-              List.of(NodeCommand.class, ClusterCommand.class, LoadTestCommand.class)),
+              List.of(
+                  PreviousNodeCommand.isChosen() ? PreviousNodeCommand.class : NodeCommand.class,
+                  ClusterCommand.class,
+                  LoadTestCommand.class)),
           new CommandGroup("Set up the shell", List.of(Completion.class)));
 
   @Option(

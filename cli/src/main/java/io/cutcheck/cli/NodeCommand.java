@@ -1,21 +1,21 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.check.CheckOptions;
+import io.cutcheck.cluster.HeapWatchdog;
+import io.cutcheck.cluster.Node;
+import io.cutcheck.cluster.NodeSettings;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.InjectedFailure;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Vitals;
-import io.cutcheck.previous.HeapWatchdog;
-import io.cutcheck.previous.Node;
-import io.cutcheck.previous.NodeSettings;
-import io.cutcheck.previous.catalog.WrongStore;
-import io.cutcheck.previous.coordination.CoordinationFlags;
-import io.cutcheck.previous.coordination.CoordinationOptions;
-import io.cutcheck.previous.search.SearchSettings;
-import io.cutcheck.previous.services.CheckingSettings;
-import io.cutcheck.previous.store.StoreSettings;
+import io.cutcheck.cluster.coordination.CoordinationFlags;
+import io.cutcheck.cluster.coordination.CoordinationOptions;
+import io.cutcheck.cluster.jobs.CheckingSettings;
+import io.cutcheck.cluster.search.SearchSettings;
+import io.cutcheck.cluster.store.StoreSettings;
+import io.cutcheck.cluster.store.WrongStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -108,10 +108,9 @@ final class NodeCommand implements Callable<Integer> {
       names = "--query-space",
       paramLabel = "MIB",
       description =
-          "Heap of each ZooKeeper server that the ad-hoc queries of all runs may take,"
-              + " and disk that their checkpoints may, as may those of suites."
-              + " The suites' texts may take as much heap again, and at least 256 MiB,"
-              + " if that is within a tenth of the catalog's share"
+          "Room in the catalog for the ad-hoc queries of all runs, and disk that their checkpoints"
+              + " may take, as may those of suites. The suites' texts may take as much again, and"
+              + " at least 256 MiB"
               + DEFAULT)
   private long querySpaceMib = 256;
 
@@ -214,15 +213,17 @@ final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  /** The settings of a node that is a whole cluster, on loopback. */
-  static NodeSettings alone(Path data, int port, LimitOptions limits) throws IOException {
+  /** A node that is a whole cluster, on loopback. */
+  static LoneNode alone(Path data, int port, LimitOptions limits) throws IOException {
     NodeCommand command = new NodeCommand();
     command.port = port;
     command.copies = 1;
     String keeperPort = "" + FreePorts.freeBlock(KEEPER_PORTS);
     CommandLine.populateCommand(command, "--data=" + data, "--keeper-port", keeperPort);
     command.limits = limits;
-    return command.settings();
+    NodeSettings settings = command.settings();
+    var node = new Node(settings);
+    return new LoneNode(settings.place().url(), node::catchUp, node::close);
   }
 
   private NodeSettings settings() throws IOException {

@@ -1,9 +1,9 @@
 package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
-import io.cutcheck.previous.store.CatalogBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,10 +18,9 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "rebuild",
     description =
-        "Restore what the catalog lacks from the stored files: runs, batches, suites and final"
-            + " verdicts. Start all nodes first. It only repeats acknowledged calls, and is safe to"
-            + " repeat. Exits with 4 if something could not be restored. It refuses a bucket that"
-            + " another cluster is using.")
+        "Replay the archive of a catalog that has stopped, with every call that it acknowledged."
+            + " Start all nodes first. A cluster that serves is left as it is. Exits with 2, and"
+            + " changes nothing, if calls may be missing or another cluster is using the bucket.")
 final class RebuildCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ServerOptions servers;
@@ -29,44 +28,51 @@ final class RebuildCommand implements Callable<Integer> {
   @Option(
       names = "--backup",
       paramLabel = "FILE",
-      description = "Also restore from this file of `cutcheck cluster backup`.")
+      description = "A file of `cutcheck cluster backup`, to start from if no archive is left.")
   private Optional<Path> backup = Optional.empty();
 
-  // Gains an open cluster after a loss for good (not measured). Off because it gives up runs that
-  // may still come back, and batches are then shown without them. Turn it on only once those disks
-  // are known to be gone. See journal/catalog-recovery.md.
+  // Gains an open cluster after a loss for good (not measured). Off because it gives up calls that
+  // may still come back. Turn it on only once those disks are known to be gone. See
+  // journal/calls-on-the-log.md.
   @Option(
       names = "--force",
       description =
-          "Open the cluster even if something can't be read, nodes that may have the only copies"
-              + " are gone for good, or the bucket lacks the cluster's mark. What is missing is"
-              + " then 404.")
+          "Go on from the longest history that is left, though it may lack acknowledged calls. No"
+              + " batch from before passes until it is accepted.")
   private boolean force;
+
+  @Option(
+      names = "--accept",
+      paramLabel = "PREFIX",
+      description =
+          "After --force or --backup: take the batches whose names begin so to be whole, and let"
+              + " them pass again. '' means all.")
+  private Optional<String> accepted = Optional.empty();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (accepted.isPresent() && (force || backup.isPresent())) {
+      throw new UsageError("cutcheck: rebuild first, and --accept batches once you have seen them");
+    }
     try (ClusterClient cluster = servers.connect(servers.urls(), Duration.ofMinutes(1))) {
       if (backup.isPresent()) {
-        CatalogBackup.open(backup.get());
+        BackupCommand.runsIn(backup.get());
       }
-      JsonNode report = cluster.rebuild(backup, force);
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "%d runs added (%d of them from their logs alone), %d completed%n",
-              report.path("runs").asInt(),
-              report.path("undescribed").asInt(),
-              report.path("completed").asInt());
-      report
-          .path("problems")
-          .forEach(problem -> spec.commandLine().getErr().println("cutcheck: " + problem.asText()));
-      return (report.path("problems").isEmpty() ? ExitCode.OK : ExitCode.FAILED).number();
+      JsonNode report =
+          accepted.isPresent()
+              ? cluster.acceptBatches(accepted.get())
+              : cluster.rebuild(backup, force);
+      if (!report.has("message")) {
+        return PreviousNodeCommand.printRebuild(report, spec.commandLine()).number();
+      }
+      spec.commandLine().getOut().println(report.path("message").asText());
+      return ExitCode.OK.number();
     } catch (ClusterException e) {
-      if (e.status() == 409) {
+      if (e.status() == 409 || e.status() == 422) {
         throw new UsageError("cutcheck: " + e.getMessage()); // Exit 4 would ask for another try.
       }
       throw e;
-    } catch (CatalogBackup.Damaged e) {
+    } catch (DamagedData e) {
       throw new UsageError(backup.orElseThrow() + ": " + e.getMessage());
     }
   }

@@ -1,7 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.cluster.common.S3Location;
-import io.cutcheck.previous.s3.S3Settings;
+import io.cutcheck.cluster.s3.S3Settings;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;

@@ -6,8 +6,6 @@ import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.NameRule;
-import io.cutcheck.previous.Node;
-import io.cutcheck.previous.NodeSettings;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
 import java.io.IOException;
@@ -67,12 +65,14 @@ final class ViewCommand implements Callable<Integer> {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "error");
     Path data = Files.createTempDirectory("cutcheck-view");
     try {
-      NodeSettings settings =
-          NodeCommand.alone(data, port == 0 ? FreePorts.freeBlock(1) : port, limits);
-      try (Node node = new Node(settings)) {
+      int at = port == 0 ? FreePorts.freeBlock(1) : port;
+      try (LoneNode node =
+          PreviousNodeCommand.isChosen()
+              ? PreviousNodeCommand.alone(data, at, limits)
+              : NodeCommand.alone(data, at, limits)) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, data)));
-        node.catchUp();
-        if (upload(settings.place().url(), named, suite) == 0) {
+        node.catchUp().run();
+        if (upload(node.url(), named, suite) == 0) {
           return ExitCode.INVALID.number();
         }
         Thread.currentThread().join();
@@ -126,7 +126,7 @@ final class ViewCommand implements Callable<Integer> {
     return stored;
   }
 
-  private static void stop(Node node, Path data) {
+  private static void stop(LoneNode node, Path data) {
     node.close();
     delete(data);
   }

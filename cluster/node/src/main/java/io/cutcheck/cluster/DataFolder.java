@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -22,7 +23,12 @@ import java.util.stream.Stream;
  */
 final class DataFolder {
   private static final int DEEPEST = 100;
-  private static final String CATALOG_MARK = "catalog-[0-9a-f-]{36}";
+  private static final String CATALOG_MARK =
+      "catalog-([0-9a-f-]{36}|before-3\\.0)|cluster-[0-9a-f-]+";
+  private static final int MOST_HEARD_BYTES = 1 << 10;
+  private static final Pattern ROCKS_FILE =
+      Pattern.compile(
+          "(CURRENT|IDENTITY|LOCK|LOG|MANIFEST-|OPTIONS-).*|[0-9]+\\.(sst|log|dbtmp)|librocksdb.*");
 
   private DataFolder() {}
 
@@ -34,7 +40,12 @@ final class DataFolder {
             && Files.size(lock) == 0
             && Files.isDirectory(data.resolve("tmp"))
             && Files.exists(data.resolve("probe"));
-    if (!used && foreignFile(data).orElse(null) instanceof Path file) {
+    Optional<Path> foreign = used ? Optional.empty() : foreignFile(data);
+    // These names were free before 3.0, also in a folder that a node has used.
+    if (foreign.isEmpty() && !has(data.resolve("store"), "cluster-[0-9a-f-]+")) {
+      foreign = foreignCatalogFile(data);
+    }
+    if (foreign.orElse(null) instanceof Path file) {
       throw new IOException(
           file
               + " was not made by a node, which might overwrite or delete it. Give --data a folder"
@@ -70,6 +81,24 @@ final class DataFolder {
     }
     if (!has(store, CATALOG_MARK) && !has(data.resolve("keeper"), "seal")) {
       found.addAll(ScratchFolder.leftoversIn(data.resolve("tmp")));
+    }
+    return found.stream().findFirst();
+  }
+
+  private static Optional<Path> foreignCatalogFile(Path data) throws IOException {
+    var found = new ArrayList<Path>();
+    Path heard = data.resolve("heard");
+    if (Files.isDirectory(heard) || Files.exists(heard) && Files.size(heard) > MOST_HEARD_BYTES) {
+      found.add(heard);
+    }
+    anyFile(
+            data.resolve("rows"),
+            file ->
+                !file.getParent().endsWith("backups")
+                    && !ROCKS_FILE.matcher(file.getFileName().toString()).matches())
+        .ifPresent(found::add);
+    if (!has(data.resolve("archive"), "log|snapshots|scratch")) {
+      anyFile(data.resolve("archive"), _ -> true).ifPresent(found::add);
     }
     return found.stream().findFirst();
   }

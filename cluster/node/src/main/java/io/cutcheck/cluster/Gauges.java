@@ -1,7 +1,9 @@
 package io.cutcheck.cluster;
 
+import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.keeper.CatalogService;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.store.RunStore;

@@ -2,6 +2,7 @@ package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.http.ArrivalClock;
@@ -15,6 +16,8 @@ import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.RecoveryRoutes;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.WorkRoutes;
+import io.cutcheck.cluster.keeper.CatalogService;
+import io.cutcheck.cluster.migration.Migration;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -24,6 +27,7 @@ import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.services.Handover;
 import io.cutcheck.cluster.services.NodeServices;
+import io.cutcheck.cluster.store.Drains;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.ZstdLibrary;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -77,7 +81,8 @@ public final class Node implements AutoCloseable {
           settings.s3().isUsed()
               ? Optional.of(own(new S3Service(settings.s3().endpoint())))
               : Optional.empty();
-      var bucket = settings.s3().store().map(location -> s3.orElseThrow().open(location));
+      Optional<Bucket> bucket =
+          settings.s3().store().map(location -> s3.orElseThrow().open(location));
       migration =
           new Migration(
               settings.data(),
@@ -88,7 +93,15 @@ public final class Node implements AutoCloseable {
               peers,
               tasks);
       log =
-          own(CatalogService.start(settings.data(), peers, coordination, tasks, bucket, migration));
+          own(
+              CatalogService.start(
+                  settings.data(),
+                  peers,
+                  coordination,
+                  tasks,
+                  bucket,
+                  settings.store().copies(),
+                  migration));
       catalog = log.catalog();
       store = RunStore.open(settings.data(), settings.store(), bucket, catalog, peers, tasks);
       disk = new DiskWatchdog(settings.data().resolve("probe"), store, coordination::setMember);
@@ -126,10 +139,10 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, migration.endpoints());
     PeerRoutes.add(routes, store.endpoints());
     PeerRoutes.add(routes, services.endpoints());
-    new DrainRoutes(new Drains(catalog, peers)).addTo(routes);
+    new DrainRoutes(new Drains(catalog, peers), log, store::copies).addTo(routes);
     new RecoveryRoutes(log, store.scratch()).addTo(routes);
     new ClusterRoutes(
-            log, peers, coordination, store::copies, this::obstacle, this::status, metrics)
+            catalog, peers, coordination, store::copies, this::obstacle, this::status, metrics)
         .addTo(routes);
   }
 
@@ -150,7 +163,9 @@ public final class Node implements AutoCloseable {
     services.jobs().standBy();
     persist(this::join);
     store.start();
-    services.start(tasks);
+    migration.start(
+        catalog, store::bytes, version -> services.jobs().suites().suite(version).orElseThrow());
+    own(services.start(tasks));
     persist(this::requireOwnAddress);
     persist(store::catchUp);
     persist(() -> services.jobs().warmUp().start(tasks));

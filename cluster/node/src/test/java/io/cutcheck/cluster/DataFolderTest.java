@@ -70,6 +70,16 @@ class DataFolderTest {
     assertThatThrownBy(() -> DataFolder.claim(data)).hasMessageContaining("not made by a node");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"rows/2024/notes", "archive/notes", "heard/notes"})
+  void norIsAFileUnderANameThatWasFreeForAnOlderNode(String name) throws IOException {
+    DataFolder.claim(data).close();
+    Files.write(data.resolve("probe"), new byte[1]);
+    make("tmp/spool-1", "store/catalog-" + UUID.randomUUID(), name);
+
+    assertThatThrownBy(() -> DataFolder.claim(data)).hasMessageContaining("not made by a node");
+  }
+
   @Test
   void whatWasCopiedFromANodeIsTaken() throws IOException {
     for (List<String> names :
@@ -77,6 +87,8 @@ class DataFolderTest {
             List.of("keeper/seal", "keeper/id"),
             List.of("store/runs/r/" + HASH, "store/manifests/r"),
             List.of("store/catalog-" + UUID.randomUUID(), "store/shared-records", "tmp/spool-1"),
+            List.of("archive/log/1", "rows/1/CURRENT", "rows/1/000004.sst", "heard"),
+            List.of("store/cluster-1f", "store/runs/r/" + HASH + "-7.1", "rows/1/damaged"),
             List.of("lost+found/1", "credentials/ca.pem"))) {
       data = Files.createTempDirectory(data, "copy");
       make(names.toArray(String[]::new));

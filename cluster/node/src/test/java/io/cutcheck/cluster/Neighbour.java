@@ -1,9 +1,7 @@
 package io.cutcheck.cluster;
 
-import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
@@ -12,24 +10,15 @@ import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PeerGuard;
-import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.scheduling.Processor;
-import io.cutcheck.cluster.search.SearchSettings;
-import io.cutcheck.cluster.services.CheckingSettings;
-import io.cutcheck.cluster.services.NodeServices;
-import io.cutcheck.cluster.store.ReplicatedStore;
-import io.cutcheck.cluster.store.StoreSettings;
 import io.cutcheck.testkit.Eventually;
-import io.cutcheck.trace.Limits;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,65 +27,66 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Neighbour implements AutoCloseable {
   private final Coordination coordination;
   private final Peers peers;
-  private final ReplicatedStore store;
+  private final AtomicInteger runs = new AtomicInteger();
   private final HttpServer server;
   private final AtomicInteger callsToLose = new AtomicInteger();
   private volatile BackgroundTasks.Task onCall = () -> {};
 
   /** Joins the cluster of the node that runs ZooKeeper. */
-  public Neighbour(LoneStore founder, Path folder, String id, long reserveBytes)
-      throws IOException {
+  public Neighbour(LoneServer founder, Catalog catalog, Path folder, String id) throws IOException {
     String servers =
         founder.coordination().curator().getZookeeperClient().getCurrentConnectionString();
     var flags = CoordinationFlags.parse("--id=" + id, "--no-keeper", "--keepers=" + servers);
     var place = flags.resolve(folder.resolve(id), FreePorts.freeBlock(1));
-    this(place, Coordination.start(place), folder.resolve(id), reserveBytes);
+    this(place, Coordination.start(place), catalog);
   }
 
   /** Takes the place of the node that runs ZooKeeper. */
-  public Neighbour(LoneStore founder, Path folder) throws IOException {
+  public Neighbour(LoneServer founder, Catalog catalog, Path folder) throws IOException {
     var place =
         CoordinationFlags.parse().resolve(folder, founder.coordination().self().url().getPort());
-    this(place, founder.coordination(), folder, 0);
+    this(place, founder.coordination(), catalog);
   }
 
-  private Neighbour(
-      CoordinationOptions place, Coordination coordination, Path data, long reserveBytes)
+  private Neighbour(CoordinationOptions place, Coordination coordination, Catalog catalog)
       throws IOException {
     this.coordination = coordination;
     Eventually.holds(place.id() + " to join", coordination::ready);
-    var catalog = new Catalog(coordination.tree(), Clock.SYSTEM);
-    peers = LoneStore.peers(coordination);
-    var settings = new StoreSettings(3, Duration.ofDays(1), Duration.ZERO, reserveBytes);
-    store = new ReplicatedStore(data, settings, catalog, peers, new BackgroundTasks());
+    peers = LoneServer.peers(coordination);
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    var work =
-        new CheckingSettings(1, 1 << 20, 0, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT);
-    var jobs =
-        NodeServices.create(
-            work,
-            new SearchSettings(Duration.ofDays(1), Optional.empty()),
-            Processor.SYSTEM,
-            catalog,
-            peers,
-            store,
-            metrics,
-            new BackgroundTasks());
     var real = new Routes();
     real.guardPeers(new PeerGuard(peers));
-    new PeerRoutes(store, jobs).addTo(real);
-    new ClusterRoutes(
-            catalog,
-            peers,
-            coordination,
-            store::copies,
-            Optional::empty,
-            () -> NodeStatus.of(true, coordination, store, jobs),
-            metrics)
+    new ClusterRoutes(catalog, peers, coordination, () -> 3, Optional::empty, this::status, metrics)
         .addTo(real);
-    var readiness = new Readiness(() -> true);
+    var readiness = new Readiness();
     readiness.open();
     server = new HttpServer(place, List.of(), overABadLink(real), readiness, metrics);
+  }
+
+  private NodeStatus status() {
+    return new NodeStatus(
+        true,
+        true,
+        false,
+        false,
+        0,
+        false,
+        1,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        runs.get(),
+        0,
+        0,
+        0,
+        List.of(),
+        false,
+        0,
+        0,
+        "",
+        List.of());
   }
 
   private Routes overABadLink(Routes real) {
@@ -133,16 +123,13 @@ public final class Neighbour implements AutoCloseable {
     onCall = event;
   }
 
-  public void keep(String run, String content) throws IOException {
-    LoneStore.keep(store, run, content);
+  /** From now on it says that it has one run more. */
+  public void keepRun() {
+    runs.incrementAndGet();
   }
 
   public Peers peers() {
     return peers;
-  }
-
-  public ReplicatedStore store() {
-    return store;
   }
 
   @Override

@@ -27,7 +27,7 @@ class VitalsWithZooKeeperTest {
   static void main(String[] arguments) throws Exception {
     Vitals.arm();
     try {
-      LoneStore.start(Path.of(arguments[0]));
+      LoneServer.start(Path.of(arguments[0]));
       Runnable failing =
           () -> {
             throw new StackOverflowError();

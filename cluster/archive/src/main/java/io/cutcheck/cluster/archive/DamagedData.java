@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** Bytes that are not what was written. */
 public final class DamagedData extends IOException {
-  DamagedData(String message) {
+  public DamagedData(String message) {
     super(message);
   }
 }

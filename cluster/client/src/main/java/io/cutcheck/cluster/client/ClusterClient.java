@@ -253,7 +253,7 @@ public final class ClusterClient implements AutoCloseable {
     body(servers.download("/v1/cluster/backup", file));
   }
 
-  /** Restores what the catalog lacks from the stored files, and from a backup if one is given. */
+  /** Replays the archive of a catalog that has stopped, or the backup if no archive is left. */
   public ObjectNode rebuild(Optional<Path> backup, boolean force)
       throws IOException, InterruptedException {
     return json(
@@ -261,6 +261,11 @@ public final class ClusterClient implements AutoCloseable {
             "POST",
             "/admin/rebuild" + (force ? "?force=true" : ""),
             backup.isPresent() ? ofFile(backup.get()) : noBody()));
+  }
+
+  /** Lets the batches whose names begin so pass again, after a rebuild by force. */
+  public ObjectNode acceptBatches(String prefix) throws IOException, InterruptedException {
+    return json(servers.send("POST", "/admin/rebuild?accept=" + escape(prefix), noBody()));
   }
 
   /** Starts moving all runs off these nodes. */

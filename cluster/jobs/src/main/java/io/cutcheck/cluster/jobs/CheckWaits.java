@@ -20,7 +20,7 @@ import java.util.concurrent.Semaphore;
 
 /** Lets a client's call wait for a check, and says how far its job has come. */
 public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clock clock) {
-  static final String PROGRESS_PATH = "/peer/progress";
+  public static final String PROGRESS_PATH = "/peer/progress";
 
   private static final Duration ASK_OWNER_EVERY = Duration.ofSeconds(1);
 
@@ -86,7 +86,7 @@ public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clo
     }
   }
 
-  JobProgress progressHere(CheckId id) {
+  public JobProgress progressHere(CheckId id) {
     return executor.progress(id).orElse(JobProgress.QUEUED);
   }
 }

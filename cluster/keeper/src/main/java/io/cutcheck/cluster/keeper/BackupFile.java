@@ -1,14 +1,20 @@
 package io.cutcheck.cluster.keeper;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.archive.SnapshotFile;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.batch.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,8 +36,19 @@ public final class BackupFile {
     var runs = new AtomicLong();
     RowCodec.PageReader counter =
         page -> runs.addAndGet(page.stream().filter(row -> row.key().startsWith(table)).count());
-    SnapshotFile.read(file, (_, in) -> RowCodec.readAll(in, counter));
+    try {
+      SnapshotFile.read(file, (_, in) -> RowCodec.readAll(in, counter));
+    } catch (DamagedData | EOFException e) {
+      throw new DamagedData("this is not a whole backup of a catalog: " + e.getMessage());
+    }
     return runs.get();
+  }
+
+  /** Whether a version before 3.0 has written it. Only that version can restore it. */
+  public static boolean isOfOlderVersion(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return new String(in.readNBytes(256), ISO_8859_1).contains("cutcheck catalog backup 1");
+    }
   }
 
   static Snapshot write(CatalogView view, OutputStream file)

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.lookup.ClusterOverview;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.peer.HttpJson;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
 
 /** The state of the cluster and of this node: for people, probes and Prometheus. */
 public record ClusterRoutes(
-    CatalogService log,
+    Catalog catalog,
     Peers peers,
     Coordination coordination,
     IntSupplier copies,
@@ -50,7 +51,7 @@ public record ClusterRoutes(
 
   private void position(HttpCall call) throws IOException {
     call.header("Cache-Control", "no-store")
-        .reply(200, Map.of("position", Long.toString(log.catalog().barrier())));
+        .reply(200, Map.of("position", Long.toString(catalog.barrier())));
   }
 
   private void ready(HttpCall call) throws IOException {
@@ -60,7 +61,7 @@ public record ClusterRoutes(
     if (call.flag("warm") && !status.get().warm()) {
       throw new HttpProblem(503, "this node is still warming up");
     }
-    if (call.flag("warm") && log.status().underReplicated()) {
+    if (call.flag("warm") && status.get().archiveLacking()) {
       throw new HttpProblem(503, "the catalog's archive still lacks a copy");
     }
     call.reply(200, Map.of("status", "ready"));
@@ -77,7 +78,7 @@ public record ClusterRoutes(
   /** The only call that touches every node, and only when a person asks. */
   private void cluster(HttpCall call) throws IOException, InterruptedException {
     // First, so that each run counted is on the disks already.
-    ClusterOverview.Figures figures = log.catalog().read(new ClusterOverview());
+    ClusterOverview.Figures figures = catalog.read(new ClusterOverview());
     long runs = figures.runs();
     List<Member> members = peers.all();
     Map<String, NodeStatus> heard =

@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.keeper.LogStatus;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.store.StoreStatus;
@@ -16,6 +18,7 @@ import java.util.List;
  * @param archiveLacking whether it knows that the catalog's archive lacks a copy
  * @param jobs its checks, waiting or running
  * @param lacking how many of its runs may have too few copies; {@code lackingRuns} names some
+ * @param counting whether it may find more of those, since nodes have just come or gone
  * @param damaged how many bad copies it has found on its disk since it started
  * @param setAside how many runs it has files of that the catalog does not name
  * @param zookeeperAddress of its ZooKeeper server, or empty if it has none
@@ -39,6 +42,7 @@ public record NodeStatus(
     long freeBytes,
     int lacking,
     List<String> lackingRuns,
+    boolean counting,
     long damaged,
     int setAside,
     String zookeeperAddress,
@@ -59,7 +63,7 @@ public record NodeStatus(
         coordination.leadsEnsemble(),
         log.leading(),
         log.position(),
-        log.underReplicated(),
+        log.underReplicated() || log.catchingUp(),
         jobs.scheduler().cores(),
         ProcessHandle.current().info().totalCpuDuration().map(t -> t.toMillis() / 1e3).orElse(0.0),
         jobs.dispatcher().jobs(),
@@ -71,6 +75,7 @@ public record NodeStatus(
         stored.freeBytes(),
         lacking.size(),
         lacking.stream().limit(MOST_NAMED).toList(),
+        stored.counting(),
         stored.damaged(),
         stored.setAside(),
         coordination.serverAddress().map(Object::toString).orElse(""),

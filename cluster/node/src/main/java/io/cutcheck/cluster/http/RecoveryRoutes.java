@@ -1,47 +1,81 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.jobs.SuiteCache;
+import io.cutcheck.cluster.archive.DamagedData;
+import io.cutcheck.cluster.catalog.batch.Doubt;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.keeper.BackupFile;
+import io.cutcheck.cluster.keeper.CatalogService;
+import io.cutcheck.cluster.keeper.RebuildOptions;
+import io.cutcheck.cluster.keeper.RebuildRefused;
+import io.cutcheck.cluster.keeper.RebuildResult;
 import io.cutcheck.cluster.security.Role;
-import io.cutcheck.cluster.store.CatalogBackup;
-import io.cutcheck.cluster.store.CatalogRebuilder;
-import io.cutcheck.cluster.store.ForeignCatalog;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ScratchFolder;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 
 /** Backing the catalog up, and rebuilding it. */
-public record RecoveryRoutes(Catalog catalog, CatalogRebuilder rebuilder, ScratchFolder scratch) {
+public record RecoveryRoutes(CatalogService log, ScratchFolder scratch) {
   public void addTo(Routes routes) {
     routes.dump("/v1/cluster/backup", this::backUp);
     // Outside /v1, which a node does not serve until it has its catalog.
-    routes.add("POST", "/admin/rebuild", Role.ADMIN, this::rebuild);
-    PeerRoutes.add(routes, rebuilder.endpoint());
-    PeerRoutes.add(routes, rebuilder.notesEndpoint());
-    PeerRoutes.add(routes, rebuilder.deletionsEndpoint());
+    routes.add("POST", "/admin/rebuild", Role.ADMIN, this::rebuildOrAccept);
   }
 
   private void backUp(HttpCall call) throws IOException {
-    catalog.catchUp();
-    // It would replace a file that has what this catalog has lost.
-    catalog.missing().requireAllRuns();
-    catalog.missing().requireWholeBatches();
-    call.stream("text/plain; charset=utf-8", -1, out -> CatalogBackup.write(catalog, out));
+    log.catalog().barrier(); // Once the answer has begun, a failure can only cut it off.
+    call.stream("application/octet-stream", -1, log::backup);
   }
 
-  private void rebuild(HttpCall call) throws IOException, InterruptedException {
+  private void rebuildOrAccept(HttpCall call) throws IOException, InterruptedException {
+    boolean force = call.flag("force");
+    Optional<String> prefix = call.parameter("accept");
     try (HashedFile body = scratch.spool(call.body(), Long.MAX_VALUE)) {
-      Optional<CatalogBackup> backup =
-          body.blob().bytes() == 0
-              ? Optional.empty()
-              : Optional.of(CatalogBackup.open(body.file()).withSuitesThat(SuiteCache::parses));
-      call.requireClient(); // There may be no catalog in which to look for marks.
-      call.reply(200, rebuilder.rebuild(backup, call.flag("force")));
-    } catch (CatalogBackup.Damaged e) {
-      throw new HttpProblem(422, e.getMessage());
-    } catch (ForeignCatalog e) {
+      Optional<Path> backup = Optional.of(body.file()).filter(_ -> body.blob().bytes() > 0);
+      if (prefix.isPresent() && (force || backup.isPresent())) {
+        throw new HttpProblem(400, "rebuild first, and accept batches once you have seen them");
+      }
+      call.reply(
+          200, prefix.isPresent() ? accept(call, prefix.get()) : rebuild(call, force, backup));
+    }
+  }
+
+  private RebuildResult rebuild(HttpCall call, boolean force, Optional<Path> backup)
+      throws IOException, InterruptedException {
+    if (backup.isPresent()) {
+      requireWhole(backup.get());
+    }
+    call.requireClient(); // There may be no catalog that could give this call a position.
+    try {
+      return log.rebuild(new RebuildOptions(force, backup));
+    } catch (RebuildRefused e) {
       throw new HttpProblem(409, e.getMessage());
     }
+  }
+
+  private static void requireWhole(Path backup) throws IOException, InterruptedException {
+    if (BackupFile.isOfOlderVersion(backup)) {
+      throw new HttpProblem(
+          422, "a version before 3.0 has made this backup; restore it with that, and then upgrade");
+    }
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(backup))) {
+      BackupFile.verify(in);
+    } catch (DamagedData e) {
+      throw new HttpProblem(422, e.getMessage());
+    }
+  }
+
+  private RebuildResult accept(HttpCall call, String prefix) throws IOException {
+    long position = log.catalog().barrier();
+    call.requireClient();
+    log.catalog().execute(new Doubt.Accept(Call.at(position), prefix));
+    return new RebuildResult(
+        true,
+        log.catalog().position(),
+        "no batch whose name begins with \"%s\" is in doubt".formatted(prefix));
   }
 }

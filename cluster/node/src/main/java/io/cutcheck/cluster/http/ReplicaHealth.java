@@ -23,8 +23,9 @@ record ReplicaHealth(int wanted, long underReplicated, int unheard, List<String>
       // The runs are in a bucket, and only those whose logs are missing there count.
       return new ReplicaHealth(0, archive + Math.max(named.size(), mostOnOne), unheard, examples);
     }
+    boolean unsure = unheard > 0 || heard.stream().anyMatch(NodeStatus::counting);
     long unseenCopies = wanted * runs - heard.stream().mapToLong(NodeStatus::runs).sum();
-    long unseen = Math.max(Math.ceilDiv(unseenCopies, wanted), unheard > 0 && runs > 0 ? 1 : 0);
+    long unseen = Math.max(Math.ceilDiv(unseenCopies, wanted), unsure && runs > 0 ? 1 : 0);
     return new ReplicaHealth(
         wanted, archive + Math.max(Math.max(named.size(), mostOnOne), unseen), unheard, examples);
   }

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.jobs.CheckingSettings;
 import io.cutcheck.cluster.s3.SourceBuckets;
@@ -33,6 +34,6 @@ public record WorkRoutes(
     new BatchOrderRoutes(catalog, lookup, clock).addTo(routes);
     new PageRoutes(lookup, services).addTo(routes);
     new SearchRoutes(jobs.searches()).addTo(routes);
-    GateRoutes.addTo(routes, catalog, self);
+    GateRoutes.addTo(routes, catalog, jobs.suites(), clock, self);
   }
 }

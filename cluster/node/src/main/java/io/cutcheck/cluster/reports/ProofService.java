@@ -3,6 +3,8 @@ package io.cutcheck.cluster.reports;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.jobs.AmpleBudget;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
@@ -27,7 +29,7 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
   /** The key that says why a verdict has none. Its report then does not claim to have proofs. */
   private static final String NO_PROOF = "no_proof";
 
-  Report withProofs(RunEntry run, CheckEntry check, Report report, BooleanSupplier clientGone)
+  Report withProofs(RunRow run, CheckRow check, Report report, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
     var verdicts = new ArrayList<>(report.verdicts());
     var unproved =

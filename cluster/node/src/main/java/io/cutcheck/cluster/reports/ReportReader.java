@@ -3,9 +3,11 @@ package io.cutcheck.cluster.reports;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.lookup.CheckByName;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobProgress;
 import io.cutcheck.cluster.jobs.StatusLetters;
@@ -85,8 +87,12 @@ public final class ReportReader {
 
   private Optional<Snapshot> read(CheckByName.Found first, Duration wait)
       throws IOException, InterruptedException {
+    Optional<CheckRow> ended = awaitEnd(first.check(), wait);
+    // Only the run's row tells whether a failure is due to a loss of its logs.
     Optional<CheckByName.Found> found =
-        awaitEnd(first.check(), wait).map(check -> new CheckByName.Found(first.run(), check));
+        ended.filter(check -> check.results().any(Results.FAILED)).isPresent()
+            ? find(first.check().id())
+            : ended.map(check -> new CheckByName.Found(first.run(), check));
     for (int attempt = 1; found.isPresent(); attempt++) {
       try {
         return Optional.of(

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.services;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.jobs.CheckingSettings;
@@ -24,6 +25,7 @@ import io.cutcheck.cluster.upload.UploadRecorder;
 import io.cutcheck.cluster.upload.UploadRouter;
 import io.cutcheck.cluster.upload.UploadValidator;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -71,10 +73,10 @@ public record NodeServices(
         new OnDemandViews(onDemand));
   }
 
-  /** Starts on this node's jobs. It can read files by now. */
-  public void start(BackgroundTasks tasks) {
-    jobs.start(uploads.admission()::isFree);
+  /** Starts on this node's jobs. It can read files by now. Closing the result ends the watch. */
+  public Closeable start(BackgroundTasks tasks) {
     uploads.larger().announceOnceFounded(tasks);
+    return jobs.start(uploads.admission()::isFree);
   }
 
   /** The calls of other nodes that these parts answer. */

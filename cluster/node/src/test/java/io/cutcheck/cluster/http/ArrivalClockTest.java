@@ -2,50 +2,45 @@ package io.cutcheck.cluster.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.CallArrival;
-import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 @Isolated
 class ArrivalClockTest {
+  private final AtomicLong position = new AtomicLong(1);
+
   @Test
   void onlyACallThatMayHaveWaitedIsDatedBack() {
     SimulatedCluster.play(
         0,
         cluster -> {
           Clock clock = cluster.clock();
-          Catalog catalog = cluster.start("a", "").catalog();
-          catalog.open();
-          try (var arrivals = new ArrivalClock(catalog, clock)) {
+          try (var arrivals = new ArrivalClock(position::get, position::get, clock)) {
             run(arrivals, clock);
-            CallArrival prompt = arrivals.arrivalOf(clock.nanoTime());
-            assertThat(prompt.earliest()).isEqualTo(prompt.latest());
+            position.set(2);
+            assertThat(arrivals.positionOf(clock.nanoTime())).isEqualTo(2);
 
-            arrivals.look();
+            arrivals.turn();
             clock.sleep(Duration.ofMillis(300));
-            catalog.catchUp();
-            arrivals.look();
-            assertThat(arrivals.arrivalOf(clock.nanoTime()).earliest())
-                .as("after a pause")
-                .isEqualTo(prompt.latest());
+            position.set(3);
+            arrivals.turn();
+            clock.sleep(Duration.ofMillis(1));
+            assertThat(arrivals.positionOf(clock.nanoTime())).as("after a pause").isEqualTo(2);
 
             run(arrivals, clock);
-            CallArrival recovered = arrivals.arrivalOf(clock.nanoTime());
-            assertThat(recovered.earliest()).isEqualTo(recovered.latest());
+            position.set(4);
+            assertThat(arrivals.positionOf(clock.nanoTime())).isEqualTo(4);
 
-            arrivals.look();
+            arrivals.turn();
             clock.sleep(Duration.ofMillis(1));
             long began = clock.nanoTime();
-            catalog.catchUp();
+            position.set(5);
             run(arrivals, clock);
-            arrivals.look();
-            assertThat(arrivals.arrivalOf(began).earliest())
-                .as("after a wait for the catalog")
-                .isEqualTo(recovered.latest());
+            assertThat(arrivals.positionOf(began)).as("after a wait for the catalog").isEqualTo(4);
           }
         });
   }
@@ -56,20 +51,16 @@ class ArrivalClockTest {
         0,
         cluster -> {
           Clock clock = cluster.clock();
-          Catalog catalog = cluster.start("a", "").catalog();
-          catalog.open();
-          try (var arrivals = new ArrivalClock(catalog, clock)) {
+          try (var arrivals = new ArrivalClock(position::get, position::get, clock)) {
             run(arrivals, clock);
-            arrivals.look();
-            long first = arrivals.arrivalOf(clock.nanoTime()).latest();
             for (int turn = 1; turn <= 25; turn++) {
               clock.sleep(Duration.ofMillis(300));
+              position.incrementAndGet();
               arrivals.turn();
-              arrivals.look();
               clock.sleep(Duration.ofMillis(1));
-              assertThat(arrivals.arrivalOf(clock.nanoTime()).earliest() >= first)
+              assertThat(arrivals.positionOf(clock.nanoTime()))
                   .as("after %d turns", turn)
-                  .isEqualTo(turn > 20);
+                  .isEqualTo(1 + Math.max(0, turn - 20));
             }
           }
         });

@@ -42,7 +42,7 @@ class ManyConnectionsTest {
           begun.release();
           call.replyEmpty();
         });
-    var readiness = new Readiness(() -> true);
+    var readiness = new Readiness();
     readiness.open();
     port = FreePorts.freeBlock(1);
     var place = CoordinationFlags.parse().resolve(folder, port);

@@ -1,12 +1,13 @@
 package io.cutcheck.cluster.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.cluster.LoneServer;
 import io.cutcheck.cluster.Neighbour;
-import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.StoredRuns;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.MemoryCatalog;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.testkit.Eventually;
 import java.io.IOException;
@@ -23,14 +24,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** What {@code /v1/cluster} says when nodes, or the links to them, are bad. */
 class NodeStatusCollectorTest {
   private final List<Neighbour> nodes = new ArrayList<>();
+  private final Catalog catalog = new MemoryCatalog();
   @TempDir private Path folder;
-  private LoneStore founder;
+  private LoneServer founder;
 
   @BeforeEach
   void start() throws IOException {
-    founder = LoneStore.start(folder);
+    founder = LoneServer.start(folder);
     // The node that runs ZooKeeper is a member too, and needs a port to be asked on.
-    nodes.add(new Neighbour(founder, folder));
+    nodes.add(new Neighbour(founder, catalog, folder));
     add(3);
   }
 
@@ -76,7 +78,7 @@ class NodeStatusCollectorTest {
 
   private void add(int count) throws IOException {
     for (int i = 0; i < count; i++) {
-      nodes.add(new Neighbour(founder, folder, "n%02d".formatted(nodes.size()), 0));
+      nodes.add(new Neighbour(founder, catalog, folder, "n%02d".formatted(nodes.size())));
     }
     for (Neighbour node : nodes) {
       Eventually.holds("the members", () -> node.peers().all().size() == nodes.size());
@@ -86,9 +88,9 @@ class NodeStatusCollectorTest {
 
   private void store(int... replicas) throws IOException {
     for (int replica : replicas) {
-      nodes.get(replica).keep("run", "logs");
+      nodes.get(replica).keepRun();
     }
-    founder.record(founder.catalog().runs().read("run"), Sha256.of("logs".getBytes(UTF_8)));
+    StoredRuns.add(catalog, "run", 1, null);
   }
 
   private JsonNode ask() throws IOException {

@@ -42,7 +42,7 @@ class SlowCallersTest {
     routes.listing("/v1/listing", replyLarge);
     routes.get("/v1/stream", this::neverEnd);
     routes.put("/v1/upload", HttpCall::replyEmpty);
-    var readiness = new Readiness(() -> true);
+    var readiness = new Readiness();
     readiness.open();
     port = FreePorts.freeBlock(1);
     var place = CoordinationFlags.parse().resolve(folder, port);

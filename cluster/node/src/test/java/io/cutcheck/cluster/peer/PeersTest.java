@@ -3,7 +3,7 @@ package io.cutcheck.cluster.peer;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
-import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.cluster.LoneServer;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
@@ -24,12 +24,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** A call that will never be answered ends, though a member of that name is there throughout. */
 class PeersTest {
   @TempDir private Path folder;
-  private LoneStore node;
+  private LoneServer node;
   private HttpServer port;
 
   @BeforeEach
   void start() throws IOException {
-    node = LoneStore.start(folder);
+    node = LoneServer.start(folder);
     port = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     port.start();
   }
@@ -70,7 +70,7 @@ class PeersTest {
   private FutureTask<?> unansweredCall() {
     var arrived = new CountDownLatch(1);
     port.createContext("/peer/hold", _ -> arrived.countDown());
-    var peers = LoneStore.peers(node.coordination());
+    var peers = LoneServer.peers(node.coordination());
     Eventually.holds("the peer", () -> peers.find("peer").isPresent());
     var peer = peers.find("peer").orElseThrow();
     var call =

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
-import io.cutcheck.cluster.LoneStore;
-import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.lookup.ClusterOverview;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
@@ -17,38 +18,35 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A proof is attached to a final verdict, and changes nothing in it. */
 class ProofServiceTest {
-  private static final CheckId ID = new CheckId("run", "suite");
+  private static final CheckId ID = new CheckId(1, "run", "suite@v1");
 
   @Test
-  void onlyAContradictionOfAnEarlierEngineIsAnAlarm(@TempDir Path folder) throws IOException {
-    try (LoneStore node = LoneStore.start(folder)) {
-      var publisher = new VerdictPublisher(node.catalog(), node.store(), new SimpleMeterRegistry());
-      var proofs = new ProofService(null, publisher, null);
-      Verdict stored = verdict(new Outcome.NeverHeld("strides", "by parity"));
-      Verdict proved =
-          verdict(new Outcome.NeverHeld("search", "all cuts")).withDetail("proof", Proof.UNAIDED);
-      for (String engine : List.of("1.0", Report.ENGINE)) {
-        assertThat(proofs.withEvidence(ID, engine, stored, proved))
-            .isEqualTo(stored.withDetail("proof", Proof.UNAIDED));
-      }
-      assertThat(proofs.withEvidence(ID, "2.0", held(1), held(2))).isEqualTo(held(1));
-      Verdict open = verdict(new Outcome.Incomplete("search", "some cuts", 0));
-      assertThat(proofs.withEvidence(ID, "2.0", stored, open).text("no_proof")).isPresent();
-      assertThat(node.catalog().checks().alarms()).isEmpty();
-
-      assertThat(proofs.withEvidence(ID, "2.0", stored, held(1)).outcome())
-          .isEqualTo(stored.outcome());
-      assertThat(node.catalog().checks().alarms()).hasSize(1);
+  void onlyAContradictionOfAnEarlierEngineIsAnAlarm() throws IOException {
+    var catalog = new MemoryCatalog();
+    var publisher = new VerdictPublisher(catalog, null, new SimpleMeterRegistry());
+    var proofs = new ProofService(null, publisher, null);
+    Verdict stored = verdict(new Outcome.NeverHeld("strides", "by parity"));
+    Verdict proved =
+        verdict(new Outcome.NeverHeld("search", "all cuts")).withDetail("proof", Proof.UNAIDED);
+    for (String engine : List.of("1.0", Report.ENGINE)) {
+      assertThat(proofs.withEvidence(ID, engine, stored, proved))
+          .isEqualTo(stored.withDetail("proof", Proof.UNAIDED));
     }
+    assertThat(proofs.withEvidence(ID, "2.0", held(1), held(2))).isEqualTo(held(1));
+    Verdict open = verdict(new Outcome.Incomplete("search", "some cuts", 0));
+    assertThat(proofs.withEvidence(ID, "2.0", stored, open).text("no_proof")).isPresent();
+    assertThat(catalog.read(new ClusterOverview()).alarms()).isEmpty();
+
+    assertThat(proofs.withEvidence(ID, "2.0", stored, held(1)).outcome())
+        .isEqualTo(stored.outcome());
+    assertThat(catalog.read(new ClusterOverview()).alarms()).hasSize(1);
   }
 
   @Test

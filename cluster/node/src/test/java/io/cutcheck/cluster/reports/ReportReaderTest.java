@@ -1,87 +1,152 @@
 package io.cutcheck.cluster.reports;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.cutcheck.cluster.LoneStore;
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.cluster.StoredRuns;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
-import io.cutcheck.cluster.catalog.RunRecord;
-import io.cutcheck.cluster.catalog.ZnodeTree;
-import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.jobs.SuiteCache;
-import io.cutcheck.cluster.jobs.VerdictPublisher;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.check.AskQuery;
+import io.cutcheck.cluster.catalog.check.CancelCheck;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.lookup.CheckByName.Found;
+import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.run.LostFiles;
+import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.catalog.suite.StoreSuite;
+import io.cutcheck.cluster.checking.JobServices;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.CheckingSettings;
+import io.cutcheck.cluster.scheduling.Processor;
+import io.cutcheck.cluster.search.SearchSettings;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.store.StoreSettings;
 import io.cutcheck.query.Report;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.trace.Limits;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated
 class ReportReaderTest {
-  private static final CheckId ID = new CheckId("run", "the-suite");
+  private static final String QUESTION = "[query]\nquery = 'possibly true'\n";
+  private static final Duration WAIT = Duration.ofMinutes(1);
+
+  @TempDir private Path folder;
 
   @Test
-  void aRunIsNotMixedWithTheCheckOfItsSuccessor(@TempDir Path folder) throws Exception {
-    try (var node = LoneStore.start(folder)) {
-      node.store().bind();
-      node.catalog().suites().put(ID.name(), "[q]\nquery = 'possibly true'");
-      store(node, 1);
-      ZnodeTree tree = node.coordination().tree();
-      var replaced = new AtomicBoolean();
-      InvocationHandler delayed =
-          (_, method, arguments) -> {
-            if (arguments != null
-                && arguments[0].toString().contains(ID.name())
-                && !replaced.getAndSet(true)) {
-              node.catalog().deleteRun(ID.run());
-              store(node, 2);
-            }
-            return method.invoke(tree, arguments);
-          };
-      Object slowTree =
-          Proxy.newProxyInstance(
-              getClass().getClassLoader(), new Class<?>[] {ZnodeTree.class}, delayed);
-      var catalog = new Catalog((ZnodeTree) slowTree, Clock.SYSTEM);
-      var reader =
-          new ReportReader(
-              catalog,
-              LoneStore.peers(node.coordination()),
-              new VerdictPublisher(catalog, node.store(), new SimpleMeterRegistry()),
-              new SuiteCache(catalog),
-              null,
-              null,
-              Clock.SYSTEM);
+  void aRunIsNotMixedWithTheCheckOfItsSuccessor() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          SimulatedNode node = cluster.start("a", "");
+          Catalog catalog = node.catalog();
+          ReportReader reader = readerOn(node);
+          Found first = checkedRun(catalog, 1);
+          Future<Optional<Report>> waiting = node.tasks().submit(() -> reader.await(first, WAIT));
+          cluster.clock().sleep(Duration.ofSeconds(1));
 
-      assertThat(reader.await(ID, Duration.ZERO)).isEmpty();
-      assertThat(reader.await(ID, Duration.ZERO).map(Report::events)).contains(2);
-    }
+          catalog.execute(new DeleteRun(now(catalog), "run"));
+          Found second = checkedRun(catalog, 2);
+          cluster.clock().sleep(Duration.ofSeconds(3));
+
+          assertThat(waiting.resultNow()).isEmpty();
+          assertThat(reader.find(first.check().id())).isEmpty();
+          assertThat(reader.await(second, Duration.ZERO).map(Report::events)).contains(2);
+        });
   }
 
-  /** A run with so many events, and a job for a node that has left. */
-  private static void store(LoneStore node, int events) throws IOException {
-    var record =
-        new RunRecord(
-            node.keep(ID.run(), "logs " + events),
-            List.of(node.self()),
-            List.of(),
-            1,
-            events,
-            1,
-            true,
-            "",
-            0,
-            events);
-    var job = CheckRecord.pending(null, new JobClaim("gone", JobOrigin.UPLOAD, 0, null));
-    Catalog catalog = node.catalog();
-    assertThat(catalog.change(catalog.runs().read(ID.run())).put(record).add(ID, job).commit())
-        .isTrue();
+  @Test
+  void thoseWhoWaitKeepNobodyFromACheckThatHasEnded() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          SimulatedNode node = cluster.start("a", "");
+          Catalog catalog = node.catalog();
+          ReportReader reader = readerOn(node);
+          StoredRuns.add(catalog, "run", 1, null);
+          Found endless = reader.find(ask(catalog, QUESTION + "#".repeat(60_000))).orElseThrow();
+          CheckId id = ask(catalog, QUESTION);
+          catalog.execute(new CancelCheck(now(catalog), "run", id.name()));
+          Found ended = reader.find(id).orElseThrow();
+          // Each takes eight of the 2,048 places.
+          for (int i = 0; i < 256; i++) {
+            node.tasks().submit(() -> reader.await(endless, WAIT));
+          }
+          cluster.clock().sleep(Duration.ofSeconds(1));
+
+          assertThatExceptionOfType(Unavailable.class)
+              .isThrownBy(() -> reader.await(endless, WAIT));
+          assertThat(reader.await(ended, WAIT)).isPresent();
+        });
+  }
+
+  @Test
+  void whatIsOpenWhenTheLogsAreLostHasFailedAndSaysWhy() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          SimulatedNode node = cluster.start("a", "");
+          ReportReader reader = readerOn(node);
+          Found found = checkedRun(node.catalog(), 1);
+          Future<Optional<Report>> waiting = node.tasks().submit(() -> reader.await(found, WAIT));
+          cluster.clock().sleep(Duration.ofSeconds(1));
+
+          cluster
+              .keepers()
+              .catalog()
+              .commit(
+                  tx -> {
+                    LostFiles.lose(tx, found.run().logs().file());
+                    return null;
+                  });
+          cluster.clock().sleep(Duration.ofSeconds(3));
+
+          Verdict verdict = waiting.resultNow().orElseThrow().verdicts().getFirst();
+          assertThat(verdict.status()).isEqualTo(Status.FAILED);
+          assertThat(verdict.toBytes()).asString().contains("upload them again");
+        });
+  }
+
+  private ReportReader readerOn(SimulatedNode node) throws IOException {
+    var terms = new StoreSettings(1, Duration.ofDays(1), Duration.ZERO, 0);
+    var jobs =
+        JobServices.create(
+            new CheckingSettings(
+                1, 1 << 20, 0, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT),
+            new SearchSettings(Duration.ofDays(1), Optional.empty()),
+            Processor.SYSTEM,
+            node.catalog(),
+            node.peers(),
+            RunStore.open(
+                folder, terms, Optional.empty(), node.catalog(), node.peers(), node.tasks()),
+            new SimpleMeterRegistry(),
+            node.tasks());
+    return new ReportReader(node.catalog(), jobs, null);
+  }
+
+  private static Found checkedRun(Catalog catalog, int events) throws Unavailable {
+    catalog.execute(new StoreSuite(now(catalog), StoreSuite.Mode.PUT, "suite", QUESTION, 1, 1000));
+    UploadOutcome stored = StoredRuns.add(catalog, "run", events, "suite");
+    return new Found(stored.run(), stored.check());
+  }
+
+  private static CheckId ask(Catalog catalog, String question) throws Unavailable {
+    return catalog.execute(new AskQuery(now(catalog), "run", question, 1 << 20)).orElseThrow().id();
+  }
+
+  private static Call now(Catalog catalog) throws Unavailable {
+    return Call.at(catalog.barrier());
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.scheduling.Processor;
@@ -75,7 +76,12 @@ class DamagedUploadTest {
     var stages = new StageTimes(new SimpleMeterRegistry(), Clock.SYSTEM);
     var validator = new UploadValidator(scheduler, null, Limits.DEFAULT, stages);
     new UploadPipeline(validator, null, null, null, stages)
-        .create(new UploadRequest("run", null, null, Map.of(), 1, null, null), tar, 1000, () -> {});
+        .take(
+            new UploadRequest(Call.at(0), "run", null, null, Map.of(), 1, null),
+            tar,
+            null,
+            1000,
+            () -> {});
   }
 
   private HashedFile tarOf(String log) throws IOException {

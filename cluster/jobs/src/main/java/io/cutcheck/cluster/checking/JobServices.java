@@ -1,4 +1,4 @@
-package io.cutcheck.cluster.jobs;
+package io.cutcheck.cluster.checking;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.DiskSpill;
@@ -6,6 +6,18 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.jobs.CheckWaits;
+import io.cutcheck.cluster.jobs.CheckingSettings;
+import io.cutcheck.cluster.jobs.CheckpointStore;
+import io.cutcheck.cluster.jobs.JobDispatcher;
+import io.cutcheck.cluster.jobs.JobExecutor;
+import io.cutcheck.cluster.jobs.JobStealer;
+import io.cutcheck.cluster.jobs.JobTakeover;
+import io.cutcheck.cluster.jobs.OwnerSelector;
+import io.cutcheck.cluster.jobs.SuiteCache;
+import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.jobs.VerdictPublisher;
+import io.cutcheck.cluster.jobs.WarmUp;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Processor;

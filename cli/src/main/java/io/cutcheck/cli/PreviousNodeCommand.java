@@ -1,0 +1,275 @@
+package io.cutcheck.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.check.CheckOptions;
+import io.cutcheck.cluster.archive.DamagedData;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.common.InjectedFailure;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.ProtocolLog;
+import io.cutcheck.cluster.common.Vitals;
+import io.cutcheck.previous.HeapWatchdog;
+import io.cutcheck.previous.Node;
+import io.cutcheck.previous.NodeSettings;
+import io.cutcheck.previous.catalog.WrongStore;
+import io.cutcheck.previous.coordination.CoordinationFlags;
+import io.cutcheck.previous.coordination.CoordinationOptions;
+import io.cutcheck.previous.s3.S3Settings;
+import io.cutcheck.previous.search.SearchSettings;
+import io.cutcheck.previous.services.CheckingSettings;
+import io.cutcheck.previous.store.CatalogBackup;
+import io.cutcheck.previous.store.StoreSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The node of 2.1, which runs unless {@code CUTCHECK_CATALOG=log} asks for the new one. */
+@Command(
+    name = "node",
+    description = "Run one node of a cluster, until it is stopped.",
+    sortOptions = false,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  cutcheck node --data /var/lib/cutcheck --copies 1",
+      "  cutcheck node --data /var/lib/cutcheck --host a.example --credentials secrets/ \\",
+      "    --keepers a.example:7800,b.example:7800,c.example:7800"
+    })
+final class PreviousNodeCommand implements Callable<Integer> {
+  private static final String DEFAULT = " (default: ${DEFAULT-VALUE}).";
+
+  private static final int KEEPER_PORTS = 4;
+  private static final long MOST_REPAIR_MIB = 100_000;
+
+  /** A call that waits for a slow disk keeps its carrier, so one core needs more than one. */
+  private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
+
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "The node's folder.")
+  private Path data;
+
+  @Option(names = "--port", paramLabel = "P", description = "The HTTP port" + DEFAULT)
+  private int port = 7700;
+
+  @Mixin private CoordinationFlags coordination;
+
+  @Option(names = "--cores", paramLabel = "N", description = "Runs to check at once" + DEFAULT)
+  private int cores = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "MIB",
+      description = "Heap that checks may use between them (default: three quarters of it).")
+  private long memoryMib = (Runtime.getRuntime().maxMemory() >> 20) * 3 / 4;
+
+  @Option(
+      names = "--copies",
+      paramLabel = "N",
+      description = "Copies of each run; a majority must have it to acknowledge" + DEFAULT)
+  private int copies = 3;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      defaultValue = "14d",
+      converter = NodeCommand.Time.class,
+      description = "How long runs are kept" + DEFAULT)
+  private Duration retention;
+
+  @Option(
+      names = "--repair-after",
+      paramLabel = "TIME",
+      defaultValue = "10s",
+      converter = NodeCommand.Time.class,
+      description = "How long a node may be gone before its copies are made anew" + DEFAULT)
+  private Duration repairAfter;
+
+  @Option(
+      names = "--repair-rate",
+      paramLabel = "MIB",
+      description =
+          "What a busy node sends and receives a second, for each core, to restore copies"
+              + DEFAULT)
+  private long repairMib = 6;
+
+  @Option(
+      names = "--disk-reserve",
+      paramLabel = "MIB",
+      description = "Disk space that uploads leave free (default: a tenth, at most 1024).")
+  private long reserveMib = -1;
+
+  @Option(
+      names = "--query-space",
+      paramLabel = "MIB",
+      description =
+          "Heap of each ZooKeeper server that the ad-hoc queries of all runs may take,"
+              + " and disk that their checkpoints may, as may those of suites."
+              + " The suites' texts may take as much heap again, and at least 256 MiB,"
+              + " if that is within a tenth of the catalog's share"
+              + DEFAULT)
+  private long querySpaceMib = 256;
+
+  // Gains a bound on how long one query holds a core (not measured). Off because no limit suits
+  // every suite. Give it if clients ask endless queries. See
+  // journal/bugs/protected-query-holds-off-uploads.md.
+  @Option(
+      names = "--max-budget",
+      paramLabel = "STEPS",
+      converter = StepCountConverter.class,
+      description = "Refuse suites and queries with a larger budget (default: no limit).")
+  private long maxBudget = Long.MAX_VALUE;
+
+  // Lets a node without credentials be reached under another name (not measured). Off because a web
+  // page under such a name could then call the node. Give it for a proxy or an alias of your own.
+  // See journal/bugs/page-on-another-port-passes.md.
+  @Option(
+      names = "--allow-host",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "Further names by which clients reach a node that has no credentials. Write NAME:PORT for"
+              + " a proxy that is not at port 80 or 443.")
+  private List<String> allowedHosts = List.of();
+
+  @Option(
+      names = "--certify",
+      negatable = true,
+      fallbackValue = "true",
+      description =
+          "Have the independent checker confirm every verdict, as by default. With --no-certify it"
+              + " checks only witnesses.")
+  private boolean certify = CheckOptions.DEFAULT.certify();
+
+  @Option(
+      names = "--checkpoint-every",
+      paramLabel = "TIME",
+      defaultValue = "5s",
+      converter = NodeCommand.Time.class,
+      description = "How much of a long search a crash may cost" + DEFAULT)
+  private Duration checkpointEvery;
+
+  // Gains a check of what clients can't see: it caught a planted early acknowledgement in five
+  // uploads, where 306 had looked right from outside. Off because the log and its memory only grow.
+  // Give it in tests, to every node. See journal/real-systems.md.
+  @Option(
+      names = "--protocol-log",
+      paramLabel = "DIR",
+      description = "For tests: log the node's protocol here, to be checked by cutcheck itself.")
+  private Optional<Path> protocolLog = Optional.empty();
+
+  // Gains faults at chosen units of a search (not measured). Off because it breaks the node on
+  // purpose. Give it only in fault tests. See journal/spreading-a-search.md for what those test.
+  @Option(names = "--unit-traps", hidden = true)
+  private Optional<Path> failpoints = Optional.empty();
+
+  @Mixin private S3Options s3;
+
+  @Mixin private LimitOptions limits;
+
+  static boolean isChosen() {
+    return !"log".equals(System.getProperty("cutcheck.catalog", System.getenv("CUTCHECK_CATALOG")));
+  }
+
+  static long runsIn(Path backup) throws IOException {
+    try {
+      return CatalogBackup.open(backup).runs();
+    } catch (CatalogBackup.Damaged e) {
+      throw new DamagedData(e.getMessage());
+    }
+  }
+
+  /** Prints what such a node answers to a rebuild. */
+  static ExitCode printRebuild(JsonNode report, CommandLine line) {
+    line.getOut()
+        .printf(
+            "%d runs added (%d of them from their logs alone), %d completed%n",
+            report.path("runs").asInt(),
+            report.path("undescribed").asInt(),
+            report.path("completed").asInt());
+    report
+        .path("problems")
+        .forEach(problem -> line.getErr().println("cutcheck: " + problem.asText()));
+    return report.path("problems").isEmpty() ? ExitCode.OK : ExitCode.FAILED;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeSettings settings = settings();
+    Vitals.arm();
+    try (var node = new Node(settings)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
+      HeapWatchdog.start(node::works);
+      node.catchUp();
+      Thread.currentThread().join();
+    } catch (WrongStore e) {
+      throw new UsageError("cutcheck: " + e.getMessage());
+    }
+    return ExitCode.OK.number();
+  }
+
+  private static void stop(Node node) {
+    try (node) {
+      node.handOver();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A node that is a whole cluster, on loopback. */
+  static LoneNode alone(Path data, int port, LimitOptions limits) throws IOException {
+    PreviousNodeCommand command = new PreviousNodeCommand();
+    command.port = port;
+    command.copies = 1;
+    String keeperPort = "" + FreePorts.freeBlock(KEEPER_PORTS);
+    CommandLine.populateCommand(command, "--data=" + data, "--keeper-port", keeperPort);
+    command.limits = limits;
+    NodeSettings settings = command.settings();
+    var node = new Node(settings);
+    return new LoneNode(settings.place().url(), node::catchUp, node::close);
+  }
+
+  private NodeSettings settings() throws IOException {
+    System.getProperties().putIfAbsent(CARRIERS, "" + Math.max(32, cores));
+    System.getProperties().putIfAbsent("http.maxConnections", "32");
+    // By default an idle connection is kept for 5 s, so most calls to a peer began with a
+    // handshake.
+    System.getProperties().putIfAbsent("http.keepAlive.time.server", "25");
+    try {
+      // These gain a crash at an exact step, and a question that fails (not measured). Off because
+      // they break the node on purpose. Set them only in fault tests. See journal/faults.md.
+      Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
+      Optional.ofNullable(System.getenv("CUTCHECK_FAIL_QUESTION")).ifPresent(InjectedFailure::arm);
+      CoordinationOptions place = coordination.resolve(data, port);
+      if (place.id().contains("/") || place.id().contains(",") || place.id().startsWith(".")) {
+        NameRule.require(place.id());
+      }
+      if (repairMib < 1 || repairMib > MOST_REPAIR_MIB) {
+        throw new IllegalArgumentException("--repair-rate must be from 1 to " + MOST_REPAIR_MIB);
+      }
+      protocolLog.ifPresent(folder -> ProtocolLog.start(folder, place.id()));
+      return new NodeSettings(
+          data,
+          place,
+          allowedHosts,
+          new StoreSettings(copies, retention, repairAfter, reserveMib << 20),
+          cores * repairMib << 20,
+          new S3Settings(s3.settings().store(), s3.settings().sources(), s3.settings().endpoint()),
+          new CheckingSettings(
+              cores,
+              memoryMib << 20,
+              querySpaceMib << 20,
+              maxBudget,
+              limits.limits(),
+              CheckOptions.DEFAULT.withCertify(certify)),
+          new SearchSettings(checkpointEvery, failpoints));
+    } catch (IllegalArgumentException e) {
+      throw new UsageError("cutcheck: " + e.getMessage());
+    }
+  }
+}
