@@ -170,8 +170,12 @@ public final class Peers {
 
   /** Whether it is away, and has been for less than this long as far as this node has seen. */
   public boolean leftWithin(String node, Duration time) {
-    long since = leftAtNanos.getOrDefault(node, startedAtNanos);
-    return find(node).isEmpty() && clock.nanoTime() - since < time.toNanos();
+    return find(node).isEmpty() && sinceLeaving(node).compareTo(time) < 0;
+  }
+
+  /** Since this node last saw it leave, or else since this node's start. */
+  public Duration sinceLeaving(String node) {
+    return clock.since(leftAtNanos.getOrDefault(node, startedAtNanos));
   }
 
   /** The nodes that this one has seen leave, and that have not come back. */

@@ -91,7 +91,10 @@ final class CatchUp {
         FETCHED_AT_ONCE,
         files,
         file -> {
-          if (advances() && owes(file)) {
+          if (!advances()) {
+            return;
+          }
+          if (owes(file)) {
             owed.add(file);
             maintenance.mend(file, ReplicaRepair.Caller.BACKGROUND);
             if (owes(file)) {

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.store.SetAsideFolder.Aside;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +18,8 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSweeper.class);
+  private static final Duration SHORTEST_REST = Duration.ofSeconds(15);
+  private static final Duration REST_A_RUN = Duration.ofMillis(50);
   private static final int MOST_UNFENCED = 100_000;
 
   private final Catalog catalog;
@@ -42,14 +45,16 @@ final class DiskSweeper {
     this.tasks = tasks;
   }
 
-  void start(Duration every) {
+  /** A large disk is swept less often, so the catalog's load is about the same at any size. */
+  void start(Duration longestRest) {
     tasks.repeat(
         "sweep",
         Duration.ofSeconds(1),
         () -> {
           if (disk.mark().isMade()) {
             sweep();
-            tasks.clock().sleep(every);
+            Duration rest = SHORTEST_REST.plus(REST_A_RUN.multipliedBy(disk.folders().runs()));
+            tasks.clock().sleep(Collections.min(List.of(rest, longestRest)));
           }
         });
   }

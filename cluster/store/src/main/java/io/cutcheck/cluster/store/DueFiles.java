@@ -55,6 +55,12 @@ final class DueFiles {
     }
   }
 
+  synchronized void cancel(FileName file) {
+    if (dueByFile.remove(file) instanceof Due old) {
+      due.remove(old);
+    }
+  }
+
   synchronized int size() {
     return due.size();
   }

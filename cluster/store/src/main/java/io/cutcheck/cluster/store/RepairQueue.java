@@ -1,11 +1,14 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The files that this node has to look at, each with the time when that is due. Nothing here needs
@@ -28,6 +31,9 @@ final class RepairQueue {
     private Duration retry = FIRST_RETRY;
     private Long writtenAtNanos;
     private Long deniedAtNanos;
+
+    /** Its row, as long as nothing else speaks against it than where its replicas are. */
+    private FileRow misplaced;
   }
 
   private final Clock clock;
@@ -54,6 +60,23 @@ final class RepairQueue {
     }
   }
 
+  /** A survey has missed this node's copy. That hastens no retry. */
+  synchronized void missing(FileName file) {
+    if (!(lacking.get(file) instanceof Lack known) || known.misplaced != null) {
+      lacking(file);
+    }
+  }
+
+  /** A survey has found replicas away, draining, too few or too close. That hastens no retry. */
+  synchronized void misplaced(FileRow row, Duration delay) {
+    FileName file = FileName.parse(row.name());
+    if ((!(lacking.get(file) instanceof Lack known) || known.misplaced != null)
+        && lack(file) instanceof Lack lack) {
+      lack.misplaced = row;
+      uncounted.schedule(file, delay);
+    }
+  }
+
   /** The same, of a file that the catalog may not have yet. */
   synchronized void lackingOnceNamed(FileName file) {
     if (lack(file) instanceof Lack lack) {
@@ -64,7 +87,7 @@ final class RepairQueue {
 
   /** Has the file looked at, in case the node that should do so can't. */
   synchronized void suspect(FileName file, Duration delay) {
-    if (uncounted.size() < MOST_FILES) {
+    if (uncounted.size() < MOST_FILES && !lacking.containsKey(file)) {
       uncounted.schedule(file, delay);
     }
   }
@@ -111,21 +134,37 @@ final class RepairQueue {
 
   synchronized void forget(FileName file) {
     if (lacking.remove(file) != null) {
+      uncounted.cancel(file);
+      paced.cancel(file);
       lackingByRun.compute(file.run(), (_, files) -> files == 1 ? null : files - 1);
     }
   }
 
-  /** Nodes have come or gone, so any file may now be mended, or be down to one copy. */
-  synchronized void countAgain() {
-    lacking.forEach(
-        (file, lack) -> {
-          lack.retry = FIRST_RETRY;
-          uncounted.schedule(file, Duration.ZERO);
-        });
+  /**
+   * Nodes have come or gone, so any file may now be mended, or be down to one copy. Those that only
+   * waited for a node cost no call when it is back, since it surveys its own disk.
+   *
+   * @param delay after how long a file with that row needs a look, if at all
+   */
+  synchronized void countAgain(Function<FileRow, Optional<Duration>> delay) {
+    for (FileName file : List.copyOf(lacking.keySet())) {
+      Lack lack = lacking.get(file);
+      lack.retry = FIRST_RETRY;
+      (lack.misplaced == null ? Optional.of(Duration.ZERO) : delay.apply(lack.misplaced))
+          .ifPresentOrElse(time -> uncounted.schedule(file, time), () -> forget(file));
+    }
   }
 
-  synchronized List<FileName> lackingFiles(int most) {
-    return lacking.keySet().stream().limit(most).toList();
+  /** Those that may have fewer replicas than this. */
+  synchronized List<FileName> filesWithFewerThan(int replicas, int most) {
+    return lacking.entrySet().stream()
+        .filter(
+            it ->
+                !(it.getValue().misplaced instanceof FileRow row)
+                    || row.replicas().size() < replicas)
+        .map(Map.Entry::getKey)
+        .limit(most)
+        .toList();
   }
 
   synchronized List<String> lackingRuns() {
@@ -160,6 +199,9 @@ final class RepairQueue {
       lackingByRun.merge(file.run(), 1, Integer::sum);
     }
     overflowed |= lack == null;
+    if (lack != null) {
+      lack.misplaced = null;
+    }
     return lack;
   }
 }

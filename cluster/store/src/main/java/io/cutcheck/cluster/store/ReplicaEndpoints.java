@@ -22,7 +22,11 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
             Holders.RELAY, call -> holders.serve(call.json(Holders.Relay.class, MOST_BYTES))),
         PeerEndpoint.post(Survey.DEAL, this::takeRepairs),
         PeerEndpoint.get(
-            CatchUp.LACKING, _ -> survey.repairs().lackingFiles(CatchUp.MOST_LACKING)));
+            CatchUp.LACKING,
+            _ ->
+                survey
+                    .repairs()
+                    .filesWithFewerThan(survey.terms().copies(), CatchUp.MOST_LACKING)));
   }
 
   private PeerEndpoint.Download file(Request call) throws Unavailable {

@@ -49,6 +49,8 @@ record ReplicaRepair(
     LACKING,
     /** The same, and only another node's joining can help. */
     AWAITING_NODES,
+    /** The same, and a replica may only be restarting. */
+    AWAITING_RESTART,
     /** It needs a copy that a counter does not make. */
     DEFERRED,
     UNNAMED,
@@ -141,7 +143,7 @@ record ReplicaRepair(
         return allHave ? State.AWAITING_NODES : State.LACKING;
       }
       if (full && replaceable.isEmpty()) {
-        return State.LACKING;
+        return probe.spared().isEmpty() ? State.AWAITING_RESTART : State.LACKING;
       }
       for (Member candidate : candidates) {
         if (mustDefer()) {

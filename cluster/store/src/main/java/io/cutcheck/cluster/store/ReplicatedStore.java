@@ -82,7 +82,7 @@ final class ReplicatedStore implements RunStore {
     fence.start();
     maintenance.start();
     new Collector(catalog, views, fence, peers.self().id(), disk, tasks).start(() -> true);
-    sweeper.start(settings.sweepEvery());
+    sweeper.start(settings.retention().dividedBy(4));
   }
 
   @Override

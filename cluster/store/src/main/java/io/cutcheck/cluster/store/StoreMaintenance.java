@@ -8,6 +8,7 @@ import io.cutcheck.cluster.store.ReplicaRepair.Caller;
 import io.cutcheck.cluster.store.ReplicaRepair.State;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,6 @@ final class StoreMaintenance {
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
   private static final Duration LEAVING_NODES_EVERY = Duration.ofMinutes(1);
-  private static final Duration AWAITING_NODES = Duration.ofMinutes(10);
 
   /** So the whole cluster's slow surveys read about a thousand rows a second. */
   private static final Duration REST_A_FILE_AND_NODE = Duration.ofMillis(1);
@@ -85,17 +85,30 @@ final class StoreMaintenance {
       state = repair.repair(file, caller);
     } catch (IOException e) {
       LOG.debug("can't repair {} now", file, e);
+    } catch (RuntimeException bug) {
+      repairs.retry(file);
+      throw bug;
     }
     // What it has found may be out of date, and the survey that says so may have come and gone.
     switch (before.equals(situation()) ? state : State.CHANGED) {
       case WHOLE -> repairs.forget(file);
       case UNNAMED -> repairs.unnamed(file);
       case DEFERRED -> repairs.defer(file);
-      case AWAITING_NODES -> repairs.lacking(file, AWAITING_NODES);
+      case AWAITING_NODES -> repairs.lacking(file, Survey.AWAITING_NODES);
+      case AWAITING_RESTART -> repairs.lacking(file, untilNextGraceEnds());
       case LACKING -> repairs.retry(file);
       case CHANGED -> repairs.lacking(file, Duration.ZERO);
     }
     return state;
+  }
+
+  private Duration untilNextGraceEnds() {
+    Duration grace = survey.settings().repairAfter();
+    Duration left =
+        survey.graceLeft(
+            peers.departed().stream().filter(it -> peers.leftWithin(it, grace)).toList());
+    // One that left before this node started is not among those.
+    return left.isPositive() ? left : Collections.min(List.of(grace, SHORTEST_ROUND));
   }
 
   private void work(DueFiles lane, boolean counting) throws InterruptedException {
@@ -110,7 +123,7 @@ final class StoreMaintenance {
     Situation now = situation();
     if (!now.equals(counted)) {
       counted = now;
-      repairs.countAgain();
+      repairs.countAgain(survey::delay);
     }
   }
 
@@ -124,7 +137,7 @@ final class StoreMaintenance {
       if (peers.isCoordinator()) {
         survey.leavingNodes();
       }
-      if (before == null || offersMore(now, before)) {
+      if (before == null || !before.members().contains(peers.self()) || offersMore(now, before)) {
         survey.ownFiles(Duration.ZERO);
       }
       surveyed = now;

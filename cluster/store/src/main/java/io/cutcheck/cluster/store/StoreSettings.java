@@ -22,7 +22,7 @@ public record StoreSettings(
     }
   }
 
-  /** How often a disk or the bucket is held against the catalog. */
+  /** How often the bucket is held against the catalog. */
   Duration sweepEvery() {
     return Collections.min(List.of(SWEEP_EVERY, retention.dividedBy(4)));
   }

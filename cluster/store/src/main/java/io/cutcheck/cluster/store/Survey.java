@@ -9,8 +9,10 @@ import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,9 @@ record Survey(
     StoreSettings settings,
     Clock clock) {
   static final String DEAL = "/peer/repairs";
+
+  /** Only a node that joins can help, and that is an event. */
+  static final Duration AWAITING_NODES = Duration.ofHours(1);
 
   private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
   private static final Duration DEAL_SILENCE = Duration.ofSeconds(5);
@@ -58,37 +63,53 @@ record Survey(
   /** Queues those that need repair, and returns those that this disk lacks. */
   List<FileRow> missingAmong(FilePage page) {
     var missing = new ArrayList<FileRow>();
-    int wanted = terms.copies();
     for (FileRow row : page.files()) {
       FileName file = FileName.parse(row.name());
       if (!disk.seemsSound(file, row.blob())) {
         missing.add(row);
-        repairs.lacking(file);
-      } else if (isMisplaced(file, row, wanted)) {
-        if (row.replicas().stream().filter(this::isMember).limit(1).allMatch(peers::isSelf)) {
-          accept(row);
-        } else {
-          repairs.suspect(file, SECOND_IN_LINE);
-        }
+        repairs.missing(file);
+      } else if (row.replicas().stream().filter(this::isMember).limit(1).allMatch(peers::isSelf)) {
+        accept(row);
+      } else {
+        delay(row).ifPresent(time -> repairs.suspect(file, time.plus(SECOND_IN_LINE)));
       }
     }
     return missing;
   }
 
-  /** Takes a file on. Its repair waits for a node that may only be restarting, if that is safe. */
+  /** Takes a file on, if its replicas are not where they should be. */
   void accept(FileRow row) {
-    boolean mayWait =
-        !Spread.isLastCopy(peers.live(row.replicas()), peers.workers())
-            && row.replicas().stream().noneMatch(peers.draining()::contains)
-            && row.replicas().stream().anyMatch(it -> peers.leftWithin(it, settings.repairAfter()));
-    repairs.lacking(FileName.parse(row.name()), mayWait ? settings.repairAfter() : Duration.ZERO);
+    delay(row).ifPresent(time -> repairs.misplaced(row, time));
   }
 
-  private boolean isMisplaced(FileName file, FileRow row, int wanted) {
+  /** After how long a file with these replicas needs a look, if at all. */
+  Optional<Duration> delay(FileRow row) {
     List<Member> live = peers.live(row.replicas());
-    return live.size() < Math.max(wanted, row.replicas().size())
-        || row.replicas().stream().anyMatch(peers.draining()::contains)
-        || !ReplicaPlacement.fartherApart(peers, file.run(), live, wanted).isEmpty();
+    int wanted = terms.copies();
+    if (live.isEmpty() || row.replicas().stream().anyMatch(peers.draining()::contains)) {
+      return Optional.of(Duration.ZERO);
+    }
+    if (live.size() >= Math.max(wanted, row.replicas().size())) {
+      String run = FileName.parse(row.name()).run();
+      return ReplicaPlacement.fartherApart(peers, run, live, wanted).isEmpty()
+          ? Optional.empty()
+          : Optional.of(Duration.ZERO);
+    }
+    if (live.size() < wanted && live.containsAll(peers.workers())) {
+      return Optional.of(AWAITING_NODES);
+    }
+    return Optional.of(
+        Spread.isLastCopy(live, peers.workers()) ? Duration.ZERO : graceLeft(row.replicas()));
+  }
+
+  /** Until the first of these nodes that may only be restarting counts as gone. */
+  Duration graceLeft(Collection<String> nodes) {
+    return nodes.stream()
+        .filter(node -> !isMember(node))
+        .map(node -> settings.repairAfter().minus(peers.sinceLeaving(node)))
+        .map(left -> left.isNegative() ? Duration.ZERO : left)
+        .min(Duration::compareTo)
+        .orElse(Duration.ZERO);
   }
 
   /** Deals out the files of all nodes that are away or draining. */

@@ -53,9 +53,10 @@ final class ViewReader {
 
   /** Fails unless an answer that came with this id is of the catalog that the files belong to. */
   void requireStore(String storeId) throws IOException {
-    if (storeId.isEmpty() || !storeId.equals(recent(null).terms().storeId())) {
+    if (storeId.isEmpty()) {
       throw new ForeignCatalog("the catalog has no files of this store");
     }
+    owner.require(storeId);
   }
 
   String location() {

@@ -36,8 +36,8 @@ final class FaultyHistory {
   /** Longer than any stall, so that no file loses two disks before it is named. */
   private static final Duration BETWEEN_DISK_FAULTS = Duration.ofMinutes(2);
 
-  /** Sweeps are so far apart at this retention, which outlasts the history. */
-  private static final Duration SWEEP = Duration.ofMinutes(10);
+  /** In this time every disk is swept. */
+  private static final Duration SWEEP = Duration.ofMinutes(1);
 
   private final SimulatedCluster cluster;
   private final SimulatedStores stores;

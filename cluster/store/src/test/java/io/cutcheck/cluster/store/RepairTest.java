@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -140,6 +141,35 @@ class RepairTest {
                 .anyMatch(status -> status.counting() || !status.underReplicated().isEmpty());
             cluster.clock().sleep(Duration.ofMillis(i < 1000 ? 1 : 50));
           }
+        });
+  }
+
+  @Test
+  void theRestartOfOneNodeOfThreeCostsNoCallForEachFile() {
+    play(
+        3,
+        (cluster, stores, _, _) -> {
+          for (int i = 0; i < 100; i++) {
+            stores.upload("run" + i);
+          }
+          stores.sleep(5);
+          var looks = new AtomicInteger();
+          stores.intercept(
+              new InterceptedCatalog.Interceptor() {
+                @Override
+                public Object afterRead(Object answer) {
+                  looks.addAndGet(answer instanceof StoreView view && view.file() != null ? 1 : 0);
+                  return answer;
+                }
+              });
+          cluster.node("n1").kill();
+          stores.sleep(120);
+          assertThat(stores.lacking()).hasSize(101);
+          assertThat(looks).hasValue(0);
+          stores.start("n1");
+          stores.sleep(2);
+          stores.assertTidy(3);
+          assertThat(looks).hasValue(0);
         });
   }
 
