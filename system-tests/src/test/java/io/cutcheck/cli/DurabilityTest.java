@@ -191,7 +191,7 @@ class DurabilityTest {
       }
 
       // Nobody reads this one, so it is the scrubber's to find.
-      Path trace = nodes.get(2).data().resolve("store/runs/run").resolve(cluster.hashOf("run"));
+      Path trace = logsIn(nodes.get(2).data(), run, cluster);
       flipABit(trace);
       Eventually.holds("the scrubber", () -> run.hasSoundCopyIn(nodes.get(2).data()));
     }
@@ -203,7 +203,7 @@ class DurabilityTest {
       Sample run = Sample.of(folder, "run", 1).upload(cluster.api(0));
       run.assertIntact(cluster.api(0));
       for (Path file : run.filesIn(cluster.node(0).data())) {
-        if (!file.endsWith(cluster.hashOf("run"))) {
+        if (!file.equals(logsIn(cluster.node(0).data(), run, cluster))) {
           flipABit(file);
         }
       }
@@ -223,7 +223,7 @@ class DurabilityTest {
       }
       run.assertIntact(cluster.api(0));
       for (Path data : disks) {
-        flipABit(data.resolve("store/runs/run").resolve(cluster.hashOf("run")));
+        flipABit(logsIn(data, run, cluster));
       }
       cluster.api(1).get("/v1/runs/run/logs").is(503);
 
@@ -280,6 +280,14 @@ class DurabilityTest {
       Eventually.holds("its files to go", () -> run.filesIn(cluster.node(0).data()).isEmpty());
       Eventually.holds("its batch to go", () -> api.get("/v1/batches/night").status() == 404);
     }
+  }
+
+  private static Path logsIn(Path data, Sample run, TestCluster cluster) throws Exception {
+    String hash = cluster.hashOf(run.name());
+    return run.filesIn(data).stream()
+        .filter(file -> file.getFileName().toString().startsWith(hash))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void flipABit(Path file) throws Exception {
