@@ -213,7 +213,8 @@ public final class SimulatedNetwork {
     };
   }
 
-  private static Optional<Map<String, String>> match(String pattern, String target) {
+  /** The values in the path and its query, if it fits an endpoint's pattern. */
+  public static Optional<Map<String, String>> match(String pattern, String target) {
     String[] pathAndQuery = target.split("\\?");
     String[] wanted = pattern.split("/");
     String[] given = pathAndQuery[0].split("/");
