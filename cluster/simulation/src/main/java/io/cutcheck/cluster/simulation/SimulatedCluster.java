@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.simulation;
 
+import io.cutcheck.cluster.peer.Member;
+import java.net.URI;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
@@ -133,10 +135,19 @@ public final class SimulatedCluster {
 
   /** The same, on a machine that other nodes may share: HOST, or KERNEL/HOST. */
   public SimulatedNode start(String id, String zone, String machine) throws InterruptedException {
+    int slash = machine.indexOf('/');
+    String kernel = machine.substring(0, Math.max(0, slash));
+    String host = machine.substring(slash + 1);
+    return start(new Member(id, 0, URI.create("http://" + host), zone, false, kernel, slash < 0 ? "" : host));
+  }
+
+  /** The same, for a node that announces itself so. */
+  public SimulatedNode start(Member member) throws InterruptedException {
+    String id = member.id();
     if (nodes.containsKey(id)) {
       nodes.get(id).kill();
     }
-    nodes.put(id, new SimulatedNode(id, zone, machine, this));
+    nodes.put(id, new SimulatedNode(member, this));
     return nodes.get(id);
   }
 

@@ -33,8 +33,8 @@ public final class SimulatedNode {
   private boolean paused;
   private boolean killed;
 
-  SimulatedNode(String id, String zone, String machine, SimulatedCluster cluster) {
-    this.id = id;
+  SimulatedNode(Member member, SimulatedCluster cluster) {
+    id = member.id();
     scheduler = cluster.scheduler();
     threads =
         VirtualTimeScheduler.threadsRunBy(step -> scheduler.execute(() -> run(step)))
@@ -42,13 +42,7 @@ public final class SimulatedNode {
             .factory();
     taskThreads = new OrderedThreads(threads);
     tasks = new BackgroundTasks(scheduler, taskThreads, cluster.random());
-    int slash = machine.indexOf('/');
-    String kernel = machine.substring(0, Math.max(0, slash));
-    String host = machine.substring(slash + 1);
-    URI url = URI.create("http://" + host);
-    session =
-        new SimulatedSession(
-            new Member(id, 0, url, zone, false, kernel, slash < 0 ? "" : host), this, cluster);
+    session = new SimulatedSession(member, this, cluster);
     peers = new Peers(session, cluster.network().transportOf(this), tasks);
     catalog = new SimulatedCatalog(this, cluster);
     endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));

@@ -1,0 +1,247 @@
+package io.cutcheck.cluster.keeper;
+
+import java.util.function.BooleanSupplier;
+import io.cutcheck.cluster.archive.BucketArchive;
+import io.cutcheck.cluster.catalog.Catalog;
+import java.util.stream.Collectors;
+import io.cutcheck.cluster.catalog.Command;
+import java.util.function.Consumer;
+import io.cutcheck.cluster.archive.DiskArchive;
+import io.cutcheck.cluster.archive.Diverged;
+import java.time.Duration;
+import io.cutcheck.cluster.common.FormatLevel;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.cutcheck.cluster.archive.LogArchive;
+import java.util.Map;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.simulation.MemoryBucket;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.cutcheck.cluster.catalog.Query;
+import java.util.Set;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.net.URI;
+import io.cutcheck.cluster.common.Unavailable;
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+
+/** The real log and archive on simulated nodes, whose disks outlast their processes. */
+final class SimulatedLog {
+  /** Where the archive is. */
+  enum Home {
+    DISKS,
+    BUCKET,
+    BUCKET_THAT_IGNORES_CONDITIONS
+  }
+
+  /** All that a node has stored. */
+  record Disk(Path folder, MemoryRowStore rows) {}
+
+  private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(3);
+
+  final SimulatedCluster cluster;
+  final SimulatedArbiter arbiter;
+  final Home home;
+  final MemoryBucket bucket;
+  final List<String> nodes;
+  final Map<String, Integer> levels = new HashMap<>();
+  final Map<String, Optional<MemoryBucket>> otherStores = new HashMap<>();
+  final Set<String> withoutBucket = new HashSet<>();
+  Origin origin = Origin.NONE;
+  Consumer<String> afterStart = _ -> {};
+  boolean bySeats;
+  double latePuts;
+
+  private final Set<PlantedBug> bugs;
+  private final Map<String, Disk> disks = new HashMap<>();
+  private final Map<String, CatalogService> services = new HashMap<>();
+
+  SimulatedLog(SimulatedCluster cluster, int size, Home home, Set<PlantedBug> bugs) {
+    this.cluster = cluster;
+    this.home = home;
+    this.bugs = bugs;
+    arbiter = new SimulatedArbiter(cluster, bugs);
+    bucket = new MemoryBucket(home != Home.BUCKET_THAT_IGNORES_CONDITIONS);
+    nodes = IntStream.range(0, size).mapToObj(node -> "n" + node).toList();
+    nodes.forEach(node -> disks.put(node, blankDisk()));
+  }
+
+  /** Those that run ZooKeeper, unless it is the operator's. */
+  List<String> keepers() {
+    return nodes.stream().limit(3).toList();
+  }
+
+  Disk blankDisk() {
+    var rows = new MemoryRowStore(cluster.random());
+    if (bugs.contains(PlantedBug.TORN_ROWS)) {
+      rows.dropRows();
+    }
+    return new Disk(Jimfs.newFileSystem(Configuration.unix()).getPath("/data"), rows);
+  }
+
+  Disk disk(String node) {
+    return disks.get(node);
+  }
+
+  /** As a snapshot of its volume would be. */
+  Disk copyOfDisk(String node) throws IOException {
+    return copy(disks.get(node));
+  }
+
+  private Disk copy(Disk disk) throws IOException {
+    Path folder = blankDisk().folder();
+    Folders.copy(disk.folder(), folder);
+    return new Disk(folder, disk.rows().afterCrash());
+  }
+
+  /** For a node that is down. */
+  void setDisk(String node, Disk disk) throws IOException {
+    disks.put(node, copy(disk));
+  }
+
+  void startAll() throws IOException, InterruptedException {
+    for (String node : nodes) {
+      if (cluster.node(node) == null || cluster.node(node).isKilled()) {
+        start(node);
+      }
+    }
+  }
+
+  void start(String id) throws IOException, InterruptedException {
+    int level = levels.getOrDefault(id, FormatLevel.FIRST);
+    boolean runsZooKeeper = !bySeats && keepers().contains(id);
+    SimulatedNode node =
+        cluster.start(new Member(id, 0, URI.create("http://" + id), "", runsZooKeeper, "", "", level));
+    Disk disk = disks.get(id);
+    Path folder = disk.folder().resolve("archive");
+    Optional<MemoryBucket> store =
+        otherStores.getOrDefault(id, home == Home.DISKS ? Optional.empty() : Optional.of(bucket));
+    LogArchive archive =
+        store.isEmpty()
+            ? withBugs(DiskArchive.open(folder, 3, node.peers(), node.tasks()))
+            : new BucketArchive(store.get().through((verb, _, effect) -> pass(node, verb, effect)), folder, node.tasks());
+    var around =
+        new CatalogService.Surroundings(arbiter.of(node), disk.rows(), archive, bySeats, SimulatedNode.SESSION_TIMEOUT);
+    services.put(id, new CatalogService(disk.folder(), node.peers(), node.tasks(), origin, around));
+    node.serve(services.get(id).endpoints());
+    afterStart.accept(id);
+  }
+
+  /** The disk is as it was at this moment, whatever the dying threads do. */
+  void kill(String node) throws IOException, InterruptedException {
+    disks.put(node, copyOfDisk(node));
+    cluster.node(node).kill();
+  }
+
+  private void pass(SimulatedNode node, String verb, Runnable effect)
+      throws IOException, InterruptedException {
+    sleepUpTo(Duration.ofMillis(15));
+    if (node.isKilled() || withoutBucket.contains(node.id())) {
+      throw new Unavailable("the bucket does not answer");
+    }
+    if (!Set.of("GET", "LIST").contains(verb) && cluster.random().nextDouble() < latePuts) {
+      cluster
+          .clients()
+          .once(
+              "a late request",
+              () -> {
+                sleepUpTo(Duration.ofSeconds(60));
+                effect.run();
+              });
+      throw new Unavailable("the bucket did not answer in time");
+    }
+  }
+
+  private LogArchive withBugs(LogArchive archive) {
+    boolean lags = bugs.contains(PlantedBug.ARCHIVE_LAGS);
+    boolean deaf = bugs.contains(PlantedBug.NOBODY_IS_ASKED);
+    if (!lags && !deaf) {
+      return archive;
+    }
+    return (LogArchive)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {LogArchive.class},
+            (_, method, arguments) -> {
+              if (lags && "confirm".equals(method.getName()) && cluster.random().nextInt(4) > 0) {
+                return null;
+              }
+              try {
+                return method.invoke(archive, arguments);
+              } catch (InvocationTargetException e) {
+                if (deaf && e.getCause() instanceof Diverged) {
+                  return null;
+                }
+                throw e.getCause();
+              }
+            });
+  }
+
+  CatalogService service(String node) {
+    return services.get(node);
+  }
+
+  <R> R execute(String node, Command<R> command) throws IOException, InterruptedException {
+    Catalog catalog = service(node).catalog();
+    return cluster.node(node).call(() -> catalog.execute(command));
+  }
+
+  <R> R read(String node, Query<R> query) throws IOException, InterruptedException {
+    Catalog catalog = service(node).catalog();
+    return cluster.node(node).call(() -> catalog.read(query));
+  }
+
+  RebuildResult rebuild(String node, boolean force, Optional<Path> backup)
+      throws IOException, InterruptedException {
+    CatalogService service = service(node);
+    return cluster.node(node).call(() -> service.rebuild(new RebuildOptions(force, backup)));
+  }
+
+  /** Until every node answers a read, and the archive has all its copies. */
+  void awaitWhole() throws InterruptedException {
+    await("the cluster is whole", () -> nodes.stream().allMatch(this::isWhole));
+  }
+
+  private boolean isWhole(String node) {
+    try {
+      read(node, new Ledger.Last());
+      return service(node).whyNotReady().isEmpty() && !service(node).status().underReplicated();
+    } catch (IOException | InterruptedException e) {
+      return false;
+    }
+  }
+
+  boolean asksForRebuild(String node) {
+    return service(node).whyNotReady().filter(why -> why.contains("cluster rebuild")).isPresent();
+  }
+
+  void await(String what, BooleanSupplier condition) throws InterruptedException {
+    for (long start = cluster.clock().nanoTime(); !condition.getAsBoolean(); ) {
+      if (cluster.clock().hasElapsed(LONGEST_RECOVERY, start)) {
+        throw new AssertionError("it never came that " + what + ": " + describe());
+      }
+      cluster.clock().sleep(Duration.ofMillis(500));
+    }
+  }
+
+  private String describe() {
+    return nodes.stream()
+        .map(node -> "\n" + node + " " + service(node).whyNotReady() + " " + service(node).status())
+        .collect(Collectors.joining());
+  }
+
+  void sleepUpTo(Duration longest) throws InterruptedException {
+    cluster.clock().sleep(Duration.ofNanos(cluster.random().nextLong(1, longest.toNanos())));
+  }
+
+  <T> T anyOf(List<T> choices) {
+    return choices.get(cluster.random().nextInt(choices.size()));
+  }
+}
