@@ -2,6 +2,7 @@ package io.cutcheck.cluster.keeper;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.cutcheck.cluster.archive.BlockId;
 import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.archive.SnapshotFile;
@@ -9,6 +10,7 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.batch.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.common.Unavailable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,10 +69,15 @@ public final class BackupFile {
   }
 
   /** Fills empty rows, and moves them to the backup's position. */
-  static void read(InputStream file, DraftRows rows) throws IOException, InterruptedException {
-    Snapshot whole =
-        SnapshotFile.read(file, (level, in) -> rows.load(level, in, BackupFile::belongs));
-    rows.moveTo(whole.at());
+  static BlockId read(InputStream file, DraftRows rows) throws IOException {
+    try {
+      rows.moveTo(
+          SnapshotFile.read(file, (level, in) -> rows.load(level, in, BackupFile::belongs)).at());
+      return rows.at();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the node is stopping", e);
+    }
   }
 
   static void dropVerdicts(DraftRows rows) throws IOException, InterruptedException {

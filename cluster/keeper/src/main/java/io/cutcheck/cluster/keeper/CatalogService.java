@@ -3,6 +3,7 @@ package io.cutcheck.cluster.keeper;
 import io.cutcheck.cluster.archive.BucketArchive;
 import io.cutcheck.cluster.archive.DiskArchive;
 import io.cutcheck.cluster.archive.LogArchive;
+import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.archive.SightingFile;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -68,6 +69,7 @@ public final class CatalogService implements AutoCloseable {
             around.archive(),
             new CatalogReplica(around.rows(), around.archive(), level, tasks.clock()),
             new FileOffers(data.resolve("rows").resolve("backups"), peers, tasks),
+            new Reminders(data.resolve("heard-from"), peers, tasks),
             new KeeperList(peers, around.bySeats()),
             origin,
             around.sessionTimeout(),
@@ -86,10 +88,12 @@ public final class CatalogService implements AutoCloseable {
     endpoints.addAll(calls.endpoints());
     endpoints.addAll(around.archive().endpoints());
     endpoints.add(context.offers().endpoint());
+    endpoints.add(context.reminders().endpoint());
 
     election.start();
     continuity.start(keeper::barrier);
     poller.start();
+    context.reminders().start(context.keepers(), poller, heard);
     tasks.repeat("greeting a second keeper", GREET_SECOND_KEEPER_EVERY, keepers::greetSecond);
     tasks.repeat("checking the store", CHECK_ARCHIVE_EVERY, archiveCheck::checkedCluster);
   }
@@ -97,7 +101,8 @@ public final class CatalogService implements AutoCloseable {
   /**
    * Returns at once. The node must become a member without waiting for it to be ready.
    *
-   * @param data the node's folder, of which it uses {@code rows}, {@code archive} and {@code heard}
+   * @param data the node's folder, of which it uses {@code rows}, {@code archive} and {@code
+   *     heard*}
    * @param copies of each run, on disks
    */
   public static CatalogService start(
@@ -171,7 +176,9 @@ public final class CatalogService implements AutoCloseable {
     LogCall.Offer backup = options.backup().map(context.offers()::lend).orElse(null);
     try {
       LogCall.Repaired done =
-          client.call(LogCall.ASK_REBUILD, new LogCall.Repair(options.force(), backup));
+          client.call(
+              LogCall.ASK_REBUILD,
+              new LogCall.Repair(context.tasks().random().nextLong(), options.force(), backup));
       if (done.refusal() != null) {
         throw new RebuildRefused(done.refusal());
       }
@@ -205,9 +212,9 @@ public final class CatalogService implements AutoCloseable {
   }
 
   private LogCall.Sightings sightings() {
+    Stream<Sighting> own = Stream.of(heard.caller().heard(), context.keeper().heard());
     return new LogCall.Sightings(
-        Stream.of(heard.caller().heard(), context.keeper().heard())
-            .filter(Objects::nonNull)
+        Stream.concat(own.filter(Objects::nonNull), context.reminders().received().stream())
             .toList());
   }
 

@@ -85,7 +85,9 @@ final class CommandLoop implements AutoCloseable {
     }
     for (Pending<LogCall.Repair, LogCall.Repaired> asked;
         (asked = inbox.rebuilds().poll()) != null; ) {
-      asked.answer().complete(new LogCall.Repaired(Rebuild.needless(chain.head()), null));
+      RebuildResult result =
+          inbox.resultOf(asked.request()).orElseGet(() -> Rebuild.needless(chain.head()));
+      asked.answer().complete(new LogCall.Repaired(result, null));
     }
   }
 

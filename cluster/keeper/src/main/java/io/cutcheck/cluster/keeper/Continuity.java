@@ -64,10 +64,16 @@ final class Continuity {
       while (isNeeded() && !opened.hasEnded()) {
         if (context.keepers().isBySeats()) {
           List<String> seated = opened.seated();
-          context.keepers().setSeated(seated);
           if (!hasSeat && seated.size() < Arbiter.SEATS && !seated.contains(context.self())) {
             hasSeat = opened.takeSeat(context.self());
+            continue;
           }
+          // The seat of an earlier session is about to go, perhaps to another node.
+          boolean own = hasSeat;
+          context
+              .keepers()
+              .setSeated(
+                  seated.stream().filter(node -> own || !context.peers().isSelf(node)).toList());
         }
         opened.awaitChange(hasSeat ? LOOK_EVERY : LOOK_AT_SEATS_EVERY);
       }

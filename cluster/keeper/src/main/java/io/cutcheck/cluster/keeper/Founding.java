@@ -13,7 +13,6 @@ import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -45,12 +44,14 @@ final class Founding {
    * @param show takes null while the cluster answers from its empty rows
    */
   void run(Consumer<NotServing> show) throws IOException, InterruptedException {
+    context.clock().sleep(Reminders.LISTENING);
     List<Member> examined = null;
     long examinedAt = 0;
     while (!session.hasEnded()) {
       inbox.requireNoEvidence();
       List<Member> members = context.peers().all();
       if (examined == null
+          || !context.reminders().received().isEmpty()
           || members != examined && context.clock().hasElapsed(BETWEEN_EXAMINATIONS, examinedAt)) {
         if (examine(false, show)) {
           return;
@@ -117,10 +118,9 @@ final class Founding {
   }
 
   private void requireBlank() throws IOException, InterruptedException {
-    for (Map.Entry<String, LogCall.Sightings> node : context.sightings().entrySet()) {
-      if (!node.getValue().all().isEmpty()) {
-        throw WentBack.shownBy(node.getKey(), node.getValue().all().getFirst(), null);
-      }
+    if (WentBack.among(context.sightings(), CatalogView.BLANK).orElse(null)
+        instanceof WentBack evidence) {
+      throw evidence;
     }
     if (!context.archive().isBlank()) {
       throw new WentBack("the archive has blocks, but the keepers know of none");

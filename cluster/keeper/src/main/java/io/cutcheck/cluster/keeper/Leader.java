@@ -24,6 +24,7 @@ final class Leader implements KeeperRole {
   private final Pulse changed;
   private final Upstream self;
   private final LeaderInbox inbox;
+  private final long electedAtNanos;
   private volatile boolean blank = true;
   private volatile NotServing obstacle = NotServing.forNow("the catalog's leader is starting");
 
@@ -33,6 +34,7 @@ final class Leader implements KeeperRole {
     this.continuity = continuity;
     this.changed = changed;
     self = new Upstream(context.self(), context);
+    electedAtNanos = context.clock().nanoTime();
     inbox = new LeaderInbox(context.clock());
   }
 
@@ -137,8 +139,9 @@ final class Leader implements KeeperRole {
       return false;
     }
     try {
-      RebuildResult result = new Rebuild(context, chain).run(asked.request());
+      RebuildResult result = new Rebuild(context, chain, electedAtNanos).run(asked.request());
       if (result.changed()) {
+        inbox.remember(asked.request(), result);
         inbox.forgetEvidence();
         show(NotServing.forNow("the catalog has been rebuilt, and its leader is starting"));
       }
@@ -149,7 +152,8 @@ final class Leader implements KeeperRole {
     } catch (IOException e) {
       asked
           .answer()
-          .completeExceptionally(new NotServing("the rebuild failed: " + e.getMessage(), true));
+          .completeExceptionally(
+              new NotServing("the rebuild failed, and may be run again: " + e.getMessage(), true));
     } finally {
       asked.answer().completeExceptionally(NotServing.forNow("the rebuild has not ended"));
     }

@@ -69,7 +69,7 @@ final class LeaderEndpoints {
         leader,
         view -> {
           if (!view.accountsFor(caller.heard())) {
-            leader.inbox().report(WentBack.shownBy("a node", caller.heard(), view.at()));
+            leader.inbox().report(WentBack.shownBy("a node", caller.heard(), view));
           }
           if (leader.obstacle() instanceof NotServing why) {
             throw why;

@@ -1,12 +1,15 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.common.Clock;
+import java.util.Optional;
 
 /** What other threads have for the one that leads. */
 final class LeaderInbox {
   private final RequestQueue<LogCall.Proposal, LogCall.Result> commands;
   private final RequestQueue<LogCall.Repair, LogCall.Repaired> rebuilds;
   private volatile WentBack evidence;
+  private LogCall.Repair lastRepair;
+  private RebuildResult lastRebuild;
 
   LeaderInbox(Clock clock) {
     commands = new RequestQueue<>(clock);
@@ -19,6 +22,16 @@ final class LeaderInbox {
 
   RequestQueue<LogCall.Repair, LogCall.Repaired> rebuilds() {
     return rebuilds;
+  }
+
+  void remember(LogCall.Repair repair, RebuildResult result) {
+    lastRepair = repair;
+    lastRebuild = result;
+  }
+
+  /** A request that is repeated must still hear what it has done, above all by force. */
+  Optional<RebuildResult> resultOf(LogCall.Repair repair) {
+    return Optional.ofNullable(lastRebuild).filter(_ -> repair.equals(lastRepair));
   }
 
   /** From now on the leader answers nothing, and its thread soon stops the cluster. */

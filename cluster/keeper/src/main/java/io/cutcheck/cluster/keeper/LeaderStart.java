@@ -2,7 +2,6 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockId;
 import io.cutcheck.cluster.archive.LogBlock;
-import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
@@ -67,19 +66,10 @@ final class LeaderStart {
 
   private void requireAllSightings() throws IOException, InterruptedException {
     Map<String, LogCall.Sightings> shown = context.sightings();
-    context
-        .replica()
-        .read(
-            view -> {
-              for (Map.Entry<String, LogCall.Sightings> node : shown.entrySet()) {
-                for (Sighting heard : node.getValue().all()) {
-                  if (!view.accountsFor(heard)) {
-                    throw WentBack.shownBy(node.getKey(), heard, view.at());
-                  }
-                }
-              }
-              return null;
-            });
+    if (context.replica().read(view -> WentBack.among(shown, view)).orElse(null)
+        instanceof WentBack evidence) {
+      throw evidence;
+    }
   }
 
   private void open(LogBlock head) throws IOException, InterruptedException {

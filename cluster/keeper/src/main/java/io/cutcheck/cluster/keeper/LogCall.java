@@ -109,9 +109,10 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   record Offer(String node, long number) {}
 
   /**
+   * @param number tells a repetition from a new request
    * @param backup null if there is none
    */
-  record Repair(boolean force, Offer backup) {}
+  record Repair(long number, boolean force, Offer backup) {}
 
   /** One of the two is null. */
   record Repaired(RebuildResult result, String refusal) {}

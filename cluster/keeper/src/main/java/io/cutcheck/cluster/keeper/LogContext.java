@@ -24,6 +24,7 @@ record LogContext(
     LogArchive archive,
     CatalogReplica replica,
     FileOffers offers,
+    Reminders reminders,
     KeeperList keepers,
     Origin origin,
     Duration sessionTimeout,

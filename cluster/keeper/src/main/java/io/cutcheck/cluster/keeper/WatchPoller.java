@@ -84,6 +84,11 @@ final class WatchPoller {
         .map(NotServing::getMessage);
   }
 
+  /** Whether the last poll was answered, if only to say that the cluster has stopped. */
+  boolean isAnswered() {
+    return !(trouble instanceof NotServing why) || why.isLasting();
+  }
+
   /** Null until a keeper has answered. */
   LogCall.Leadership leadership() {
     return leadership;

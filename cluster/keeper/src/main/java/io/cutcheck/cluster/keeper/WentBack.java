@@ -1,8 +1,9 @@
 package io.cutcheck.cluster.keeper;
 
-import io.cutcheck.cluster.archive.BlockId;
 import io.cutcheck.cluster.archive.Sighting;
 import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
 
 /** Somebody knows of a confirmed block that the head's history lacks. */
 final class WentBack extends IOException {
@@ -10,14 +11,25 @@ final class WentBack extends IOException {
     super(evidence);
   }
 
-  static WentBack shownBy(String node, Sighting heard, BlockId newest) {
+  static WentBack shownBy(String node, Sighting heard, CatalogView view) {
     return new WentBack(
         "%s has heard of position %d, which %s"
             .formatted(
                 node,
                 heard.position(),
-                newest == null
+                view.at() == null
                     ? "the keepers know nothing of"
-                    : "is not in the history of " + newest));
+                    : "does not lead to " + view.at()));
+  }
+
+  /** The first of these nodes' positions that the rows don't account for. */
+  static Optional<WentBack> among(Map<String, LogCall.Sightings> shown, CatalogView view) {
+    return shown.entrySet().stream()
+        .flatMap(
+            node ->
+                node.getValue().all().stream()
+                    .filter(heard -> !view.accountsFor(heard))
+                    .map(heard -> shownBy(node.getKey(), heard, view)))
+        .findFirst();
   }
 }

@@ -1,16 +1,17 @@
 package io.cutcheck.cluster.keeper;
 
-import io.cutcheck.cluster.common.BackgroundTasks;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.keeper.Ledger.Entry;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
-import io.cutcheck.cluster.simulation.SimulatedNode;
-import io.cutcheck.cluster.common.Unavailable;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.cutcheck.cluster.keeper.Ledger.Entry;
 
 /** Clients on every node that write, read and watch, and hold each answer against the model. */
 final class LedgerLoad {
@@ -37,7 +38,14 @@ final class LedgerLoad {
     Catalog catalog = log.service(id).catalog();
     client(node, () -> append(catalog));
     client(node, () -> model.read(() -> catalog.read(new Ledger.Last())));
-    client(node, () -> model.read(() -> log.cluster.random().nextBoolean() ? catalog.execute(new Ledger.Peek()) : afterBarrier(catalog)));
+    client(
+        node,
+        () ->
+            model.read(
+                () ->
+                    log.cluster.random().nextBoolean()
+                        ? catalog.execute(new Ledger.Peek())
+                        : afterBarrier(catalog)));
     var changed = new Semaphore(1);
     catalog.watch(Ledger.LAST.key(), changed::release);
     watched.put(id, 0L);
@@ -51,7 +59,9 @@ final class LedgerLoad {
               try {
                 Entry last = catalog.readRecent(new Ledger.Last());
                 model.see(last);
-                assertThat(last.number()).as("what a node reads next").isGreaterThanOrEqualTo(watched.get(id));
+                assertThat(last.number())
+                    .as("what a node reads next")
+                    .isGreaterThanOrEqualTo(watched.get(id));
                 if (!node.isKilled()) {
                   watched.put(id, last.number());
                 }
@@ -65,6 +75,11 @@ final class LedgerLoad {
     long position = catalog.barrier();
     assertThat(catalog.position()).isGreaterThanOrEqualTo(position);
     return catalog.readRecent(new Ledger.Last());
+  }
+
+  void appendOn(String node) throws IOException, InterruptedException {
+    var command = new Ledger.Append("e" + names++, 0);
+    model.append(command.name(), () -> log.execute(node, command));
   }
 
   private void append(Catalog catalog) throws IOException, InterruptedException {
@@ -97,7 +112,9 @@ final class LedgerLoad {
       long newest = model.newest();
       model.requireAllIn(log.read(node, new Ledger.All()), newest);
     }
-    log.await("all watches have fired", () -> watched.values().stream().allMatch(seen -> seen == model.newest()));
+    log.await(
+        "all watches have fired",
+        () -> watched.values().stream().allMatch(seen -> seen == model.newest()));
     writing = true;
   }
 }

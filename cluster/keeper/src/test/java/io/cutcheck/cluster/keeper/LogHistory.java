@@ -1,20 +1,21 @@
 package io.cutcheck.cluster.keeper;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.Set;
-import io.cutcheck.cluster.simulation.SimulatedCluster;
-import io.cutcheck.cluster.simulation.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cutcheck.cluster.keeper.SimulatedLog.Disk;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.LoggerFactory;
 
 /**
  * A cluster under load and random faults. Passing faults overlap freely, and nobody acts. Data is
@@ -30,6 +31,7 @@ final class LogHistory implements SimulatedCluster.Scenario {
   private final Set<PlantedBug> bugs;
   private final List<Backup> backups = new ArrayList<>();
   private SimulatedLog log;
+  private LedgerLoad load;
   private SimulatedCluster cluster;
 
   LogHistory() {
@@ -48,7 +50,7 @@ final class LogHistory implements SimulatedCluster.Scenario {
     int size = List.of(1, 3, 3, 4, 5, 5, 5, 6).get(cluster.random().nextInt(8));
     log = new SimulatedLog(cluster, size, homes.get(cluster.random().nextInt(homes.size())), bugs);
     log.bySeats = cluster.random().nextInt(5) == 0;
-    var load = new LedgerLoad(log, log.anyOf(List.of(0, 0, 2, 16)));
+    load = new LedgerLoad(log, log.anyOf(List.of(0, 0, 2, 16)));
     note(size + " nodes, " + log.home + (log.bySeats ? ", by seats" : ""));
     log.startAll();
     for (int round = 0; round < ROUNDS; round++) {
@@ -94,7 +96,8 @@ final class LogHistory implements SimulatedCluster.Scenario {
         log.arbiter.delayCalls(0.02);
         log.latePuts = 0.1;
       }
-      case 11 -> log.withoutBucket.addAll(cluster.random().nextBoolean() ? log.nodes : List.of(node));
+      case 11 ->
+          log.withoutBucket.addAll(cluster.random().nextBoolean() ? log.nodes : List.of(node));
       case 12 -> log.disk(node).rows().damage();
       case 13 -> log.disk(node).rows().setFull(true);
       default -> {
@@ -107,7 +110,10 @@ final class LogHistory implements SimulatedCluster.Scenario {
   }
 
   private String victim() {
-    return log.arbiter.leader().filter(_ -> cluster.random().nextBoolean()).orElseGet(() -> log.anyOf(log.nodes));
+    return log.arbiter
+        .leader()
+        .filter(_ -> cluster.random().nextBoolean())
+        .orElseGet(() -> log.anyOf(log.nodes));
   }
 
   private void kill(String node) throws IOException, InterruptedException {
@@ -143,12 +149,24 @@ final class LogHistory implements SimulatedCluster.Scenario {
 
   private void backUp() throws IOException {
     if (backups.size() < 3 && cluster.random().nextInt(3) == 0) {
-      var disks = new HashMap<String, Disk>();
-      for (String node : log.nodes) {
-        disks.put(node, log.copyOfDisk(node));
-      }
-      backups.add(new Backup(log.arbiter.head(), disks));
+      backups.add(backup());
     }
+  }
+
+  private Backup backup() throws IOException {
+    var disks = new HashMap<String, Disk>();
+    for (String node : log.nodes) {
+      disks.put(node, log.copyOfDisk(node));
+    }
+    return new Backup(log.arbiter.head(), disks);
+  }
+
+  /** So recent that no node may have synced a later position: only the archive knows better. */
+  private Backup recentBackup() throws IOException, InterruptedException {
+    Backup recent = backup();
+    load.appendOn("n0");
+    load.appendOn("n0");
+    return recent;
   }
 
   private void destroy() throws IOException, InterruptedException {
@@ -171,11 +189,14 @@ final class LogHistory implements SimulatedCluster.Scenario {
     log.awaitWhole();
   }
 
-  private void loseKeepers(Backup old) throws IOException, InterruptedException {
+  private void loseKeepers(Backup earlier) throws IOException, InterruptedException {
     log.await(
         "no two keepers are holders",
-        () -> log.service("n0").status().holders().stream().filter(log.keepers()::contains).count() < 2);
+        () ->
+            log.service("n0").status().holders().stream().filter(log.keepers()::contains).count()
+                < 2);
     log.awaitWhole();
+    Backup old = cluster.random().nextBoolean() ? earlier : recentBackup();
     note("all keepers go back");
     boolean powerCut = cluster.random().nextBoolean();
     for (String node : powerCut ? log.nodes : log.keepers()) {

@@ -1,13 +1,14 @@
 package io.cutcheck.cluster.keeper;
 
-import java.util.ArrayList;
 import io.cutcheck.cluster.catalog.DamagedRows;
 import io.cutcheck.cluster.catalog.Key;
-import java.util.List;
 import io.cutcheck.cluster.catalog.MemoryRows;
-import java.util.random.RandomGenerator;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.common.Unavailable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
 /** One disk's rows in sorted maps. A crash takes each database back to an earlier write. */
 final class MemoryRowStore implements RowStore {
   private final RandomGenerator random;

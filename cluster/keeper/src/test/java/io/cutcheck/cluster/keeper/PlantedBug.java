@@ -8,7 +8,9 @@ enum PlantedBug {
   HEAD_IS_SET_BLINDLY,
   /** A block is answered before the archive has it. */
   ARCHIVE_LAGS,
-  /** A new leader does not ask the archive what follows the head, and the archive refuses nothing. */
+  /**
+   * A new leader does not ask the archive what follows the head, and the archive refuses nothing.
+   */
   NOBODY_IS_ASKED,
   /** Rows and their position are not written together. */
   TORN_ROWS

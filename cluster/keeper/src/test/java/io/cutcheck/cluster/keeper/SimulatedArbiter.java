@@ -1,24 +1,27 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.keeper.Arbiter.Versioned;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.cutcheck.cluster.common.Clock;
-import java.time.Duration;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.Set;
-import io.cutcheck.cluster.simulation.SimulatedCluster;
-import io.cutcheck.cluster.simulation.SimulatedNode;
-import java.util.stream.Stream;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.keeper.Arbiter.Versioned;
+import java.util.stream.Stream;
 
-/** ZooKeeper for the log. A session hears of its end late, and a call may take effect after it fails. */
+/**
+ * ZooKeeper for the log. A session hears of its end late, and a call may take effect after it
+ * fails.
+ */
 final class SimulatedArbiter {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
@@ -36,7 +39,9 @@ final class SimulatedArbiter {
     this.cluster = cluster;
     this.bugs = bugs;
     clock = cluster.clock();
-    cluster.clients().repeat("expiring sessions", LOOK_EVERY, () -> List.copyOf(sessions).forEach(Link::look));
+    cluster
+        .clients()
+        .repeat("expiring sessions", LOOK_EVERY, () -> List.copyOf(sessions).forEach(Link::look));
   }
 
   Arbiter of(SimulatedNode node) {
@@ -117,7 +122,8 @@ final class SimulatedArbiter {
     }
 
     /** Only a call tells a session that it has expired, which is the latest that it could hear. */
-    private <T> T call(Supplier<T> effect, boolean evenIfExpired) throws IOException, InterruptedException {
+    private <T> T call(Supplier<T> effect, boolean evenIfExpired)
+        throws IOException, InterruptedException {
       travel();
       for (long start = clock.nanoTime(); !isConnected() && !ended; clock.sleep(LOOK_EVERY)) {
         ended = clock.hasElapsed(timeout.multipliedBy(4).dividedBy(3), start);
@@ -165,7 +171,9 @@ final class SimulatedArbiter {
 
     @Override
     public List<String> seated() throws IOException, InterruptedException {
-      return call(() -> Stream.of(seats).filter(Objects::nonNull).map(link -> link.node.id()).toList(), false);
+      return call(
+          () -> Stream.of(seats).filter(Objects::nonNull).map(link -> link.node.id()).toList(),
+          false);
     }
 
     @Override

@@ -1,36 +1,36 @@
 package io.cutcheck.cluster.keeper;
 
-import java.util.function.BooleanSupplier;
-import io.cutcheck.cluster.archive.BucketArchive;
-import io.cutcheck.cluster.catalog.Catalog;
-import java.util.stream.Collectors;
-import io.cutcheck.cluster.catalog.Command;
-import java.util.function.Consumer;
-import io.cutcheck.cluster.archive.DiskArchive;
-import io.cutcheck.cluster.archive.Diverged;
-import java.time.Duration;
-import io.cutcheck.cluster.common.FormatLevel;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.cutcheck.cluster.archive.LogArchive;
-import java.util.Map;
-import io.cutcheck.cluster.peer.Member;
-import io.cutcheck.cluster.simulation.MemoryBucket;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.cutcheck.cluster.catalog.Query;
-import java.util.Set;
-import io.cutcheck.cluster.simulation.SimulatedCluster;
-import io.cutcheck.cluster.simulation.SimulatedNode;
-import java.net.URI;
-import io.cutcheck.cluster.common.Unavailable;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import io.cutcheck.cluster.archive.BucketArchive;
+import io.cutcheck.cluster.archive.DiskArchive;
+import io.cutcheck.cluster.archive.Diverged;
+import io.cutcheck.cluster.archive.LogArchive;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.common.FormatLevel;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.simulation.MemoryBucket;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The real log and archive on simulated nodes, whose disks outlast their processes. */
 final class SimulatedLog {
@@ -118,7 +118,8 @@ final class SimulatedLog {
     int level = levels.getOrDefault(id, FormatLevel.FIRST);
     boolean runsZooKeeper = !bySeats && keepers().contains(id);
     SimulatedNode node =
-        cluster.start(new Member(id, 0, URI.create("http://" + id), "", runsZooKeeper, "", "", level));
+        cluster.start(
+            new Member(id, 0, URI.create("http://" + id), "", runsZooKeeper, "", "", level));
     Disk disk = disks.get(id);
     Path folder = disk.folder().resolve("archive");
     Optional<MemoryBucket> store =
@@ -126,9 +127,13 @@ final class SimulatedLog {
     LogArchive archive =
         store.isEmpty()
             ? withBugs(DiskArchive.open(folder, 3, node.peers(), node.tasks()))
-            : new BucketArchive(store.get().through((verb, _, effect) -> pass(node, verb, effect)), folder, node.tasks());
+            : new BucketArchive(
+                store.get().through((verb, _, effect) -> pass(node, verb, effect)),
+                folder,
+                node.tasks());
     var around =
-        new CatalogService.Surroundings(arbiter.of(node), disk.rows(), archive, bySeats, SimulatedNode.SESSION_TIMEOUT);
+        new CatalogService.Surroundings(
+            arbiter.of(node), disk.rows(), archive, bySeats, SimulatedNode.SESSION_TIMEOUT);
     services.put(id, new CatalogService(disk.folder(), node.peers(), node.tasks(), origin, around));
     node.serve(services.get(id).endpoints());
     afterStart.accept(id);

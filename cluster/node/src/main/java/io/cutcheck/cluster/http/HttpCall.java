@@ -73,6 +73,10 @@ public final class HttpCall implements PeerEndpoint.Request {
     return checked(key, pathValues.get(key));
   }
 
+  String path() {
+    return request.getHttpURI().getPath();
+  }
+
   /** The same as it was sent. */
   String uncheckedName(String key) {
     return pathValues.get(key);

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 
 /**
@@ -35,7 +36,8 @@ public record PeerGuard(Peers peers) implements Routes.Handler {
   private boolean isFromThisCluster(Member self, HttpCall call) {
     String called = call.requestHeader(HttpTransport.TO_SESSION).orElse("");
     String caller = call.requestHeader(HttpTransport.FROM_SESSION).orElse("");
-    return called.equals(HttpTransport.sessionOf(self))
+    return call.path().startsWith(PeerEndpoint.ACROSS_CLUSTERS)
+        || called.equals(HttpTransport.sessionOf(self))
         || peers.all().stream().map(HttpTransport::sessionOf).anyMatch(caller::equals);
   }
 }

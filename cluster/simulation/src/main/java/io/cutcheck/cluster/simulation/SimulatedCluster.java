@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.simulation;
 
-import io.cutcheck.cluster.peer.Member;
-import java.net.URI;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.peer.Member;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -138,7 +138,9 @@ public final class SimulatedCluster {
     int slash = machine.indexOf('/');
     String kernel = machine.substring(0, Math.max(0, slash));
     String host = machine.substring(slash + 1);
-    return start(new Member(id, 0, URI.create("http://" + host), zone, false, kernel, slash < 0 ? "" : host));
+    return start(
+        new Member(
+            id, 0, URI.create("http://" + host), zone, false, kernel, slash < 0 ? "" : host));
   }
 
   /** The same, for a node that announces itself so. */

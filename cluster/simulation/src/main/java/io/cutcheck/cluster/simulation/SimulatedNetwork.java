@@ -123,7 +123,7 @@ public final class SimulatedNetwork {
     SimulatedNode callee = cluster.node(to);
     var hungUp = new AtomicBoolean();
     if (!caller.isKilled()) {
-      if (callee.isKilled()) {
+      if (callee == null || callee.isKilled()) {
         throw new ConnectException("connection refused");
       }
       if (isLost()) {

@@ -1,0 +1,202 @@
+package io.cutcheck.cluster.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.keeper.SimulatedLog.Home;
+import io.cutcheck.cluster.simulation.MemoryBucket;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the leader logs by itself, and whom it admits. */
+@Isolated
+class LeaderDutiesTest {
+  private static final Ledger.GetState STATE = new Ledger.GetState();
+
+  private static SimulatedLog founded(SimulatedCluster cluster, int nodes, Home home)
+      throws Exception {
+    var log = new SimulatedLog(cluster, nodes, home, Set.of());
+    log.startAll();
+    log.execute("n0", new Ledger.Append("first", 0));
+    log.awaitWhole();
+    return log;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theClockKeepsTime(int nodes) {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          SimulatedLog log = founded(cluster, nodes, Home.DISKS);
+          long before = log.read("n0", STATE).clock();
+          cluster.clock().sleep(Duration.ofSeconds(100));
+          assertThat(log.read("n0", STATE).clock() - before).isBetween(94_000L, 106_000L);
+        });
+  }
+
+  @Test
+  void membersAreLoggedAsTheyLeaveAndJoin() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 5, Home.DISKS);
+          assertThat(log.read("n0", STATE).members()).isEqualTo(log.nodes);
+          log.kill("n4");
+          cluster.clock().sleep(SimulatedNode.SESSION_TIMEOUT.plusSeconds(1));
+          assertThat(log.read("n0", STATE).members()).containsExactly("n0", "n1", "n2", "n3");
+          log.start("n4");
+          cluster.clock().sleep(Duration.ofSeconds(1));
+          assertThat(log.read("n0", STATE).members()).isEqualTo(log.nodes);
+        });
+  }
+
+  @Test
+  void theLevelRisesOnceAllMembersReadItAndThenAnOlderNodeIsRefused() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 4, Home.DISKS);
+          for (String node : log.nodes) {
+            assertThat(log.read("n0", STATE).level()).isEqualTo(1);
+            restartAt(log, node, 2);
+            log.awaitWhole();
+          }
+          assertThat(log.read("n0", STATE).level()).isEqualTo(2);
+          for (String node : List.of("n3", "n2")) {
+            restartAt(log, node, 1);
+            cluster.clock().sleep(Duration.ofSeconds(15));
+            assertThat(log.service(node).whyNotReady()).get().asString().contains("format level 2");
+            assertThat(log.read("n0", STATE).members()).doesNotContain(node);
+          }
+        });
+  }
+
+  private static void restartAt(SimulatedLog log, String node, int level) throws Exception {
+    log.kill(node);
+    log.levels.put(node, level);
+    log.start(node);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "another", "a copy"})
+  void aNodeWithTheWrongBucketIsNotReadyAndChangesNothing(String wrong) {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 4, Home.BUCKET);
+          log.kill("n3");
+          var other = new MemoryBucket(true);
+          other.objects().putAll("a copy".equals(wrong) ? log.bucket.objects() : Map.of());
+          log.otherStores.put("n3", Optional.of(other).filter(_ -> !"none".equals(wrong)));
+          log.start("n3");
+          assertThatThrownBy(() -> log.execute("n3", new Ledger.Append("second", 0)))
+              .hasMessageContaining("--store");
+          assertThat(log.service("n3").whyNotReady()).get().asString().contains("--store");
+          assertThat(log.read("n0", new Ledger.All())).hasSize(1);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(Home.class)
+  void anOriginsRowsComeBeforeBlockOneThoughItIsKilledAfterStoringThem(Home home) {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          var log = new SimulatedLog(cluster, 4, home, Set.of());
+          var mayStart = new AtomicBoolean();
+          var stored = new AtomicInteger();
+          log.origin =
+              new Origin() {
+                @Override
+                public boolean fill(Target target) throws IOException, InterruptedException {
+                  if (!mayStart.get()) {
+                    throw new Unavailable("an older node runs");
+                  }
+                  target.write(new Ledger.Append("old", 0)::apply);
+                  target.write(new Ledger.Append("older", 0)::apply);
+                  return true;
+                }
+
+                @Override
+                public void stored() throws InterruptedException {
+                  cluster.clock().sleep(Duration.ofSeconds(stored.incrementAndGet() == 1 ? 60 : 0));
+                }
+              };
+          log.startAll();
+          cluster.clock().sleep(Duration.ofSeconds(5));
+          assertThat(log.service("n3").whyNotReady()).contains("an older node runs");
+          mayStart.set(true);
+          log.await("the rows are stored", () -> stored.get() > 0);
+          log.kill(log.arbiter.leader().orElseThrow());
+          log.startAll();
+          log.awaitWhole();
+          log.execute("n3", new Ledger.Append("new", 0));
+          for (String node : log.nodes) {
+            assertThat(log.read(node, new Ledger.All()))
+                .extracting(Ledger.Entry::name)
+                .containsExactly("old", "older", "new");
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"paused", "unreachable", "mute", "without the bucket"})
+  void anotherKeeperTakesOverFromALeaderThatIs(String fault) {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 4, "mute".equals(fault) ? Home.DISKS : Home.BUCKET);
+          String leader = log.arbiter.leader().orElseThrow();
+          for (String other : log.nodes) {
+            switch (fault) {
+              case "paused" -> cluster.node(leader).pause();
+              case "unreachable" -> cluster.network().cut(other, leader);
+              case "mute" -> cluster.network().cut(leader, other);
+              default -> log.withoutBucket.add(leader);
+            }
+          }
+          cluster.clock().sleep(Duration.ofSeconds(40));
+          for (int i = 0; i < 30; i++) {
+            assertThat(log.execute("n3", new Ledger.Append("e" + i, 0)).number()).isEqualTo(i + 2);
+            cluster.clock().sleep(Duration.ofSeconds(2));
+          }
+        });
+  }
+
+  @Test
+  void theArchiveIsTrimmedAndABlankKeeperStillCatchesUp() {
+    SimulatedCluster.playMany(
+        1,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 3, Home.BUCKET);
+          for (int i = 0; i < 40; i++) {
+            log.execute("n0", new Ledger.Append("e" + i, 900_000));
+            cluster.clock().sleep(Duration.ofSeconds(2));
+          }
+          cluster.clock().sleep(Duration.ofMinutes(1));
+          assertThat(log.bucket.objects().values().stream().mapToLong(bytes -> bytes.length).sum())
+              .isLessThan(14_000_000);
+          log.kill("n1");
+          log.setDisk("n1", log.blankDisk());
+          log.start("n1");
+          log.await("it has rows", () -> log.disk("n1").rows().size() == 1);
+          log.awaitWhole();
+          assertThat(log.read("n1", new Ledger.All())).hasSize(41);
+        });
+  }
+}

@@ -1,0 +1,219 @@
+package io.cutcheck.cluster.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.keeper.SimulatedLog.Home;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What an operator does when more is lost than the archive bears. */
+@Isolated
+class RebuildTest {
+  private static final Optional<Path> NO_BACKUP = Optional.empty();
+
+  private interface Story {
+    void tell(SimulatedLog log) throws Exception;
+  }
+
+  private static void play(int nodes, Home home, Story story) {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          var log = new SimulatedLog(cluster, nodes, home, Set.of());
+          log.startAll();
+          log.awaitWhole();
+          append(log, "a", "b");
+          log.awaitWhole();
+          story.tell(log);
+        });
+  }
+
+  private static void append(SimulatedLog log, String... names) throws Exception {
+    for (String name : names) {
+      log.execute("n0", new Ledger.Append(name, 0));
+    }
+  }
+
+  private static List<String> names(SimulatedLog log, String node) throws Exception {
+    return log.read(node, new Ledger.All()).stream().map(Ledger.Entry::name).toList();
+  }
+
+  private static void blank(SimulatedLog log, List<String> nodes) throws Exception {
+    for (String node : nodes) {
+      log.kill(node);
+      log.setDisk(node, log.blankDisk());
+    }
+    log.arbiter.rollBack(Arbiter.Versioned.ABSENT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Home.class)
+  void itChangesNothingOnAClusterThatServes(Home home) {
+    play(
+        4,
+        home,
+        log -> {
+          assertThat(log.rebuild("n3", true, NO_BACKUP).changed()).isFalse();
+          assertThat(log.read("n3", new Ledger.GetState()).forcedAt()).isZero();
+        });
+  }
+
+  @Test
+  void aChainThatMayBeShortNeedsForceAndTheNodesThatKnewMoreStopNothingLater() {
+    play(
+        5,
+        Home.DISKS,
+        log -> {
+          var old = new HashMap<String, SimulatedLog.Disk>();
+          for (String keeper : log.keepers()) {
+            old.put(keeper, log.copyOfDisk(keeper));
+          }
+          Arbiter.Versioned head = log.arbiter.head();
+          append(log, "lost");
+          log.cluster.clock().sleep(Duration.ofSeconds(11));
+          for (String node : log.nodes) {
+            log.kill(node);
+          }
+          log.arbiter.rollBack(head);
+          for (String keeper : log.keepers()) {
+            log.setDisk(keeper, old.get(keeper));
+            log.start(keeper);
+          }
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          assertThatThrownBy(() -> log.rebuild("n1", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContainingAll("n3", "n4", "--force");
+          RebuildResult forced = log.rebuild("n1", true, NO_BACKUP);
+          assertThat(forced.message()).contains("--accept");
+          assertThat(forced.position()).isGreaterThan(1_000_000);
+          append(log, "c");
+          log.startAll();
+          log.awaitWhole();
+          log.cluster.clock().sleep(Duration.ofMinutes(1));
+          append(log, "d");
+          assertThat(names(log, "n4")).containsExactly("a", "b", "c", "d");
+          assertThat(log.read("n4", new Ledger.GetState()).forcedAt()).isEqualTo(forced.position());
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(Home.class)
+  void aBackupServesOnlyWhenNoArchiveIsLeft(Home home) {
+    play(
+        5,
+        home,
+        log -> {
+          var bytes = new ByteArrayOutputStream();
+          log.cluster.node("n4").call(() -> backUp(log.service("n4"), bytes));
+          Path backup =
+              Files.write(log.blankDisk().folder().resolveSibling("backup"), bytes.toByteArray());
+          assertThat(BackupFile.verify(Files.newInputStream(backup))).isZero();
+          append(log, "c");
+          blank(log, log.keepers());
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n3"));
+          log.rebuild("n3", false, Optional.of(backup));
+          assertThat(names(log, "n0")).containsExactly("a", "b", "c");
+          assertThat(log.read("n0", new Ledger.GetState()).forcedAt()).isZero();
+
+          blank(log, log.nodes);
+          log.bucket.objects().clear();
+          log.startAll();
+          log.awaitWhole();
+          byte[] cut = Arrays.copyOf(bytes.toByteArray(), bytes.size() - 1);
+          Path damaged = Files.write(backup.resolveSibling("damaged"), cut);
+          assertThatThrownBy(() -> log.rebuild("n3", true, Optional.of(damaged)))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContaining("backup");
+          assertThat(log.rebuild("n3", false, Optional.of(backup)).message()).contains("--accept");
+          append(log, "d");
+          assertThat(names(log, "n1")).containsExactly("a", "b", "d");
+        });
+  }
+
+  private static Void backUp(CatalogService service, OutputStream out) throws IOException {
+    service.backup(out);
+    return null;
+  }
+
+  @Test
+  void withTheBucketGoneForceGoesOnFromAKeepersRows() {
+    play(
+        3,
+        Home.BUCKET,
+        log -> {
+          log.bucket.objects().clear();
+          assertThatThrownBy(() -> append(log, "unanswered")).isInstanceOf(Unavailable.class);
+          assertThat(names(log, "n1")).containsExactly("a", "b");
+          log.arbiter.endSessions();
+          log.cluster.clock().sleep(Duration.ofSeconds(3));
+          assertThatThrownBy(() -> log.rebuild("n1", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContainingAll("no archive is left", "the rows that");
+          log.rebuild("n1", true, NO_BACKUP);
+          append(log, "c");
+          assertThat(names(log, "n2")).containsExactly("a", "b", "c");
+        });
+  }
+
+  @Test
+  void aNodeThatKnowsBetterStopsBlankNodesBeforeTheirFirstWrite() {
+    play(
+        5,
+        Home.DISKS,
+        log -> {
+          log.kill("n3");
+          log.kill("n4");
+          blank(log, log.keepers());
+          for (String keeper : log.keepers()) {
+            log.start(keeper);
+          }
+          log.cluster.clock().sleep(Duration.ofMinutes(1));
+          assertThat(log.execute("n0", new Ledger.Peek())).isEqualTo(Ledger.Entry.NONE);
+          assertThat(log.arbiter.head()).isEqualTo(Arbiter.Versioned.ABSENT);
+          log.startAll();
+          log.await(
+              "all ask for a rebuild", () -> log.nodes.stream().allMatch(log::asksForRebuild));
+          assertThatThrownBy(() -> append(log, "c")).hasMessageContaining("cluster rebuild");
+          log.rebuild("n0", false, NO_BACKUP);
+          assertThat(names(log, "n0")).containsExactly("a", "b");
+        });
+  }
+
+  @Test
+  void aClusterThatWasFoundedAnewIsNotStoppedByTheOldOnesNodes() {
+    play(
+        5,
+        Home.DISKS,
+        log -> {
+          log.cluster.clock().sleep(Duration.ofSeconds(6));
+          log.kill("n3");
+          log.kill("n4");
+          blank(log, log.keepers());
+          for (String keeper : log.keepers()) {
+            log.start(keeper);
+          }
+          append(log, "new");
+          log.startAll();
+          log.awaitWhole();
+          append(log, "newer");
+          assertThat(names(log, "n4")).containsExactly("new", "newer");
+        });
+  }
+}
