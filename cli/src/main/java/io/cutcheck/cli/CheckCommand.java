@@ -6,10 +6,12 @@ import io.cutcheck.check.diagnosis.Diagnoser;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.view.SavedPage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -110,8 +112,13 @@ final class CheckCommand implements Callable<Integer> {
     Batch batch = new Batch(suite, options, limits.limits(), threads, followUp);
     CommandLine line = spec.commandLine();
     ResultPrinter results =
-        output.open(line.getOut(), line.getErr(), sources.size(), suite, limits.limits());
+        output.open(
+            line.getOut(),
+            line.getErr(),
+            RunLabels.of(runs),
+            suite,
+            new SavedPage(suite, limits.limits()));
     batch.check(sources, results);
-    return results.finish(_ -> {});
+    return results.finish(_ -> Optional.empty());
   }
 }

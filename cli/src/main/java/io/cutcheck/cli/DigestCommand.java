@@ -1,6 +1,9 @@
 package io.cutcheck.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.GateClient;
+import io.cutcheck.cluster.client.GateClient.Reference;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -27,22 +30,56 @@ final class DigestCommand extends ClientCommand {
       description = "A stored suite (default: each that the batch was checked against).")
   private String suite;
 
-  @Mixin private NewFailureOptions newFailures;
+  @Mixin private GateOptions options;
 
   @Override
   void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
-    newFailures.requireOtherThan(batch);
-    var suites = suite == null ? cluster.suitesOf(batch) : List.of(suite);
+    options.check(batch);
+    var client = new GateClient(cluster, batch);
+    JsonNode about = client.describe();
+    List<String> suites =
+        suite == null
+            ? about.path("suites").valueStream().map(JsonNode::asText).toList()
+            : List.of(suite);
     if (suites.isEmpty()) {
+      refuseUnchecked(about);
+      return;
+    }
+    if (PreviousGate.isInUse()) {
+      for (String name : suites) {
+        exitWith(PreviousGate.digest(cluster, batch, name, options, out, err()));
+      }
+    } else if (options.failOnNew()) {
+      gate(cluster, suites, out);
+    } else {
+      Reference reference = options.referenceToRead(about.has("line") || about.has("base"));
+      for (String name : suites) {
+        var answer = new GateAnswer(client.judge(name, reference));
+        out.println(answer.markdown());
+        exitWith(answer.shortfall().isPresent() ? ExitCode.INCOMPLETE : ExitCode.OK);
+      }
+    }
+  }
+
+  /** A harness that died before its first upload leaves a batch that is short, and no more. */
+  private void refuseUnchecked(JsonNode about) {
+    if (!about.has("short") || !about.path("rejected").isEmpty()) {
       throw new UsageError("cutcheck: no run of " + batch + " is checked; name a --suite");
     }
+    err().println("cutcheck: " + batch + " is short: " + about.at("/short/message").asText());
+    exitWith(ExitCode.INCOMPLETE);
+  }
+
+  private void gate(ClusterClient cluster, List<String> suites, PrintWriter out)
+      throws IOException, InterruptedException {
+    var gate = new BatchGate(cluster, batch, err());
+    ExitCode all = ExitCode.OK;
     for (String name : suites) {
-      if (newFailures.failOnNew()) {
-        var exit = new ExitTally();
-        newFailures.judge(cluster, batch, name, false, exit, err());
-        exitWith(exit.code());
-      }
-      out.println(cluster.digest(batch, name, newFailures.since()));
+      var exit = new ExitTally();
+      out.println(gate.judge(name, options.reference(), false, exit).markdown());
+      all = all.and(exit.code());
     }
+    gate.record(all, out);
+    exitWith(all);
   }
 }

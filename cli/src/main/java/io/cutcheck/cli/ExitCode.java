@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.check.Certification;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
@@ -26,6 +27,11 @@ enum ExitCode {
     return number;
   }
 
+  /** A number that is none of these means that something has failed. */
+  static ExitCode numbered(int number) {
+    return Stream.of(values()).filter(code -> code.number == number).findFirst().orElse(FAILED);
+  }
+
   ExitCode and(ExitCode other) {
     return compareTo(other) >= 0 ? this : other;
   }
@@ -34,7 +40,7 @@ enum ExitCode {
     return codes.reduce(OK, ExitCode::and);
   }
 
-  /** Each code that applies. If {@code strict}, a warning counts as an invalid query. */
+  /** Each code that applies. If {@code strict}, a doubt counts as an invalid query. */
   static Stream<ExitCode> allOf(RunResult result, boolean strict) {
     return switch (result) {
       case Rejection _ -> Stream.of(INVALID);
@@ -57,6 +63,12 @@ enum ExitCode {
           case INCOMPLETE, RUNNING, CANCELLED -> INCOMPLETE;
           case FAILED -> FAILED;
         };
-    return Stream.of(code, strict && !verdict.warnings().isEmpty() ? INVALID : OK);
+    return Stream.of(code, strict && isDoubted(verdict) ? INVALID : OK);
+  }
+
+  /** Whether it has a warning, or is decided and the checker has confirmed it only in part. */
+  static boolean isDoubted(Verdict verdict) {
+    return !verdict.warnings().isEmpty()
+        || verdict.status().isDecided() && Certification.isPartial(verdict);
   }
 }

@@ -34,7 +34,12 @@ record HtmlOutput(Path file, SavedPage attachment) implements ResultPrinter.Sink
   }
 
   @Override
-  public void finish() throws IOException {
+  public void addGate(GateAnswer gate) {
+    attachment.addGate(gate.digest());
+  }
+
+  @Override
+  public void end(ExitCode code) throws IOException {
     Files.write(file, attachment.html().getBytes(UTF_8));
   }
 }

@@ -24,6 +24,11 @@ record JsonLinesOutput(PrintWriter out, PrintWriter err) implements ResultPrinte
     add(result, Optional.empty());
   }
 
+  @Override
+  public boolean isForPeople() {
+    return false;
+  }
+
   /** No report shows this failure, so it is said beside them. */
   @Override
   public void addCoverage(List<Coverage.Count> counts) {

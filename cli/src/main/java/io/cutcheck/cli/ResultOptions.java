@@ -1,7 +1,6 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.query.Suite;
-import io.cutcheck.trace.Limits;
 import io.cutcheck.view.SavedPage;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,7 +20,9 @@ final class ResultOptions {
   // Gains a failure for a pass that may be empty, such as that of a wrong glob (not measured). Off
   // because a warning can be a false alarm on a healthy run. Turn it on in CI, once the suite has
   // no warnings. See journal/query-front-end.md and journal/suites-as-code.md.
-  @Option(names = "--strict", description = "Exit 2 on any warning.")
+  @Option(
+      names = "--strict",
+      description = "Exit 2 on any warning, or verdict that is confirmed only in part.")
   private boolean strict;
 
   @Option(
@@ -79,19 +80,20 @@ final class ResultOptions {
     return names.stream().filter(name -> !name.contains("\uFFFD")).map(Path::of).toList();
   }
 
-  /** Starts printing the results of so many runs. */
-  ResultPrinter open(PrintWriter out, PrintWriter err, int runs, Suite suite, Limits limits)
+  /** Starts printing the results of these runs, which come in their order. */
+  ResultPrinter open(PrintWriter out, PrintWriter err, RunLabels runs, Suite suite, SavedPage page)
       throws IOException {
     List<ResultPrinter.Sink> sinks = new ArrayList<>();
     sinks.add(
         json
             ? new JsonLinesOutput(out, err)
             : new TerminalOutput(out, TerminalColors.ofStandardOutput()));
-    if (junit != null) {
-      sinks.add(new JUnitXmlOutput(junit, strict));
-    }
     if (html != null) {
-      sinks.add(HtmlOutput.create(html, new SavedPage(suite, limits)));
+      sinks.add(HtmlOutput.create(html, page));
+    }
+    // Last, so that it never says that all passed if another output then fails.
+    if (junit != null) {
+      sinks.add(new JUnitXmlOutput(junit, strict, (long) runs.size() * suite.questions().size()));
     }
     return new ResultPrinter(sinks, strict, err, suite, runs);
   }

@@ -33,24 +33,36 @@ final class ResultPrinter implements Batch.Listener {
 
     default void finish() throws IOException {}
 
+    /** What the gate has said of the runs' whole batch. */
+    default void addGate(GateAnswer gate) {}
+
+    /** Whether it shows runs under names that tell them apart, and not always their own. */
+    default boolean isForPeople() {
+      return true;
+    }
+
     /** Comes last, with the command's exit code. */
     default void end(ExitCode code) throws IOException {}
   }
 
   /** Has the last word on the exit code, once the results are printed. */
   interface Judge {
-    void judge(ExitTally exit) throws IOException, InterruptedException;
+    /** Returns what the gate has said, if it was asked. */
+    Optional<GateAnswer> judge(ExitTally exit) throws IOException, InterruptedException;
   }
 
   private final List<Sink> sinks;
   private final boolean strict;
   private final PrintWriter err;
   private final ProgressLine progress;
+  private final RunLabels labels;
   private final Coverage coverage;
   private final ExitTally exit = new ExitTally();
   private boolean judgesCoverage;
 
-  ResultPrinter(List<Sink> sinks, boolean strict, PrintWriter err, Suite suite, int runs) {
+  ResultPrinter(List<Sink> sinks, boolean strict, PrintWriter err, Suite suite, RunLabels labels) {
+    int runs = labels.size();
+    this.labels = labels;
     this.sinks = sinks;
     this.strict = strict;
     this.err = err;
@@ -81,13 +93,14 @@ final class ResultPrinter implements Batch.Listener {
   }
 
   synchronized void add(RunResult result, Optional<RunSource> logs) throws IOException {
-    ExitCode.allOf(result, strict).forEach(exit::add);
+    exit.add(result, strict);
     if (result instanceof Report report) {
       coverage.add(report);
     }
     progress.hide();
+    RunResult labelled = labels.next(result);
     for (Sink sink : sinks) {
-      sink.add(result, logs);
+      sink.add(sink.isForPeople() ? labelled : result, logs);
     }
     progress.advance();
   }
@@ -97,17 +110,19 @@ final class ResultPrinter implements Batch.Listener {
     judgesCoverage = false;
     exit.add(ExitCode.OK);
     progress.hide();
+    RunResult labelled = labels.next(result);
     for (Sink sink : sinks) {
-      sink.addStored(result);
+      sink.addStored(sink.isForPeople() ? labelled : result);
     }
     progress.advance();
   }
 
   synchronized void addFailure(String run, Throwable failure) throws IOException {
     progress.hide();
-    exit.add(FailureReporter.describe(run, failure, err));
+    String label = labels.next(run);
+    exit.add(FailureReporter.describe(label, failure, err));
     for (Sink sink : sinks) {
-      sink.addFailure(run, failure);
+      sink.addFailure(label, failure);
     }
     progress.advance();
   }
@@ -127,7 +142,7 @@ final class ResultPrinter implements Batch.Listener {
     }
     ExitCode code = ExitCode.FAILED;
     try {
-      judge.judge(exit);
+      judge.judge(exit).ifPresent(gate -> sinks.forEach(sink -> sink.addGate(gate)));
       code = exit.code();
     } finally {
       for (Sink sink : sinks) {

@@ -9,17 +9,18 @@ import io.cutcheck.cluster.client.BatchUploader;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
+import io.cutcheck.cluster.client.GateClient;
 import io.cutcheck.cluster.client.UploadOptions;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
-import io.cutcheck.previous.catalog.ExpiredRuns;
 import io.cutcheck.previous.jobs.SuiteVersion;
 import io.cutcheck.previous.jobs.TraceLoader;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.view.SavedPage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -56,11 +57,10 @@ import picocli.CommandLine.Spec;
     })
 final class SubmitCommand implements Callable<Integer> {
   private static final int MOST_UPLOADS = 64;
-  private static final int LONGEST_SUITE_NAME = 100;
   private static final int REPORTS_AT_ONCE = 16;
 
-  /** A run on its way. Its logs are absent if it was stored before. */
-  private record Item(String name, Optional<RunSource> logs, Future<RunResult> result) {}
+  /** A run on its way. Its logs are absent, and its path null, unless it is on this machine. */
+  private record Item(String name, Path path, Optional<RunSource> logs, Future<RunResult> result) {}
 
   @Spec private CommandSpec spec;
 
@@ -91,6 +91,12 @@ final class SubmitCommand implements Callable<Integer> {
           "The batch that the runs join. A run whose name another batch has is stored as RUN@NAME.")
   private String batch;
 
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      description = "How many runs the batch will have in all. Until it has, it can't pass a gate.")
+  private Integer declaredRuns;
+
   @Mixin private TagOption tags;
 
   // Gains the verdicts and their exit code (not measured). Off so that an uploader can leave once
@@ -99,7 +105,7 @@ final class SubmitCommand implements Callable<Integer> {
   @Option(names = "--wait", description = "Wait for the verdicts, and exit as check does.")
   private boolean await;
 
-  @Mixin private NewFailureOptions newFailures;
+  @Mixin private GateOptions gateOptions;
 
   @Mixin private ResultOptions output;
 
@@ -134,6 +140,7 @@ final class SubmitCommand implements Callable<Integer> {
     ExecutorService readers = pool(REPORTS_AT_ONCE);
     try (ClusterClient client = servers.connect(servers.urls(), patience)) {
       cluster = client;
+      declare();
       suite = store(asked.toml());
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
@@ -156,26 +163,33 @@ final class SubmitCommand implements Callable<Integer> {
    */
   private String store(String toml) throws IOException, InterruptedException {
     if (!suiteOptions.anyGiven()) {
-      return cluster.draftSuite(suiteName(), toml);
+      return cluster.draftSuite(SuiteFile.nameOf(suiteFile), toml);
     }
-    String draft = SuiteVersion.draft(suiteName(), toml).exactName();
+    String draft = SuiteVersion.draft(SuiteFile.nameOf(suiteFile), toml).exactName();
     cluster.putSuite(draft, toml);
     return draft;
   }
 
-  private String suiteName() {
-    String stem = suiteFile.getFileName().toString().replaceFirst("\\.toml$", "");
-    boolean usable =
-        NameRule.isValid(stem)
-            && stem.length() <= LONGEST_SUITE_NAME
-            && !stem.contains("@v")
-            && !stem.contains("@draft-");
-    return usable ? stem : "suite";
+  /** It comes before the uploads, so that a batch is short if they never all happen. */
+  private void declare() throws IOException, InterruptedException {
+    if (batch == null || PreviousGate.isInUse()) {
+      return;
+    }
+    GateClient.Reference reference = gateOptions.reference();
+    if (reference.namesALine() || declaredRuns != null) {
+      var gate = new GateClient(cluster, batch);
+      if (runs.isEmpty()) {
+        gate.describe(); // A misspelt name must not make a batch.
+      }
+      gate.declare(reference, declaredRuns);
+    }
   }
 
   private Queue<Item> upload(ExecutorService uploaders, ExecutorService readers)
       throws IOException, InterruptedException {
-    var uploader = new BatchUploader(cluster, new UploadOptions(suite, batch, tags.tags()));
+    var uploader =
+        new BatchUploader(
+            cluster, new UploadOptions(suite, batch, tags.tags(), suiteOptions.anyGiven()));
     var items = new ArrayDeque<Item>();
     for (String argument : runs) {
       if (S3Location.isOne(argument)) {
@@ -183,6 +197,7 @@ final class SubmitCommand implements Callable<Integer> {
           items.add(
               item(
                   run.name(),
+                  null,
                   Optional.empty(),
                   uploaders.submit(() -> uploader.upload(run)),
                   readers));
@@ -193,6 +208,7 @@ final class SubmitCommand implements Callable<Integer> {
         items.add(
             item(
                 logs.name(),
+                path,
                 Optional.of(logs),
                 uploaders.submit(() -> uploader.upload(logs.name(), path)),
                 readers));
@@ -203,19 +219,25 @@ final class SubmitCommand implements Callable<Integer> {
 
   private Queue<Item> recheck(ExecutorService readers) throws IOException, InterruptedException {
     JsonNode members = cluster.get("/v1/batches/" + batch);
-    cluster.checkBatch(batch, suite);
+    cluster.checkBatch(batch, suite, suiteOptions.anyGiven());
     var items = new ArrayDeque<Item>();
     for (JsonNode name : members.path("runs")) {
       List<String> warnings =
           members.path("warnings").path(name.asText()).valueStream().map(JsonNode::asText).toList();
       var stored = new NamedResult(name.asText(), new UploadResult.Stored(false, warnings, null));
       items.add(
-          item(stored.run(), Optional.empty(), CompletableFuture.completedFuture(stored), readers));
+          item(
+              stored.run(),
+              null,
+              Optional.empty(),
+              CompletableFuture.completedFuture(stored),
+              readers));
     }
     for (JsonNode upload : members.path("rejected")) {
       String run = upload.path("run").asText();
       var rejected = new NamedResult(run, UploadResult.refused(run, upload.path("problem")));
-      items.add(item(run, Optional.empty(), CompletableFuture.completedFuture(rejected), readers));
+      items.add(
+          item(run, null, Optional.empty(), CompletableFuture.completedFuture(rejected), readers));
     }
     return items;
   }
@@ -227,10 +249,16 @@ final class SubmitCommand implements Callable<Integer> {
     if (!tags.tags().isEmpty() && runs.isEmpty()) {
       throw new UsageError("cutcheck: --tag needs runs to upload");
     }
-    if (newFailures.failOnNew() ? !await || batch == null : newFailures.since() != null) {
+    if (gateOptions.failOnNew() ? !await || batch == null : gateOptions.since() != null) {
       throw new UsageError("cutcheck: --since needs --fail-on-new, which needs --batch and --wait");
     }
-    newFailures.requireOtherThan(batch);
+    if (batch == null && (declaredRuns != null || gateOptions.namesALine())) {
+      throw new UsageError("cutcheck: --runs, --line and --base need --batch");
+    }
+    if (declaredRuns != null && declaredRuns < 1) {
+      throw new UsageError("cutcheck: --runs must be 1 or more");
+    }
+    gateOptions.check(batch);
     List<String> names =
         runs.stream()
             .filter(run -> !S3Location.isOne(run))
@@ -250,9 +278,13 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private Item item(
-      String name, Optional<RunSource> logs, Future<NamedResult> upload, ExecutorService readers) {
+      String name,
+      Path path,
+      Optional<RunSource> logs,
+      Future<NamedResult> upload,
+      ExecutorService readers) {
     return new Item(
-        name, logs, readers.submit(() -> result(upload.get().run(), upload.get().result())));
+        name, path, logs, readers.submit(() -> result(upload.get().run(), upload.get().result())));
   }
 
   private RunResult result(String run, UploadResult upload)
@@ -285,9 +317,10 @@ final class SubmitCommand implements Callable<Integer> {
   /** In the order given, as check does. Lets go of each report, since a night has many. */
   private int print(Suite questions, Queue<Item> items) throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    ResultPrinter results =
-        output.open(
-            out, spec.commandLine().getErr(), items.size(), questions, TraceLoader.ADMITTED);
+    var page = new SavedPage(questions, TraceLoader.ADMITTED);
+    page.describe(batch, suite, tags.tags());
+    RunLabels labels = RunLabels.of(items.stream().map(Item::path).toList());
+    ResultPrinter results = output.open(out, spec.commandLine().getErr(), labels, questions, page);
     if (runs.isEmpty()) {
       results.judgeAsBatch();
     }
@@ -304,25 +337,38 @@ final class SubmitCommand implements Callable<Integer> {
         results.addFailure(item.name(), e);
       }
     }
-    return results.finish(
-        exit -> {
-          if (newFailures.failOnNew() && exit.code() != ExitCode.FAILED) {
-            newFailures.judge(
-                cluster, batch, suite, output.strict(), exit, spec.commandLine().getErr());
-          } else if (runs.isEmpty() && await && exit.code() == ExitCode.OK) {
-            doubtExpiredRuns(exit);
-          }
-        });
+    if (PreviousGate.isInUse()) {
+      return results.finish(this::judgeAsBefore);
+    }
+    var gate = new BatchGate(cluster, batch, spec.commandLine().getErr());
+    int code = results.finish(exit -> judge(gate, exit));
+    gate.record(ExitCode.numbered(code), out);
+    return code;
   }
 
-  /** A batch lists only the runs that it still has. Its digest knows of those that have expired. */
-  private void doubtExpiredRuns(ExitTally exit) throws IOException, InterruptedException {
-    for (JsonNode notice : cluster.groupedDigest(batch, suite, null).path("notices")) {
-      if (ExpiredRuns.NAME.equals(notice.path("runs").path(0).asText())) {
-        spec.commandLine().getErr().println("cutcheck: " + notice.path("key").asText());
-        exit.add(ExitCode.INCOMPLETE);
-      }
+  private Optional<GateAnswer> judge(BatchGate gate, ExitTally exit)
+      throws IOException, InterruptedException {
+    if (exit.code() == ExitCode.FAILED) {
+      return Optional.empty();
     }
+    if (gateOptions.failOnNew()) {
+      return Optional.of(gate.judge(suite, gateOptions.reference(), output.strict(), exit));
+    }
+    if (runs.isEmpty() && await) {
+      gate.addUnlisted(suite, output.strict(), exit);
+    }
+    return Optional.empty();
+  }
+
+  private Optional<GateAnswer> judgeAsBefore(ExitTally exit)
+      throws IOException, InterruptedException {
+    PrintWriter err = spec.commandLine().getErr();
+    if (gateOptions.failOnNew() && exit.code() != ExitCode.FAILED) {
+      PreviousGate.judge(cluster, batch, suite, gateOptions.since(), output.strict(), exit, err);
+    } else if (runs.isEmpty() && await && exit.code() == ExitCode.OK) {
+      PreviousGate.doubtExpiredRuns(cluster, batch, suite, exit, err);
+    }
+    return Optional.empty();
   }
 
   private static ExecutorService pool(int threads) {

@@ -1,5 +1,9 @@
 package io.cutcheck.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import io.cutcheck.query.SuiteReader;
@@ -15,6 +19,30 @@ import java.nio.file.Path;
  *     includes other files or the command line changes it
  */
 record SuiteFile(Suite suite, String toml) {
+  private static final int LONGEST_NAME = 100;
+  private static final int KEPT_CHARACTERS = 60;
+  private static final int HASH_DIGITS = 12;
+
+  /**
+   * The name under which a cluster stores it: the file's own, or else what is legal of that, with a
+   * hash of it all. Two files of different names never share nights, issues or mutes.
+   */
+  static String nameOf(Path file) {
+    String stem = file.getFileName().toString().replaceFirst("\\.toml$", "");
+    if (NameRule.isValid(stem)
+        && stem.length() <= LONGEST_NAME
+        && !stem.contains("@v")
+        && !stem.contains("@draft-")) {
+      return stem;
+    }
+    String legal = stem.replaceAll("[^A-Za-z0-9]+", "-").replaceAll("^-|-$", "");
+    return (legal.isEmpty()
+            ? "suite"
+            : legal.substring(0, Math.min(legal.length(), KEPT_CHARACTERS)))
+        + "-"
+        + Sha256.of(stem.getBytes(UTF_8)).hash().substring(0, HASH_DIGITS);
+  }
+
   static SuiteFile read(Path file, Suite.Overrides overrides) throws IOException {
     if (!Files.exists(file) || Files.isDirectory(file)) {
       throw new UsageError(file + ": no such suite file");

@@ -2,6 +2,7 @@ package io.cutcheck.view;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -21,6 +22,7 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.RunTags;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import io.cutcheck.view.diagram.DiagramRequest;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -71,6 +74,11 @@ public final class SavedPage {
 
   private long fullWindowBytes;
 
+  private String batch = "Results";
+  private String version = "suite";
+  private Map<String, String> tags = Map.of();
+  private JsonNode judged = JSON.createObjectNode();
+
   public SavedPage(Suite suite, Limits limits) {
     this.suite = suite;
     this.limits = limits;
@@ -80,6 +88,22 @@ public final class SavedPage {
   /** Its runs are a whole batch, so even one alone must reach what is expected sometimes. */
   public void judgeAsBatch() {
     accumulator.judgeAsBatch();
+  }
+
+  /**
+   * Says where a cluster has the runs, and which tags they were all given.
+   *
+   * @param batchName null if they are in no batch
+   */
+  public void describe(String batchName, String suiteName, Map<String, String> tagsOfAll) {
+    batch = batchName == null ? batch : batchName;
+    version = suiteName;
+    tags = tagsOfAll;
+  }
+
+  /** The page then shows what the gate has said of the whole batch, from that batch's digest. */
+  public void addGate(JsonNode digest) {
+    judged = digest;
   }
 
   /** Without its logs a run gets no diagrams. */
@@ -96,13 +120,26 @@ public final class SavedPage {
       case Report whole -> {
         List<Verdict> bare = whole.verdicts().stream().map(SavedPage::withoutProof).toList();
         Report report = whole.withRun(name).withVerdicts(bare);
-        accumulator.add(report);
+        accumulator.add(report, tagsOf(logs));
         List<Kept> kept = novel.size() < MOST_RUNS && isNovel(report) ? novel : others;
         if (kept.size() < MOST_RUNS) {
           kept.add(new Kept(report, logs));
         }
       }
     }
+  }
+
+  private List<String> tagsOf(Optional<RunSource> logs) {
+    var all = new TreeMap<String, String>();
+    try {
+      if (logs.isPresent()) {
+        all.putAll(RunTags.of(logs.get(), limits));
+      }
+    } catch (IOException | RejectedRun changedSince) {
+      all.clear(); // Its verdicts stand without them.
+    }
+    all.putAll(tags);
+    return all.entrySet().stream().map(tag -> tag.getKey() + "=" + tag.getValue()).toList();
   }
 
   /** The tool failed on this run. */
@@ -139,13 +176,20 @@ public final class SavedPage {
 
   /** Reads again, one at a time, the runs that get diagrams. */
   public String html() throws IOException {
-    answers.putPOJO("digest", accumulator.digest("Results", "suite", Optional.empty()));
+    ObjectNode digest = JSON.valueToTree(accumulator.digest(batch, version, Optional.empty()));
+    Stream.of("gate", "short", "since", "tags", "issues")
+        .filter(judged::has)
+        .forEach(field -> digest.set(field, judged.get(field)));
+    answers.set("digest", digest);
     List<Kept> saved = new ArrayList<>();
     for (Kept kept : Stream.concat(novel.stream(), others.stream()).toList()) {
       if (room > MOST_BYTES / 2 && save("report/" + kept.report().run(), kept.report().toJson())) {
         saved.add(kept);
       }
     }
+    answers.putPOJO(
+        "without_logs",
+        saved.stream().filter(kept -> kept.logs().isEmpty()).map(it -> it.report().run()).toList());
     for (Kept kept : saved) {
       draw(kept);
     }

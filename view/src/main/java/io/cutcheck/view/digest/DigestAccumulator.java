@@ -77,9 +77,14 @@ public final class DigestAccumulator {
   }
 
   public void add(Report report) {
+    add(report, List.of());
+  }
+
+  /** With the run's tags, each as {@code key=value}. */
+  public void add(Report report, List<String> itsTags) {
     String warning = report.warnings().isEmpty() ? null : report.warnings().getFirst();
     add(
-        new RunTraits(report.run(), report.events(), List.of()),
+        new RunTraits(report.run(), report.events(), itsTags),
         report.verdicts().stream().map(VerdictSummary::of).toList(),
         warning);
     addPeaks(report.run(), report.peaks());

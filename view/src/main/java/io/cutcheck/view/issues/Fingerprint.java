@@ -6,6 +6,11 @@ import java.util.UUID;
 
 /** One way in which one question fails: its name, and the key of its reason. */
 public record Fingerprint(String question, String key) {
+  /** Stands for the further ways in which this question fails, in a night that has thousands. */
+  public Fingerprint withOtherReasons() {
+    return new Fingerprint(question, "other reasons");
+  }
+
   /** Eight hexadecimal digits. An issue takes the id of the fingerprint that founds it. */
   public String id() {
     return UUID.nameUUIDFromBytes((question + "\n" + key).getBytes(UTF_8))

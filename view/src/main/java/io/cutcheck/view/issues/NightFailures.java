@@ -85,7 +85,7 @@ public final class NightFailures {
         continue;
       }
       if (failures.size() >= MOST_FINGERPRINTS && !failures.containsKey(print)) {
-        print = new Fingerprint(print.question(), "other reasons");
+        print = print.withOtherReasons();
       }
       String version = versions.getOrDefault(failure.fingerprint, suite);
       Occurrences found = failures.computeIfAbsent(print, _ -> new Occurrences(run, version));

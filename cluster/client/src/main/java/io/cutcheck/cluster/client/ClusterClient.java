@@ -64,7 +64,8 @@ public final class ClusterClient implements AutoCloseable {
   public UploadResult upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
     try (PackedRun packed = PackedRun.of(logs)) {
-      return put(run, ofFile(packed.file()), null, new UploadOptions(suite, batch, Map.of()));
+      return put(
+          run, ofFile(packed.file()), null, new UploadOptions(suite, batch, Map.of(), false));
     } catch (RejectedRun e) {
       return UploadResult.rejected(run, e);
     }
@@ -91,6 +92,7 @@ public final class ClusterClient implements AutoCloseable {
             .add("from", from)
             .add("suite", options.suite())
             .add("batch", options.batch())
+            .add("altered", options.altered() ? true : null)
             .addTags(options.tags());
     var response = servers.send("PUT", runPath(run) + parameters, tar);
     if (response.statusCode() == 409) {
@@ -198,7 +200,14 @@ public final class ClusterClient implements AutoCloseable {
   /** Checks every run that is now in the batch against the suite. */
   public ObjectNode checkBatch(String batch, String suite)
       throws IOException, InterruptedException {
-    return json(servers.send("PUT", batchPath(batch, suite), noBody()));
+    return checkBatch(batch, suite, false);
+  }
+
+  /** The same, for a suite that may be {@linkplain UploadOptions#altered altered}. */
+  public ObjectNode checkBatch(String batch, String suite, boolean altered)
+      throws IOException, InterruptedException {
+    var parameters = new QueryString().add("altered", altered ? true : null);
+    return json(servers.send("PUT", batchPath(batch, suite) + parameters, noBody()));
   }
 
   /** The suites that the batch's runs were checked against. */
@@ -341,6 +350,10 @@ public final class ClusterClient implements AutoCloseable {
   /** Any call that answers with a JSON object, such as {@code /v1/cluster}. */
   public ObjectNode get(String path) throws IOException, InterruptedException {
     return json(servers.send("GET", path, noBody()));
+  }
+
+  void put(String path, JsonNode body) throws IOException, InterruptedException {
+    json(servers.send("PUT", path, ofString(body.toString())));
   }
 
   @Override

@@ -7,5 +7,8 @@ import java.util.Map;
  *
  * @param suite null if none is to be checked
  * @param batch null if the run joins none
+ * @param altered whether the command line has changed the suite, so that its bare name stands for
+ *     this version in the batch only while there is no other
  */
-public record UploadOptions(String suite, String batch, Map<String, String> tags) {}
+public record UploadOptions(
+    String suite, String batch, Map<String, String> tags, boolean altered) {}

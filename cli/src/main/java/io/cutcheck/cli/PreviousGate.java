@@ -2,42 +2,45 @@ package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.previous.catalog.ExpiredRuns;
 import java.io.IOException;
 import java.io.PrintWriter;
-import picocli.CommandLine.Option;
 
-/** The options that make a build fail only on the issues that are news. */
-final class NewFailureOptions {
-  // Gains a night that fails only for news. Off because it lets known failures pass, and needs
-  // earlier batches. Turn it on for a nightly job that lives with known issues. journal/issues.md
-  // has the false alarms that were counted.
-  @Option(
-      names = "--fail-on-new",
-      description = "Exit 1 only for an issue that is new, back after it was fixed, or escalating.")
-  private boolean failOnNew;
+/** The gate of 2.1's cluster, which knows no lines. It goes with that cluster. */
+final class PreviousGate {
+  private PreviousGate() {}
 
-  @Option(
-      names = "--since",
-      paramLabel = "BATCH",
-      description =
-          "The one batch to compare with (default: all earlier ones with the same suite).")
-  private String since;
-
-  boolean failOnNew() {
-    return failOnNew;
+  static boolean isInUse() {
+    return !"log".equals(System.getProperty("cutcheck.catalog", System.getenv("CUTCHECK_CATALOG")));
   }
 
-  /** Null for the default. */
-  String since() {
-    return since;
+  /** Prints one suite's digest, and returns the exit code. */
+  static ExitCode digest(
+      ClusterClient cluster,
+      String batch,
+      String suite,
+      GateOptions options,
+      PrintWriter out,
+      PrintWriter err)
+      throws IOException, InterruptedException {
+    var exit = new ExitTally();
+    exit.add(ExitCode.OK);
+    if (options.failOnNew()) {
+      judge(cluster, batch, suite, options.since(), false, exit, err);
+    }
+    out.println(cluster.digest(batch, suite, options.since()));
+    return exit.code();
   }
 
-  /** A node refuses that too, unless it is an older one. */
-  void requireOtherThan(String batch) {
-    if (since != null && since.equals(batch)) {
-      throw new UsageError(
-          "cutcheck: --since names %s itself, in which nothing would be new; name another batch"
-              .formatted(batch));
+  /** A batch lists only the runs that it still has. Its digest knows of those that have expired. */
+  static void doubtExpiredRuns(
+      ClusterClient cluster, String batch, String suite, ExitTally exit, PrintWriter err)
+      throws IOException, InterruptedException {
+    for (JsonNode notice : cluster.groupedDigest(batch, suite, null).path("notices")) {
+      if (ExpiredRuns.NAME.equals(notice.path("runs").path(0).asText())) {
+        err.println("cutcheck: " + notice.path("key").asText());
+        exit.add(ExitCode.INCOMPLETE);
+      }
     }
   }
 
@@ -46,16 +49,17 @@ final class NewFailureOptions {
    * which are named. It gains 2 or 3 if it can't be said that there is no other. With no earlier
    * batch, every failure is new. If {@code strict}, a warning in any of its runs gives 2.
    */
-  void judge(
+  static void judge(
       ClusterClient cluster,
       String batch,
       String suite,
+      String since,
       boolean strict,
       ExitTally exit,
       PrintWriter err)
       throws IOException, InterruptedException {
     JsonNode digest = cluster.groupedDigest(batch, suite, since);
-    exit.excuseFailures();
+    exit.excuseFailures(_ -> true);
     exit.add(digest.path("runs").asInt() > 0 ? ExitCode.OK : ExitCode.INVALID);
     exit.add(digest.path("running").asInt() > 0 ? ExitCode.INCOMPLETE : ExitCode.OK);
     exit.add(strict && cluster.hasWarnings(batch, suite) ? ExitCode.INVALID : ExitCode.OK);

@@ -1,0 +1,117 @@
+package io.cutcheck.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.ClusterException;
+import io.cutcheck.cluster.client.GateClient;
+import io.cutcheck.cluster.client.GateClient.Reference;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** {@code --fail-on-new}: asks the cluster's gate, reports what it says, and then records that. */
+final class BatchGate {
+  private static final int FORBIDDEN = 403;
+
+  private final GateClient client;
+  private final PrintWriter err;
+
+  /** By suite, what has been reported and is yet to be recorded. */
+  private final Map<String, JsonNode> nights = new LinkedHashMap<>();
+
+  BatchGate(ClusterClient cluster, String batch, PrintWriter err) {
+    this.client = new GateClient(cluster, batch);
+    this.err = err;
+  }
+
+  /** Judges the whole batch. The failures that the tally has stay, unless each is excused. */
+  GateAnswer judge(String suite, Reference reference, boolean strict, ExitTally exit)
+      throws IOException, InterruptedException {
+    declare(reference);
+    var answer = new GateAnswer(client.judge(suite, reference));
+    exit.excuseFailures(print -> answer.excuse(print).isPresent());
+    exit.add(answer.code());
+    exit.add(strict && answer.isDoubted() ? ExitCode.INVALID : ExitCode.OK);
+    answer.night().ifPresent(night -> nights.put(suite, night));
+
+    answer.shortfall().ifPresent(this::say);
+    if (!answer.hasBaseline() && !answer.alarmingIssues().isEmpty()) {
+      say("with no --line, --base or --since, nothing but a mute excuses a failure");
+    }
+    answer.unreached().forEach(question -> say(question + " held in no run"));
+    answer.alarmingIssues().forEach(issue -> say("issue " + IssuesCommand.line(issue)));
+    if (answer.unreached().isEmpty() && answer.alarmingIssues().isEmpty()) {
+      say(conclusion(answer, exit.code(), strict));
+    }
+    return answer;
+  }
+
+  private static String conclusion(GateAnswer answer, ExitCode code, boolean strict) {
+    if (code == ExitCode.UNEXPECTED) {
+      return "a run has failed in a way that the batch does not show, and so nothing excuses";
+    }
+    if (code == ExitCode.OK) {
+      return "no new failure";
+    }
+    return code == ExitCode.INCOMPLETE && answer.isOnlyShort()
+        ? "no new failure, but runs are missing"
+        : "no new failure, but not every run is decided" + (strict ? " without a warning" : "");
+  }
+
+  /** A token that may only read is still told what the gate would say. */
+  private void declare(Reference reference) throws IOException, InterruptedException {
+    if (!reference.namesALine()) {
+      return;
+    }
+    JsonNode batch = client.describe();
+    try {
+      if (!batch.has("line") && !batch.has("base")) {
+        client.declare(reference, null);
+      }
+    } catch (ClusterException e) {
+      if (e.status() != FORBIDDEN) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Adds what a batch has besides the runs that it lists, such as those that have expired. No
+   * failure is excused.
+   */
+  void addUnlisted(String suite, boolean strict, ExitTally exit)
+      throws IOException, InterruptedException {
+    ExitCode listed = exit.code();
+    var answer = new GateAnswer(client.judge(suite, Reference.NONE));
+    exit.add(answer.isOnlyShort() ? ExitCode.OK : answer.code());
+    exit.add(answer.digest().path("failed").asInt() > 0 ? ExitCode.UNEXPECTED : ExitCode.OK);
+    exit.add(strict && answer.isDoubted() ? ExitCode.INVALID : ExitCode.OK);
+    answer.shortfall().ifPresent(this::say);
+    if (exit.code() != listed) {
+      say("the batch has runs that did not pass, and are not listed, as when they have expired");
+      answer.digest().path("notices").forEach(notice -> say(notice.path("key").asText()));
+    }
+  }
+
+  /**
+   * Comes after all output, so that no night has what nobody was told. If it fails, the exit code
+   * stands: the next night only reports those failures again.
+   */
+  void record(ExitCode code, PrintWriter out) throws InterruptedException {
+    if (code == ExitCode.FAILED || out.checkError() || err.checkError()) {
+      return;
+    }
+    for (var night : nights.entrySet()) {
+      try {
+        client.record(night.getKey(), night.getValue());
+      } catch (IOException e) {
+        say("this night is not recorded, or may not be: " + e.getMessage());
+      }
+    }
+  }
+
+  private void say(String text) {
+    err.println(TextFormat.printable("cutcheck: " + text));
+  }
+}

@@ -1,0 +1,87 @@
+package io.cutcheck.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.view.digest.BatchState;
+import io.cutcheck.view.issues.Fingerprint;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What a cluster's gate has said of a batch and a suite. Nothing is judged here. */
+final class GateAnswer {
+  private final JsonNode report;
+  private final Map<Fingerprint, JsonNode> excused = new HashMap<>();
+
+  GateAnswer(JsonNode report) {
+    this.report = report;
+    for (JsonNode one : report.path("excused")) {
+      excused.put(new Fingerprint(one.path("question").asText(), one.path("key").asText()), one);
+    }
+  }
+
+  JsonNode digest() {
+    return report.path("digest");
+  }
+
+  String markdown() {
+    return report.path("markdown").asText();
+  }
+
+  /** Empty unless the batch has a line. */
+  Optional<JsonNode> night() {
+    return Optional.of(report.path("night")).filter(JsonNode::isObject);
+  }
+
+  ExitCode code() {
+    return ExitCode.numbered(digest().at("/gate/exit").asInt(-1));
+  }
+
+  /** Whether {@code --strict} fails on it. */
+  boolean isDoubted() {
+    return digest().at("/gate/doubted").asBoolean();
+  }
+
+  /** Whether a line, a base or another batch may have made failures old. */
+  boolean hasBaseline() {
+    return digest().at("/gate/excused_by").isTextual();
+  }
+
+  boolean isOnlyShort() {
+    return BatchState.SHORT.word().equals(digest().at("/gate/state").asText());
+  }
+
+  /** A sentence, if the batch is short. */
+  Optional<String> shortfall() {
+    return Optional.ofNullable(digest().at("/short/message").textValue())
+        .map(why -> digest().path("batch").asText() + " is short: " + why);
+  }
+
+  /** The questions that are expected to hold sometimes, and held in no run. */
+  List<String> unreached() {
+    return where("queries", "unreached").map(row -> row.path("name").asText()).toList();
+  }
+
+  List<JsonNode> alarmingIssues() {
+    return where("issues", "alarming").toList();
+  }
+
+  private Stream<JsonNode> where(String list, String flag) {
+    return digest().path(list).valueStream().filter(it -> it.path(flag).asBoolean());
+  }
+
+  /** The issue's id, note and link, if failures like this one raise no alarm. */
+  Optional<String> excuse(Fingerprint print) {
+    return Optional.ofNullable(excused.get(print))
+        .or(() -> Optional.ofNullable(excused.get(print.withOtherReasons())))
+        .map(
+            it ->
+                "%s issue %s%s: %s"
+                    .formatted(
+                        it.path("muted").asBoolean() ? "muted" : "known",
+                        it.path("issue").asText(),
+                        it.hasNonNull("note") ? " [" + it.get("note").asText() + "]" : "",
+                        it.path("link").asText()));
+  }
+}

@@ -1,0 +1,70 @@
+package io.cutcheck.cluster.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
+
+/** The calls that declare a batch, judge it, and record its night. */
+public record GateClient(ClusterClient cluster, String batch) {
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final int MOST_IDLE_PAUSES = 30;
+
+  /** What may make a batch's failures old. Each is null if it is not given. */
+  public record Reference(String line, String base, String since) {
+    public static final Reference NONE = new Reference(null, null, null);
+
+    public boolean namesALine() {
+      return line != null || base != null;
+    }
+  }
+
+  /** The batch with at most one run and one rejection: its suites, and what it has declared. */
+  public JsonNode describe() throws IOException, InterruptedException {
+    return cluster.get(path() + "?limit=1");
+  }
+
+  /** Makes the batch if need be. The size may be null. */
+  public void declare(Reference reference, Integer runs) throws IOException, InterruptedException {
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    body.put("line", reference.line).put("base", reference.base).put("runs", runs);
+    cluster.put(path(), body);
+  }
+
+  /**
+   * What the gate says. After an upgrade, failures get their fingerprints in the background, and
+   * this waits for as long as that goes on.
+   */
+  public JsonNode judge(String suite, Reference reference)
+      throws IOException, InterruptedException {
+    var parameters =
+        new QueryString()
+            .add("line", reference.line)
+            .add("base", reference.base)
+            .add("since", reference.since);
+    int before = Integer.MAX_VALUE;
+    for (int idle = 0; ; Thread.sleep(PAUSE)) {
+      JsonNode report = cluster.get(path(suite) + "/gate" + parameters);
+      int ungrouped = report.at("/digest/ungrouped").asInt();
+      idle = ungrouped < before ? 0 : idle + 1;
+      if (ungrouped == 0 || idle == MOST_IDLE_PAUSES) {
+        return report;
+      }
+      before = ungrouped;
+    }
+  }
+
+  /** Records the {@code night} of what {@link #judge} has returned. */
+  public void record(String suite, JsonNode night) throws IOException, InterruptedException {
+    cluster.put(path(suite) + "/night", night);
+  }
+
+  private String path() {
+    return "/v1/batches/" + ClusterClient.escape(batch);
+  }
+
+  private String path(String suite) {
+    return path() + "/checks/" + ClusterClient.escape(suite);
+  }
+}
