@@ -25,7 +25,8 @@ public final class PageAssets {
   static final List<String> SAVED_MODULES =
       List.of(
           ("api arrows batch cancel cluster diagnosis diagram diagram-tools dom drawing geometry"
-               + " groups home issues keyboard main query-box run spread status tooltips verdict")
+                  + " groups home issues keyboard main query-box run spread standing status"
+                  + " tooltips verdict")
               .split(" "));
 
   private static final String HEAD_MARKER = "<!-- scripts and styles -->";

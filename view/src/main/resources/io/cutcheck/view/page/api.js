@@ -45,11 +45,14 @@ export async function request(method, url, { body, signal } = {}) {
   const position = method !== 'GET' && (await positionNow(signal));
   if (position) headers['Cutcheck-Sent-At'] = position;
   for (let attempt = 1; ; attempt++) {
-    const response = await fetch(url.slice(1), { method, body, headers, signal });
+    const response = await fetch(url.slice(1), { method, body, headers, signal }).catch((error) => {
+      throw signal?.aborted ? error : new Error(`The node does not answer${method === 'GET' ? '' : ', so this may or may not have been done'}.`);
+    });
     if (response.ok) return response;
-    const problem = await response.json().catch(() => ({ status: response.status }));
+    const problem = await response.json().catch(() => ({}));
     if (response.status !== 503 || attempt > RETRIES) {
-      throw Object.assign(new Error(problem.detail ?? `HTTP ${response.status}`), problem);
+      throw Object.assign(new Error(problem.detail ?? `The node, or a proxy before it, answered with HTTP ${response.status}.`),
+        problem, { status: response.status });
     }
     await pause(500 * attempt);
   }
@@ -59,15 +62,31 @@ export async function request(method, url, { body, signal } = {}) {
 export async function load(url, { key, signal } = {}) {
   if (!saved) return parse(await (await request('GET', url, { signal })).text());
   if (Object.hasOwn(saved, key)) return saved[key];
-  const message = 'This saved page has the diagrams and reports of only some failures, to stay small.'
-    + ' "cutcheck view" shows all of a run.';
-  throw Object.assign(new Error(message), { harmless: true });
+  throw Object.assign(new Error(`${whyNotSaved(key ?? '')} "cutcheck view" shows all of a run.`), { harmless: true });
+}
+
+function whyNotSaved(key) {
+  if (!key) return 'That is on the cluster, and not in this saved page.';
+  if (key.startsWith('diagram/') && saved.without_logs.some((run) => key.startsWith(`diagram/${run}/`))) {
+    return 'This page was saved without the logs of this run, so it has no diagrams of it.';
+  }
+  return 'To stay small, this saved page has the reports of only some runs, and the diagrams of only some failures.';
+}
+
+/** By the poll that has met them. One that succeeds must not hide another's. */
+const troubles = new Map();
+
+function showTrouble(source, error) {
+  if (error) troubles.set(source, error.status === 401 ? 'The token is refused; reload to give another.' : error.message);
+  else troubles.delete(source);
+  document.body.classList.toggle('stale', troubles.size > 0);
+  document.querySelector('main').dataset.trouble = [...new Set(troubles.values())].join(' ');
 }
 
 /**
  * Does a step again and again, until the screen is left. The step returns the seconds to rest, or
  * nothing to stop; a slow node gets longer rests. Only the first step can fail. After that the
- * screen says that it is out of date.
+ * screen says that it is out of date, and why.
  */
 export async function poll(signal, step) {
   let rest;
@@ -81,9 +100,10 @@ export async function poll(signal, step) {
       await pause(rest);
       if (signal.aborted) return;
       const failure = !document.hidden && (await timed().catch((error) => error));
-      document.body.classList.toggle('stale', Boolean(failure) && !signal.aborted);
+      if (!signal.aborted && !document.hidden) showTrouble(timed, failure);
     }
   };
   await timed();
+  signal.addEventListener('abort', () => showTrouble(timed, null));
   if (!saved) again();
 }

@@ -1,27 +1,26 @@
 // A batch against a suite: progress, then each query, with what needs attention first.
 import { poll, load, request, saved } from 'page/api.js';
-import { firstSuite, queryBox } from 'page/query-box.js';
-import { cancelButton, resumeButton } from 'page/cancel.js';
-import { copyButton, html, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
+import { ownSuites, queryBox } from 'page/query-box.js';
+import { workButton } from 'page/cancel.js';
+import { copyButton, errorNote, go, html, inBatch, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
 import { groupRow } from 'page/groups.js';
 import { issuesOfBatch } from 'page/issues.js';
 import { runChips, runFinder } from 'page/home.js';
 import { coverage, peakSpread } from 'page/spread.js';
-import { badge, bar, description, severity, kindOf } from 'page/status.js';
+import { gateNote, kindOfBatch, loadResults, shortNote, suiteTabs, worstOf } from 'page/standing.js';
+import { bar, description, severity, kindOf } from 'page/status.js';
 
 const FEW_NAMES = 5;
 const MANY_NAMES = 500;
 
 /** A run that has no verdicts may have failed any question. */
-function quietTitle(row, runs, running) {
+function quietTitle(row, { runs, running, short }) {
   const checked = Object.values(row.counts).reduce((sum, count) => sum + count, 0);
   if (checked < runs) return checked ? 'No trouble in the runs that were checked' : 'Not checked';
-  return running ? 'No trouble so far' : 'No trouble';
+  return running || short ? 'No trouble so far' : 'No trouble';
 }
 
-export const suiteTabs = (suites, current, target) =>
-  suites.length > 1 && html('nav.tabs', { 'aria-label': 'Suites' }, suites.map((suite) =>
-    html('a', { href: target(suite), 'aria-current': suite === current && 'page' }, suite)));
+const runLink = (batch, ...segments) => inBatch(!saved && batch, link('runs', ...segments));
 
 function queryCard(row, digest, expand) {
   const warned = row.groups.reduce((sum, g) => sum + (g.kind === 'warned' ? g.count : 0), 0);
@@ -33,7 +32,7 @@ function queryCard(row, digest, expand) {
     .concat([['warned', warned, `${row.expect === 'sometimes' ? 'of them' : row.expect} with a warning`]])
     .filter(([, count]) => count > 0)
     .sort(([a], [b]) => severity(a) - severity(b));
-  const target = (run) => link('runs', run, 'checks', digest.suite, row.name);
+  const target = (run) => runLink(digest.batch, run, 'checks', digest.suite, row.name);
   return html(`section.card.tally.${parts[0]?.[0] ?? 'unchecked'}`,
     html('div.top', html('h3', row.name),
       html('span.counts', parts.map(([kind, count, words]) =>
@@ -48,69 +47,105 @@ function queryCard(row, digest, expand) {
 const tagChips = ({ tags, runs }) => tags.length > 0 && html('p.chips.tags', tags.map(({ tag, runs: tagged }) =>
   html('code.chip', tag, tagged < runs && html('span.quiet', ` in ${plural(tagged, 'run')}`))));
 
-function overview(digest, expand) {
+function counts(digest) {
   const { runs, failed, passed, running } = digest;
-  const troubled = digest.queries.filter((row) => row.groups.length || row.unreached);
-  const quiet = digest.queries.filter((row) => !troubled.includes(row));
-  const fails = (row) => row.unreached || row.groups[0].kind === 'failed';
-  const cards = (rows) => rows.map((row) => queryCard(row, digest, expand));
-  const target = (run) => link('runs', run, 'checks', digest.suite);
-  const check = path('v1', 'batches', digest.batch, 'checks', digest.suite);
   return [
-    tagChips(digest),
+    tagChips(digest), gateNote(digest), shortNote(digest.short),
     html('div.tiles', tile(runs, 'runs'), tile(failed, 'failed', 'failed'),
       tile(digest.doubtful, 'rejected, undecided or warned', 'warned'),
       tile(passed, 'passed', 'passed'), tile(running, 'still running', 'running')),
     running > 0 && html('p.progress',
       html('progress', { max: runs, value: runs - running, 'aria-label': 'Progress' }),
-      `${number(runs - running)} of ${plural(runs, 'run')} finished`, cancelButton(check)),
-    !running && digest.queries.some((row) => row.counts.cancelled || row.counts.failed) && html('p', resumeButton(check)),
+      `${number(runs - running)} of ${plural(runs, 'run')} finished`),
+  ];
+}
+
+function overview(digest, expand) {
+  const troubled = digest.queries.filter((row) => row.groups.length || row.unreached);
+  const quiet = digest.queries.filter((row) => !troubled.includes(row));
+  const fails = (row) => row.unreached || row.groups[0].kind === 'failed';
+  const cards = (rows) => rows.map((row) => queryCard(row, digest, expand));
+  const target = (run) => runLink(digest.batch, run, 'checks', digest.suite);
+  return [
     issuesOfBatch(digest),
     (troubled.length > 0 || digest.notices.length > 0) && html('h2', 'Needs attention'),
     cards(troubled.filter(fails)),
     digest.notices.length > 0 && html(`section.card.tally.${digest.notices[0].kind}`,
       html('h3', 'Whole runs'), html('ul.groups', digest.notices.map((group) =>
-        groupRow(group, group.kind === 'unchecked' ? (run) => link('runs', run) : target, expand)))),
+        groupRow(group, group.kind === 'unchecked' ? (run) => runLink(digest.batch, run) : target, expand)))),
     cards(troubled.filter((row) => !fails(row))),
-    quiet.length > 0 && html('h2', quietTitle(quiet[0], runs, running)),
+    quiet.length > 0 && html('h2', quietTitle(quiet[0], digest)),
     html('div.brief', cards(quiet)),
     html('div.heading', html('h2', 'Runs'), !saved && runFinder()),
     runChips(digest.some, target),
   ];
 }
 
-export async function batchScreen({ show, signal }, batch, wanted) {
-  const about = saved
-    ? { suites: [saved.digest.suite], runs: [], rejected: [] }
-    : await load(`${path('v1', 'batches', batch)}?limit=${MANY_NAMES}`, { signal });
-  const suite = wanted ?? firstSuite(about.suites);
-  const body = html('div');
-  const url = path('v1', 'batches', batch, 'checks', suite, 'digest');
-  const markdown = async () => (await request('GET', `${url}.md`)).text();
+/** A batch that was asked no suite, as when all its runs were rejected. */
+function unchecked(batch, about) {
+  return [shortNote(about.short),
+    about.rejected.length > 0 && html('p.note.rejected', 'This batch has rejected runs, so it does not pass.'),
+    html('p.note.unchecked', 'No run of this batch has been checked.'),
+    html('ul.groups', about.rejected.map(({ run, problem }) =>
+      groupRow({ kind: 'rejected', key: problem.message, count: 1, runs: [run] }))),
+    runChips(about.runs, (run) => runLink(batch, run))];
+}
+
+/** Follows one suite's digest. */
+async function suitePanel(batch, suite, signal) {
+  const url = path('v1', 'batches', batch, 'checks', suite);
+  const [head, body] = [html('div'), html('div')];
+  const work = workButton(url, update);
   let names = FEW_NAMES;
   let last;
 
   async function update() {
-    const digest = await load(`${url}?recent=true&limit=${names}`, { key: 'digest', signal });
-    const expand = !saved && names === FEW_NAMES && (() => ((names = MANY_NAMES), (last = null), update()));
-    if (last !== (last = JSON.stringify(digest))) refresh(body, overview(digest, expand));
+    const digest = await load(`${url}/digest?recent=true&limit=${names}`, { key: 'digest', signal });
+    const expand = !saved && names === FEW_NAMES && (({ currentTarget }) => {
+      names = MANY_NAMES;
+      last = null;
+      update().catch((error) => currentTarget.replaceWith(errorNote(error)));
+    });
+    if (last !== (last = JSON.stringify(digest))) {
+      refresh(head, counts(digest));
+      refresh(body, overview(digest, expand));
+    }
+    work.offer(digest.running ? 'Cancel' : digest.queries.some((row) => row.counts.cancelled || row.counts.failed) && 'Resume');
     // Even a finished batch may get more runs.
     return digest.running || digest.ungrouped ? 1 : 5;
   }
 
-  if (suite) {
-    await poll(signal, update);
-  } else {
-    const rejected = about.rejected.map(({ run, problem }) =>
-      groupRow({ kind: 'rejected', key: problem.message, count: 1, runs: [run] }));
-    refill(body, html('p.note.unchecked', 'No run of this batch has been checked.'),
-      html('ul.groups', rejected),
-      runChips(about.runs, (run) => link('runs', run)));
+  await poll(signal, update);
+  return [head, work.element, body];
+}
+
+export async function batchScreen({ show, signal }, batch, wanted) {
+  const [tabs, body] = [html('div'), html('div')];
+  let [about, suite, last] = [{ runs: [] }, saved ? saved.digest.suite : wanted];
+  let isOpen = false;
+
+  // Without a choice it opens on the worst suite, and any other may turn worse later.
+  async function followSuites() {
+    about = await load(`${path('v1', 'batches', batch)}?limit=${MANY_NAMES}`, { signal });
+    const all = [...new Set([...about.suites, suite])].filter(Boolean);
+    const own = ownSuites(about.suites);
+    const results = all.length > 1 ? await loadResults(batch, own, signal) : [];
+    const kinds = new Map(results.map((one, at) => [own[at], kindOfBatch(one)]));
+    if (isOpen && !suite && all.length) return go(location.hash);
+    suite ??= worstOf(own, (name) => kinds.get(name));
+    if (last !== (last = JSON.stringify([all, [...kinds], !suite && about]))) {
+      refresh(tabs, suiteTabs(all, suite, kinds, (name) => link('batches', batch, 'checks', name)));
+      if (!suite) refresh(body, unchecked(batch, about));
+    }
+    return 5;
   }
+
+  if (!saved) await poll(signal, followSuites);
+  if (suite) refill(body, await suitePanel(batch, suite, signal));
+  isOpen = true;
+  const markdown = async () => (await request('GET', path('v1', 'batches', batch, 'checks', suite, 'digest.md'))).text();
   show([[batch, link('batches', batch)]],
-    html('div.heading', html('h1', batch), !saved && html('span.quiet', suite && `against ${suite}`),
+    html('div.heading', html('h1', batch), suite && (!saved || suite !== 'suite') && html('span.quiet', `against ${suite}`),
       !saved && suite && copyButton('Copy as Markdown', markdown)),
-    suiteTabs([...new Set([...about.suites, suite])].filter(Boolean), suite,
-      (name) => link('batches', batch, 'checks', name)),
-    queryBox({ run: about.runs[0], batch, whole: true, signal }), body);
+    tabs, queryBox({ run: about.runs[0], batch, whole: true, signal }), body);
 }

@@ -1,18 +1,29 @@
-// Buttons that stop a check or an ad-hoc query, and that resume a check.
+// The button that stops a check or an ad-hoc query, or resumes a check.
 import { request, saved } from 'page/api.js';
-import { button, errorNote } from 'page/dom.js';
+import { button, errorNote, html, refill } from 'page/dom.js';
 
-const callButton = (label, method, url, done) => !saved && button(label, async ({ currentTarget }) => {
-  currentTarget.disabled = true;
-  try {
-    await request(method, url);
-    done();
-  } catch (error) {
-    currentTarget.replaceWith(errorNote(error));
-  }
-});
+const CALLS = { Cancel: 'DELETE', Resume: 'PUT' };
 
-/** The screen that shows running work follows it, so it will show that the work has stopped. */
-export const cancelButton = (url) => callButton('Cancel', 'DELETE', url, () => {});
-
-export const resumeButton = (url) => callButton('Resume', 'PUT', url, () => location.reload());
+/**
+ * Its element stays on the screen while all around it is redrawn, so that no click and no focus is
+ * lost. `offer` is given 'Cancel', 'Resume' or neither. `done` redraws the screen.
+ */
+export function workButton(url, done) {
+  const refusal = html('span');
+  const control = button('', async () => {
+    refill(refusal);
+    try {
+      await request(CALLS[control.textContent], url);
+      await done();
+    } catch (error) {
+      refill(refusal, errorNote(error));
+    }
+  }, { hidden: '' });
+  return {
+    element: !saved && html('div.row.work', control, refusal),
+    offer(label) {
+      control.hidden = !label;
+      if (label && control.textContent !== label) control.textContent = label;
+    },
+  };
+}

@@ -60,6 +60,15 @@ export const path = (...segments) => `/${segments.map(encodeURIComponent).join('
 
 export const link = (...segments) => `#${path(...segments)}`;
 
+/** A run may be in several batches, so a link to it says from which one it was followed. */
+export const inBatch = (batch, href) => (batch ? `${href}?${new URLSearchParams({ batch })}` : href);
+
+/** Opens that screen, also if it is the one that is open. */
+export function go(href) {
+  if (location.hash === href) dispatchEvent(new HashChangeEvent('hashchange'));
+  else location.hash = href;
+}
+
 /** The text with the stretch at fault marked. */
 export const pointAt = (text, { position, end }) => [
   text.slice(0, position),
@@ -73,7 +82,9 @@ export const errorNote = (error) =>
 /** The clipboard exists only on https and loopback. Elsewhere the reader copies by hand. */
 export function copyButton(label, text) {
   return button(label, async ({ currentTarget }) => {
-    const value = await text();
+    currentTarget.parentNode.querySelector('.note')?.remove();
+    const value = await Promise.resolve(text()).catch((error) => currentTarget.after(errorNote(error)));
+    if (value === undefined) return;
     try {
       await navigator.clipboard.writeText(value);
       currentTarget.textContent = 'Copied';

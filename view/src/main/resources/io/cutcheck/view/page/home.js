@@ -1,12 +1,14 @@
 // The first screen: each batch's results, newest first; each query's trend; and a way to any run.
 import { load, poll } from 'page/api.js';
-import { errorNote, html, link, number, path, plural, refill, table } from 'page/dom.js';
+import { errorNote, html, link, number, path, plural, refill, refresh, table } from 'page/dom.js';
 import { ownSuites } from 'page/query-box.js';
+import { gateBadge, loadResults, shortBadge } from 'page/standing.js';
 import { badge, bar } from 'page/status.js';
 
 /** Counting a batch reads a record for each of its runs, so older ones are only listed. */
 const MOST_COUNTED = 14;
 const MOST_LISTED = 200;
+const LONGEST_KEPT_MILLIS = 30_000;
 
 export const runChips = (runs, target) =>
   html('span.chips', runs.map((run) =>
@@ -22,59 +24,85 @@ export const runFinder = () => html('input', {
 /** Of every suite, since any may have failed. */
 async function resultsOf(batch, signal) {
   const { suites } = await load(`${path('v1', 'batches', batch)}?limit=1`, { signal });
-  const all = [];
-  for (const suite of ownSuites(suites)) {
-    all.push(await load(path('v1', 'batches', batch, 'checks', suite, 'results'), { signal }));
-  }
-  return all;
+  return loadResults(batch, ownSuites(suites), signal);
 }
 
-const isOpen = ({ results }) => results.some(({ running }) => running);
+const resultsCell = (results, _, all) => {
+  const { suite, failed, doubtful, running, passed, queries } = results;
+  return html('div.results',
+    bar([['failed', failed], ['warned', doubtful], ['running', running], ['passed', passed]]),
+    gateBadge(results), shortBadge(results.short),
+    [['failed', failed, 'failed'], ['failed', queries.filter(({ unreached }) => unreached).length, 'never reached'],
+      ['warned', doubtful, 'in doubt'], ['running', running, 'running'], ['passed', passed, 'passed']]
+      .map(([kind, count, words]) => count > 0 && badge(kind, `${number(count)} ${words}`)),
+    all.length > 1 && html('span.quiet', suite));
+};
 
-const resultsCell = ({ suite, failed, doubtful, running, passed, queries }, _, all) => html('div.results',
-  bar([['failed', failed], ['warned', doubtful], ['running', running], ['passed', passed]]),
-  [['failed', failed, 'failed'], ['failed', queries.filter(({ unreached }) => unreached).length, 'never reached'],
-    ['warned', doubtful, 'in doubt'], ['running', running, 'running'], ['passed', passed, 'passed']]
-    .map(([kind, count, words]) => count > 0 && badge(kind, `${number(count)} ${words}`)),
-  all.length > 1 && html('span.quiet', suite));
+/** What the list alone says of a batch. */
+const listedCell = ({ rejected, short }, words) => html('div.listed',
+  rejected > 0 && badge('rejected', `${number(rejected)} rejected`), ' ', shortBadge(short), ' ', html('span.quiet', words));
 
-/** Fills each row as its counts come, newest first, and then draws the trends. */
-async function count(rows, trends, signal) {
-  let drawn;
-  await poll(signal, async () => {
-    for (const row of rows.filter((one) => !one.results?.length || isOpen(one))) {
-      row.results = await resultsOf(row.name, signal).catch((error) => {
-        if (error.status !== 404) throw error;
-        return [];
-      });
-      refill(row.cell, row.results.length ? row.results.map(resultsCell) : html('span.quiet', 'not checked'));
-    }
-    const counted = rows.flatMap((row) => row.results).reverse();
-    if (counted.length > 1 && drawn !== (drawn = JSON.stringify(counted))) {
-      (await import('page/trends.js')).drawTrends(trends, counted, signal);
-    }
-    return rows.some(isOpen) && 5;
-  });
+/** `counted` is undefined until the batch is counted. */
+function cell(batch, counted, at) {
+  if (at >= MOST_COUNTED) return listedCell(batch, '');
+  if (counted?.error) return errorNote(counted.error);
+  if (counted?.results.length) return counted.results.map(resultsCell);
+  return listedCell(batch, counted ? 'not checked' : 'counting…');
 }
+
+const batchTable = (batches, counted) => (batches.length
+  ? table(['Batch', 'Started', 'Runs', 'Results'], batches.map((batch, at) => [
+    [html('a.name', { href: link('batches', batch.name) }, batch.name),
+      (batch.line || batch.base) && html('span.quiet', batch.line ? ` on ${batch.line}` : ` against ${batch.base}`)],
+    new Date(batch.created).toLocaleString([], { dateStyle: 'medium', timeStyle: 'short' }),
+    number(batch.runs + (batch.expired ?? 0) + batch.rejected), cell(batch, counted.get(batch.name), at),
+  ]))
+  : html('p.card', 'None yet. Make one with ', html('code', 'cutcheck submit RUN… --server URL --suite FILE --batch NAME')));
+
+/** A mute or another batch's night may change what the gate says of a batch that has not changed. */
+const isCurrent = (counted, batch) => counted?.of === JSON.stringify(batch) && !counted.error
+  && performance.now() - counted.at < LONGEST_KEPT_MILLIS && !counted.results.some(({ running }) => running);
+
+/** A batch that lacks runs, and has none that was checked, may have been meant for any suite. */
+const trendPoints = (batches, counted) => batches.slice(0, MOST_COUNTED).reverse().flatMap(({ name, rejected, short }) => {
+  const { results } = counted.get(name);
+  return results.length || !(rejected || short) ? results : [{ batch: name, runs: rejected, short, queries: [] }];
+});
 
 export async function homeScreen({ show, signal }) {
-  const { batches } = await load(`/v1/batches?limit=${MOST_LISTED}`, { signal });
-  const rows = batches.map((batch, at) => ({ ...batch, cell: html('div', at < MOST_COUNTED && html('span.quiet', 'counting…')) }));
-  const [trends, stored] = [html('div'), html('div')];
-  show([], html('div.heading', html('h1', 'Batches'), runFinder()),
-    html('div.home',
-      batches.length
-        ? table(['Batch', 'Started', 'Runs', 'Results'], rows.map((batch) => [
-          html('a.name', { href: link('batches', batch.name) }, batch.name),
-          new Date(batch.created).toLocaleString([], { dateStyle: 'medium', timeStyle: 'short' }),
-          number(batch.runs), batch.cell,
-        ]))
-        : html('p.card', 'None yet. Make one with ',
-          html('code', 'cutcheck submit RUN… --server URL --suite FILE --batch NAME')),
-      trends),
-    stored);
+  const [list, trends, stored] = [html('div'), html('div'), html('div')];
+  const counted = new Map();
+  let [batches, listed, drawn] = [];
+
+  const loadList = async () => ({ batches } = await load(`/v1/batches?limit=${MOST_LISTED}`, { signal }));
+  const drawList = () => listed !== (listed = JSON.stringify([batches, [...counted.values()].map((one) => [one.results, one.error?.message])]))
+    && refresh(list, batchTable(batches, counted));
+
+  /** Fills each row as its counts come, newest first, and then draws the trends. */
+  async function count() {
+    for (const batch of batches.slice(0, MOST_COUNTED).filter((one) => !isCurrent(counted.get(one.name), one))) {
+      const found = await resultsOf(batch.name, signal).then((results) => ({ results }), (error) => ({ results: [], error }));
+      counted.set(batch.name, { ...found, of: JSON.stringify(batch), at: performance.now() });
+      drawList();
+    }
+    drawList();
+    const points = trendPoints(batches, counted);
+    if (points.length > 1 && drawn !== (drawn = JSON.stringify(points))) {
+      (await import('page/trends.js')).drawTrends(trends, points, signal);
+    }
+  }
+
+  await loadList();
+  drawList();
+  show([], html('div.heading', html('h1', 'Batches'), runFinder()), html('div.home', list, trends), stored);
   load('/v1/runs?limit=40', { signal })
     .then(({ count: all, runs }) => refill(stored, html('h2', plural(all, 'stored run')), runChips(runs, (run) => link('runs', run))))
     .catch((error) => refill(stored, errorNote(error)));
-  count(rows.slice(0, MOST_COUNTED), trends, signal).catch((error) => refill(trends, errorNote(error)));
+  let isFirst = true;
+  poll(signal, async () => {
+    if (!isFirst) await loadList();
+    isFirst = false;
+    await count();
+    return 5;
+  }).catch((error) => refill(trends, errorNote(error)));
 }

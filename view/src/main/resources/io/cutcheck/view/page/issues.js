@@ -1,6 +1,6 @@
 // A suite's issues: as cards on a batch, as a list over all nights, and one alone, to mute or merge.
-import { load, request } from 'page/api.js';
-import { button, errorNote, html, link, number, path, plural, refill, table } from 'page/dom.js';
+import { load, poll, request, saved } from 'page/api.js';
+import { button, errorNote, html, inBatch, link, number, path, plural, refill, refresh, table } from 'page/dom.js';
 import { badge } from 'page/status.js';
 
 const STATES = ['new', 'back', 'ongoing', 'gone'];
@@ -14,10 +14,12 @@ const kindOf = ({ alarming, muted, state }) =>
   (alarming ? 'failed' : muted ? 'muted' : state === 'gone' ? 'passed' : 'warned');
 const questionsOf = ({ symptoms }) => [...new Set(symptoms.map(({ question }) => question))];
 const batchLink = (batch) => html('a', { href: link('batches', batch) }, batch);
-const exampleLink = ({ run, suite, question }) => html('a.chip.example', { href: link('runs', run, 'checks', suite, question) }, run);
+const exampleLink = ({ run, suite, question, runs }, { nights }) => html('a.chip.example',
+  { href: inBatch(!saved && runs > 0 && nights.at(-1).batch, link('runs', run, 'checks', suite, question)) }, run);
 
 const stateBadge = (issue) => badge(kindOf(issue),
-  [issue.state, issue.escalating && 'escalating', issue.muted && 'muted'].filter(Boolean).join(', '));
+  [issue.state, issue.escalating && 'escalating', issue.muted && (issue.alarming ? 'beyond its mute' : 'muted'),
+    issue.alarming && !issue.muted && !issue.escalating && issue.state === 'ongoing' && 'not excused'].filter(Boolean).join(', '));
 
 /** A bar for each night: the share of its runs that had the issue. */
 function plot({ nights }) {
@@ -31,15 +33,15 @@ function plot({ nights }) {
 
 function issueCard(issue, suite) {
   const [lead] = issue.symptoms;
-  const variants = issue.symptoms.filter((one) => one.first_seen === issue.nights.at(-1).batch);
+  const variants = issue.symptoms.filter(({ variant }) => variant);
   return html(`section.card.tally.issue.${kindOf(issue)}`,
     html('div',
       html('div.top', stateBadge(issue), html('h3', html('a', { href: issuesLink(suite, issue.id) }, questionsOf(issue).join(', '))),
-        exampleLink(lead)),
+        exampleLink(lead, issue)),
       html('p.key', lead.key),
       html('p.quiet', html('code', issue.id), ` · ${issue.runs ? `in ${plural(issue.runs, 'run')}` : 'in no run'} · first seen in `,
         batchLink(issue.first_seen), !issue.runs && [' · last seen in ', batchLink(issue.last_seen)]),
-      issue.state !== 'new' && variants.length > 0 && html('p.variant',
+      variants.length > 0 && html('p.variant',
         `A rare variant, seen for the first time: ${variants.map(({ question, key }) => `${question}, by ${key}`).join('; ')}`),
       issue.note && html('p.remark', issue.note)),
     plot(issue));
@@ -55,12 +57,18 @@ export const issuesOfBatch = ({ issues, since, suite, ungrouped }) => issues.len
   issues.map((issue) => issueCard(issue, suite))];
 
 export async function issuesScreen({ show, signal }, suite) {
-  const { issues, ungrouped } = await load(path('v1', 'suites', suite, 'issues'), { signal });
-  show([[`issues of ${suite}`, issuesLink(suite)]],
-    html('div.heading', html('h1', `Issues of ${suite}`), html('span.quiet', tally(issues))),
-    ungrouped > 0 && html('p.note.warned', 'Some failures are not yet grouped. Reload for those.'),
-    html('h2', issues.length ? 'As of the latest batch' : 'No run has failed.'),
-    issues.map((issue) => issueCard(issue, suite)));
+  const body = html('div');
+  let last;
+  await poll(signal, async () => {
+    const { issues, ungrouped } = await load(path('v1', 'suites', suite, 'issues'), { signal });
+    if (last === (last = JSON.stringify([issues, ungrouped]))) return 15;
+    refresh(body, html('div.heading', html('h1', `Issues of ${suite}`), html('span.quiet', tally(issues))),
+      ungrouped > 0 && html('p.note.warned', 'Some failures are not yet grouped.'),
+      html('h2', issues.length ? 'As of the latest batch' : ungrouped ? 'None so far' : 'No run has failed.'),
+      issues.map((issue) => issueCard(issue, suite)));
+    return 15;
+  });
+  show([[`issues of ${suite}`, issuesLink(suite)]], body);
 }
 
 function triageForm(issue, change) {
@@ -83,7 +91,7 @@ export async function issueScreen({ show, signal }, suite, id) {
       issue.merged.map((part) => html('p.merged', html('code', part.id), ' is merged into this', part.note && `: ${part.note}`, ' ',
         button('Undo', () => change('DELETE', part.id, 'merge'), { class: 'plain' }))),
       table(['Question', 'How it fails', 'Runs', 'First seen', 'Latest example'], issue.symptoms.map((one) =>
-        [one.question, one.key, number(one.runs), batchLink(one.first_seen), exampleLink(one)])));
+        [one.question, one.key, number(one.runs), batchLink(one.first_seen), exampleLink(one, issue)])));
   }
 
   function change(method, which, action, said) {

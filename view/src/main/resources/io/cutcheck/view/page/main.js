@@ -41,7 +41,7 @@ async function route() {
   const show = (crumbs, ...parts) => {
     if (signal.aborted) return;
     document.title = [...crumbs.map(([text]) => text).reverse(), 'cutcheck'].join(' · ');
-    document.body.classList.remove('stale', 'loading');
+    document.body.classList.remove('loading');
     refill(document.getElementById('crumbs'), crumbs.map(([text, href]) => html('a', { href }, text)));
     refill(document.querySelector('main'), parts);
     scrollTo(0, 0);
@@ -57,9 +57,9 @@ async function route() {
 
 if (saved) {
   document.querySelector('.live').remove();
-  // A saved page about one run opens on that run, unless the batch fails for what it has not reached.
-  const { runs, some, suite, queries } = saved.digest;
-  if (!location.hash && runs === 1 && some.length && !queries.some(({ unreached }) => unreached)) {
+  // A saved page about one run opens on that run, unless the batch as a whole has more to say.
+  const { runs, some, suite, queries, gate } = saved.digest;
+  if (!location.hash && !gate && runs === 1 && some.length && !queries.some(({ unreached }) => unreached)) {
     history.replaceState(null, '', link('runs', some[0], 'checks', suite));
   }
 }

@@ -1,6 +1,6 @@
 // The query box. While the reader types it has a run plan the query, which also finds its errors.
 import { load, request, saved, setToken } from 'page/api.js';
-import { button, errorNote, html, link, path, pointAt, refill } from 'page/dom.js';
+import { button, errorNote, go, html, inBatch, link, path, pointAt, refill } from 'page/dom.js';
 import { warningNotes } from 'page/status.js';
 
 const TYPING_MILLIS = 400;
@@ -10,8 +10,6 @@ const isAsked = (suite) => suite.startsWith('asked-');
 
 /** A batch's own suites. Those that the page has made count only if there is no other. */
 export const ownSuites = (suites) => (suites.every(isAsked) ? suites : suites.filter((suite) => !isAsked(suite)));
-
-export const firstSuite = (suites) => ownSuites(suites)[0];
 
 const vocabularies = new Map();
 const NO_WORDS = { variables: [], maps: [], fields: [], kinds: [], labels: [], processes: [] };
@@ -24,10 +22,10 @@ export function loadVocabulary(run) {
   return vocabularies.get(run);
 }
 
-async function askRun(run, question) {
+async function askRun(run, batch, question) {
   const body = JSON.stringify(question);
   const response = await request('POST', `${path('v1', 'runs', run, 'queries')}?wait=1`, { body });
-  return link('runs', run, 'queries', response.headers.get('Location').split('/').pop());
+  return inBatch(batch, link('runs', run, 'queries', response.headers.get('Location').split('/').pop()));
 }
 
 /** The suite is named after its text, by FNV-1a, so that asking twice checks once. */
@@ -66,9 +64,10 @@ export function queryBox({ run, batch, whole, query = '', skew = '', signal }) {
       error.status === 403 && button('Use another token', () => (setToken(''), location.reload())));
   }
 
+  /** Returns true if the query is invalid. */
   async function plan() {
     const text = editor.text();
-    if (!text.trim()) return refill(answer);
+    if (!text.trim()) return void refill(answer);
     try {
       const body = JSON.stringify(question(text));
       const response = await request('POST', path('v1', 'runs', run, 'plans'), { body, signal });
@@ -79,19 +78,22 @@ export function queryBox({ run, batch, whole, query = '', skew = '', signal }) {
         warningNotes(found.warnings));
     } catch (error) {
       if (text === editor.text()) refuse(text, error);
+      return error.status === 422;
     }
   }
 
   async function ask(ofBatch) {
     const text = editor.text();
     clearTimeout(timer);
+    if (!text.trim()) return;
     refill(answer, html('p.quiet', 'Asking…'));
+    // It would be stored for good, and be invalid in run after run.
+    if (ofBatch && await plan()) return;
     try {
-      location.hash = await (ofBatch ? askBatch(batch, question(text)) : askRun(run, question(text)));
+      go(await (ofBatch ? askBatch(batch, question(text)) : askRun(run, batch, question(text))));
       refill(answer);
     } catch (error) {
-      // A refused suite names no place in the query; a refused plan does.
-      await (ofBatch && error.status === 422 ? plan() : refuse(text, error));
+      refuse(text, error);
     }
   }
 

@@ -1,27 +1,32 @@
 // One run: its verdicts against a suite, with what needs attention first.
 import { poll, load, saved } from 'page/api.js';
-import { firstSuite, queryBox } from 'page/query-box.js';
-import { suiteTabs } from 'page/batch.js';
-import { cancelButton, resumeButton } from 'page/cancel.js';
-import { html, link, path, plural, refresh } from 'page/dom.js';
+import { ownSuites, queryBox } from 'page/query-box.js';
+import { workButton } from 'page/cancel.js';
+import { html, inBatch, link, path, plural, refresh } from 'page/dom.js';
+import { suiteTabs, worstOf } from 'page/standing.js';
 import { description, severity, kindOf, verdictBadge, warningNotes } from 'page/status.js';
+
+const MOST_MARKED = 20;
 
 export const loadReport = (run, suite, signal) =>
   load(path('v1', 'runs', run, 'checks', suite), { key: `report/${run}`, signal });
 
-/** The run's size, its suites, its latest batch, and the way to it from the first screen. */
-export async function aboutRun(run, signal) {
+/** The run's size, its suites, the batch by which the reader came, and the way to it from the first screen. */
+export async function aboutRun(run, options, signal) {
   const about = saved
     ? { ...await loadReport(run), batches: [saved.digest.batch], checks: [saved.digest] }
     : await load(path('v1', 'runs', run), { signal });
-  const batch = about.batches.at(-1);
+  const batch = about.batches.length === 1 ? about.batches[0] : about.batches.find((one) => one === options.get('batch'));
+  const within = (...segments) => inBatch(about.batches.length > 1 && batch, link('runs', run, ...segments));
   return {
     batch,
+    within,
+    batches: about.batches,
     suites: about.checks.map((check) => check.suite),
     size: `${plural(about.processes, 'process')}, ${plural(about.events, 'event')}`,
     crumbs: (suite) => {
       const check = suite ? ['checks', suite] : [];
-      return [batch && [batch, link('batches', batch, ...check)], [run, link('runs', run, ...check)]]
+      return [batch && [batch, link('batches', batch, ...check)], [run, within(...check)]]
         .filter(Boolean);
     },
   };
@@ -35,30 +40,45 @@ function verdictCard(verdict, href) {
     description(verdict), html('pre.query', verdict.query), gist && html('p', gist));
 }
 
-export async function runScreen({ show, signal }, run, wanted) {
-  const about = await aboutRun(run, signal);
-  const suite = wanted ?? firstSuite(about.suites);
-  const body = html('div', html('p.note.unchecked', 'This run has not been checked against a suite.'));
+const kindOfReport = ({ verdicts, warnings }) =>
+  worstOf([...verdicts.map(kindOf), warnings?.length ? 'warned' : 'passed'], (kind) => kind);
+
+export async function runScreen({ show, signal, options }, run, wanted) {
+  const about = await aboutRun(run, options, signal);
+  const own = about.suites.length > 1 ? ownSuites(about.suites).slice(0, MOST_MARKED) : [];
+  const kinds = new Map();
+  const mark = (suites) => Promise.all(suites.map(async (name) => kinds.set(name, kindOfReport(await loadReport(run, name, signal)))));
+  await mark(own);
+  const suite = wanted ?? worstOf(own, (name) => kinds.get(name)) ?? about.suites[0];
+  const [tabs, body] = [html('div'), html('div', html('p.note.unchecked', 'This run has not been checked against a suite.'))];
+  const work = workButton(path('v1', 'runs', run, 'checks', suite), update);
+  const isOpen = (name) => ['running', 'cancelled', 'error'].includes(kinds.get(name));
   let last;
   let skew;
-  if (suite) {
-    await poll(signal, async () => {
-      const { verdicts, warnings } = await loadReport(run, suite, signal);
-      skew = verdicts.every((verdict) => verdict.skew === verdicts[0].skew) ? verdicts[0]?.skew : undefined;
-      const cards = (passed) => verdicts
-        .filter((verdict) => (kindOf(verdict) === 'passed') === passed)
-        .sort((a, b) => severity(kindOf(a)) - severity(kindOf(b)))
-        .map((verdict) => verdictCard(verdict, link('runs', run, 'checks', suite, verdict.name)));
-      const any = (status) => verdicts.some((verdict) => verdict.status === status);
-      const url = path('v1', 'runs', run, 'checks', suite);
-      if (last !== (last = JSON.stringify(verdicts))) {
-        refresh(body, html('p', any('running') ? cancelButton(url) : (any('cancelled') || any('failed')) && resumeButton(url)),
-          warningNotes(warnings), html('h2', 'Verdicts'), cards(false), html('div.brief', cards(true)));
-      }
-      return any('running') && 1;
-    });
+
+  async function update() {
+    const report = await loadReport(run, suite, signal);
+    const { verdicts, warnings } = report;
+    kinds.set(suite, kindOfReport(report));
+    await mark(own.filter((name) => name !== suite && isOpen(name)));
+    skew = verdicts.every((verdict) => verdict.skew === verdicts[0].skew) ? verdicts[0]?.skew : undefined;
+    const cards = (passed) => verdicts
+      .filter((verdict) => (kindOf(verdict) === 'passed') === passed)
+      .sort((a, b) => severity(kindOf(a)) - severity(kindOf(b)))
+      .map((verdict) => verdictCard(verdict, about.within('checks', suite, verdict.name)));
+    const any = (...statuses) => verdicts.some((verdict) => statuses.includes(verdict.status));
+    if (last !== (last = JSON.stringify([verdicts, [...kinds]]))) {
+      refresh(tabs, suiteTabs(about.suites, suite, kinds, (name) => about.within('checks', name)));
+      refresh(body, warningNotes(warnings), html('h2', 'Verdicts'), cards(false), html('div.brief', cards(true)));
+    }
+    work.offer(any('running') ? 'Cancel' : any('cancelled', 'failed') && 'Resume');
+    // Somebody may ask for what was cancelled again.
+    return any('running') ? 1 : (any('cancelled', 'failed') || own.some(isOpen)) && 2;
   }
+
+  if (suite) await poll(signal, update);
   show(about.crumbs(suite), html('div.heading', html('h1', run), html('span.quiet', about.size)),
-    suiteTabs(about.suites, suite, (name) => link('runs', run, 'checks', name)),
-    queryBox({ run, batch: about.batch, skew, signal }), body);
+    !about.batch && about.batches.length > 0 && html('p.chips.batches', 'In the batches ',
+      about.batches.map((batch) => html('a.chip', { href: link('batches', batch) }, batch))),
+    tabs, queryBox({ run, batch: about.batch, skew, signal }), work.element, body);
 }

@@ -18,7 +18,8 @@ const worst = ({ peak }) => (peak ? peak[peak.of === 'highest' ? 'max' : 'min'] 
 /** What is plotted of a query's results in one batch: a line for each of `values`, the first in bold. */
 const FAILURES = {
   title: 'Failures', tick: percentTick, isBad: ({ failed }) => failed,
-  values: [({ failed, decided }) => percent(failed, decided)],
+  // No failure in a part of the runs is not a rate of 0%.
+  values: [({ failed, decided, doubt }) => (failed || !doubt ? percent(failed, decided) : null)],
   words: ({ failed, decided }) => `${number(failed)} of ${number(decided)}`,
 };
 const COVERAGE = {
@@ -30,16 +31,26 @@ const PEAKS = {
   title: 'Peaks', isBad: () => false,
   tick: (tick) => tick.toLocaleString('en-US', { notation: 'compact', maximumSignificantDigits: 3 }),
   values: [worst, ({ peak }) => peak?.median ?? null],
-  words: (point) => (point.peak ? `${number(worst(point))}, median ${number(point.peak.median)},` : 'no peak'),
+  words: (point) => (point.peak ? `${number(worst(point))}, median ${number(point.peak.median)}` : 'no peak'),
 };
 
+/** A query's results in one batch. Its `doubt` says why they are not those of a whole night. */
+function pointOf(name, { suite, runs, short, queries }) {
+  const point = queries.find((query) => query.name === name);
+  if (!point && suite) return { decided: 0, doubt: 'not asked' };
+  const open = runs - (point?.decided ?? 0);
+  const doubt = [open > 0 && `${number(open)} undecided`, short && 'short'].filter(Boolean).join(', ');
+  return { decided: 0, ...point, doubt };
+}
+
 function plotCard(name, measure, batches, plots) {
-  const points = batches.map((batch) => batch.queries.find((query) => query.name === name) ?? { decided: 0 });
-  const words = (at) => `${points[at].decided ? measure.words(points[at]) : 'not asked'} in ${batches[at].batch}`;
+  const points = batches.map((batch) => pointOf(name, batch));
+  const words = (at) => `${[points[at].decided > 0 && measure.words(points[at]), points[at].doubt]
+    .filter(Boolean).join(', ') || 'no runs'} in ${batches[at].batch}`;
   const latest = batches.length - 1;
   const caption = html('span.quiet', words(latest));
   const area = html('div.plot', { role: 'img', 'aria-label': `${measure.title} of ${name}: ${batches.map((_, at) => words(at)).join('; ')}` });
-  const card = html(`section.card.trend.${measure.isBad(points[latest]) ? 'failed' : 'passed'}`,
+  const card = html(`section.card.trend.${measure.isBad(points[latest]) ? 'failed' : points[latest].doubt ? 'warned' : 'passed'}`,
     html('div.top', html('h3', name), caption), area);
   const line = (_, at) => (at
     ? { stroke: colour(card, '.quiet'), width: 1, dash: [4, 3], points: { show: false } }
@@ -64,11 +75,13 @@ function plotCard(name, measure, batches, plots) {
 
 let stopEarlier = () => {};
 
-/** `counted` are the results of batches, oldest first. Each suite gets its own plots. */
+/** `counted` are the results of batches, oldest first. Each suite gets its own plots, and one without a suite is in all. */
 export function drawTrends(element, counted, signal) {
   stopEarlier();
   const makers = [];
-  const suites = [...Map.groupBy(counted, ({ suite }) => suite.replace(/@(v\d+|draft-[0-9a-f]+)$/, ''))];
+  const bareName = ({ suite }) => suite?.replace(/@(v\d+|draft-[0-9a-f]+)$/, '');
+  const suites = [...new Set(counted.map(bareName))].filter(Boolean)
+    .map((name) => [name, counted.filter((batch) => !batch.suite || bareName(batch) === name)]);
   refill(element, suites.filter(([, batches]) => batches.length > 1).reverse().map(([suite, batches]) => {
     const failures = (name, batch) => batch.queries.find((query) => query.name === name)?.failed ?? 0;
     const namesOf = (test) => [...new Set(batches.flatMap(({ queries }) => queries.filter(test).map(({ name }) => name)))];
@@ -83,12 +96,13 @@ export function drawTrends(element, counted, signal) {
       const expected = (counts.reduce((sum, count) => sum + count, 0) * batches.at(-1).runs) / (runs || 1);
       return Math.abs(last - expected) / Math.sqrt(expected + 1);
     };
-    const failing = names.filter((name) => batches.some((batch) => failures(name, batch)))
+    const isOpen = (name) => !['', 'not asked'].includes(pointOf(name, batches.at(-1)).doubt);
+    const failing = names.filter((name) => isOpen(name) || batches.some((batch) => failures(name, batch)))
       .sort((a, b) => change(b) - change(a));
     const range = `of ${suite}, from ${batches[0].batch} to ${batches.at(-1).batch}`;
     return [section(`Runs that failed each query ${range}`, FAILURES, failing),
       names.length > failing.length && html('p.quiet',
-        `No run failed these queries ${range}: ${names.filter((name) => !failing.includes(name)).join(', ')}.`),
+        `No checked run failed these queries ${range}: ${names.filter((name) => !failing.includes(name)).join(', ')}.`),
       section(`Peaks of ${suite}: the worst run, and the median`, PEAKS, namesOf(({ peak }) => peak)),
       section(`Runs that reached each state of ${suite}`, COVERAGE, namesOf(({ reached }) => reached != null))];
   }));

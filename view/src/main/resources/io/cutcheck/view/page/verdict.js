@@ -1,7 +1,7 @@
 // One verdict: the reason in words, its diagnosis, the diagram, and the log lines that decide it.
 import { load, poll, saved } from 'page/api.js';
 import { queryBox } from 'page/query-box.js';
-import { cancelButton } from 'page/cancel.js';
+import { workButton } from 'page/cancel.js';
 import { diagnosisPanel } from 'page/diagnosis.js';
 import { diagram } from 'page/diagram.js';
 import { button, errorNote, copyButton, html, number, path, pointAt, refill, table } from 'page/dom.js';
@@ -61,9 +61,11 @@ function facts({ culprit, bindings = [], values, messages, lead_up: leadUp = [] 
 /** An ad-hoc query has a `key`; a suite's has `suite` and `name`. */
 export async function verdictScreen({ show, signal, options }, run, { suite, name, key }) {
   const url = key ? path('v1', 'runs', run, 'queries', key) : path('v1', 'runs', run, 'checks', suite);
-  const about = await aboutRun(run, signal);
+  const about = await aboutRun(run, options, signal);
   const body = html('div');
+  const work = workButton(url, update);
   let verdict;
+  let last;
 
   const source = (kind, fixed) => (parameters) => load(
     `${url}/${kind}?${new URLSearchParams({ ...(name && { name }), ...fixed, ...parameters })}`,
@@ -74,7 +76,8 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
     const atMiss = miss && !options.has('schedule');
     const reason = atMiss ? miss.reason : verdict.reason;
     const other = miss && !saved && verdict.status === 'avoidable' && html('p',
-      html('a', { href: location.hash.split('?')[0] + (atMiss ? '?schedule=true' : '') },
+      html('a', { href: `${location.hash.split('?')[0]}?${new URLSearchParams({
+        ...(options.has('batch') && { batch: options.get('batch') }), ...(atMiss && { schedule: true }) })}` },
         atMiss ? 'Step through a schedule that avoids it' : 'Go to where it comes closest'));
     try {
       const { element, marks, goTo } = await diagram(
@@ -87,20 +90,24 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
     }
   }
 
-  await poll(signal, async () => {
+  async function update() {
     const report = key
       ? { verdicts: [await load(url, { signal })] }
       : await loadReport(run, suite, signal);
     verdict = report.verdicts.find((one) => key || one.name === name);
     if (!verdict) throw new Error(`There is no query ${name} in ${suite}.`);
     const running = verdict.status === 'running';
+    work.offer(running && 'Cancel');
+    // Somebody may ask for what was cancelled again.
+    const rest = running ? 1 : ['cancelled', 'failed'].includes(verdict.status) && 2;
+    if (last === (last = JSON.stringify([verdict.status, verdict.progress]))) return rest;
     const figure = html('div', !running && html('p.card.waiting', 'Reading the run…'));
     const evidence = html('div', verdict.reason && facts(verdict.reason));
     body.classList.toggle('expected', isExpected(verdict));
     refill(body,
       html('div.heading', html('h1', key ? 'Your query' : name), verdictBadge(verdict),
         html('span.quiet', `${run}: ${about.size}${verdict.method ? `; method: ${verdict.method}` : ''}`),
-        running && cancelButton(url), copyButton('Copy link', () => location.href)),
+        copyButton('Copy link', () => location.href)),
       html(`section.card.tally.reason.${kindOf(verdict)}`,
         description(verdict),
         html('pre.query', verdict.status === 'invalid' ? pointAt(verdict.query, verdict.error) : verdict.query),
@@ -111,8 +118,10 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
         !running && diagnosisPanel(verdict, source('diagnosis'), (found) => draw(figure, evidence, found?.nearest_miss))),
       partlyConfirmed(verdict) && html('p.note.warned', `The independent checker: ${verdict.certified}`),
       warningNotes(report.warnings), warningNotes(verdict.warnings), figure, evidence);
-    return running && 1;
-  });
-  show([...about.crumbs(suite), [name ?? 'query', location.hash]], body,
+    return rest;
+  }
+
+  await poll(signal, update);
+  show([...about.crumbs(suite), [name ?? 'query', location.hash]], work.element, body,
     queryBox({ run, batch: about.batch, query: verdict.expanded ?? verdict.query, skew: verdict.skew, signal }));
 }

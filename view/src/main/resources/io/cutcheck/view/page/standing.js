@@ -1,0 +1,42 @@
+// How a batch stands. The node's gate says that, and nothing here works it out again.
+import { load } from 'page/api.js';
+import { html, number, path, plural } from 'page/dom.js';
+import { badge, severity } from 'page/status.js';
+
+const KINDS = { excused: 'warned', short: 'incomplete' };
+
+/** Of a digest, or of a batch's results. */
+export const kindOfBatch = ({ gate, failed }) => (gate ? KINDS[gate.state] ?? gate.state : failed ? 'failed' : 'unchecked');
+
+export const worstOf = (all, kindOf) => all.toSorted((a, b) => severity(kindOf(a)) - severity(kindOf(b)))[0];
+
+export const loadResults = (batch, suites, signal) => Promise.all(suites.map((suite) =>
+  load(path('v1', 'batches', batch, 'checks', suite, 'results'), { signal })));
+
+const WORDS = {
+  passed: 'passes', warned: 'passes, with warnings', excused: 'nothing new', running: 'unfinished', short: 'not whole',
+  incomplete: 'undecided', invalid: 'rejected or invalid', failed: 'fails', error: 'cutcheck failed',
+};
+
+export const gateBadge = (results) => results.gate && badge(kindOfBatch(results),
+  results.gate.news ? `${plural(results.gate.news, 'issue')} new or back` : WORDS[results.gate.state]);
+
+export const shortBadge = (lack) => lack && badge('incomplete', `short: ${number(lack.runs)} of ${number(lack.expected)}`);
+
+export const shortNote = (lack) => lack && html('p.note.incomplete.short', `This batch is short: ${lack.message}.`);
+
+export function gateNote(digest) {
+  const { gate, since } = digest;
+  const against = gate && {
+    line: `On the line ${gate.line}`, base: `Against the line ${gate.base}`, since: `Against the batch ${since}`,
+  }[gate.excused_by];
+  return gate && html(`p.note.gate.${kindOfBatch(digest)}`,
+    `${against ?? 'With no line or base'}, the gate exits with ${gate.exit}: ${gate.message}.`,
+    !against && gate.news > 0 && ' Only a mute excuses a failure here; submit with --line or --base to know what is old.');
+}
+
+/** `kinds` has those of the suites that are known. */
+export const suiteTabs = (suites, current, kinds, target) =>
+  suites.length > 1 && html('nav.tabs', { 'aria-label': 'Suites' }, suites.map((suite) =>
+    html('a', { href: target(suite), 'aria-current': suite === current && 'page' },
+      kinds.has(suite) ? badge(kinds.get(suite), [suite, html('span.unseen', `: ${kinds.get(suite)}`)]) : suite)));
