@@ -1,0 +1,251 @@
+package io.cutcheck.cluster.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.view.issues.Fingerprint;
+import io.cutcheck.view.issues.NightFailures.Failure;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Plays a project's nights and pull requests, and holds the gate against the truth. Three flaky
+ * bugs are never fixed. Other bugs come with pull requests, of which some are merged regardless;
+ * they are fixed, and some fixes are reverted. Now and then the harness dies early.
+ *
+ * <p>A <i>miss</i> is a whole batch in which three runs or more show a bug that the line has not
+ * been told of since it came or returned, and whose gate raises no alarm for that bug. In fewer
+ * runs it may pass as a rare variant, which is counted apart. A <i>false alarm</i> is a gate that
+ * fails with no such bug. Those for a known bug that fails in a way that no night has are what the
+ * rule asks for, and are counted apart too. Try other seeds with {@code -Dseed=N -Dprojects=N}.
+ */
+class MonthsOfNightsTest {
+  private static final int MONTHS = 6;
+  private static final int QUESTIONS = 10;
+  private static final Set<String> SUITE =
+      IntStream.range(0, QUESTIONS).mapToObj(at -> "q" + at).collect(Collectors.toSet());
+
+  /** It tips its question in several ways, each half as common as the one before. */
+  private record Bug(int number, int question, int alsoFails, double rate) {
+    List<Failure> strike(Random dice) {
+      String key = number + " way " + Integer.numberOfTrailingZeros(dice.nextInt() | 64);
+      Failure first = PlayedLine.failure("q" + question, key, number);
+      return alsoFails != question && dice.nextBoolean()
+          ? List.of(first, PlayedLine.failure("q" + alsoFails, number + " later", number))
+          : List.of(first);
+    }
+
+    static int causing(Fingerprint print) {
+      return Integer.parseInt(print.key().split(" ")[0]);
+    }
+  }
+
+  private static final class Tally {
+    private int regressions;
+    private int misses;
+    private int variants;
+    private int gates;
+    private int falseAlarms;
+    private int newWays;
+    private int shortNights;
+    private int shortPassed;
+  }
+
+  private static final class Project {
+    private final PlayedLine line = new PlayedLine();
+    private final List<Bug> flaky = new ArrayList<>();
+    private final List<Bug> open = new ArrayList<>();
+    private final List<Bug> fixed = new ArrayList<>();
+
+    /**
+     * The fixed ones that a whole night has lacked. A fix that none has seen is as good as none.
+     */
+    private final List<Bug> settled = new ArrayList<>();
+
+    private final Set<Integer> told = new HashSet<>();
+    private final Random dice;
+    private final int runs;
+    private final Tally tally;
+    private int bugs;
+
+    Project(long seed, int runs, Tally tally) {
+      this.dice = new Random(seed);
+      this.runs = runs;
+      this.tally = tally;
+      for (double rate : new double[] {0.005, 0.03, 0.15}) {
+        flaky.add(new Bug(bugs, bugs, bugs, rate));
+        bugs++;
+      }
+    }
+
+    void play() {
+      for (int day = 0; day < 30 * MONTHS; day++) {
+        for (Bug bug : List.copyOf(open)) {
+          if (told.contains(bug.number) && dice.nextInt(3) == 0) {
+            open.remove(bug);
+            fixed.add(bug);
+          }
+        }
+        if (day > 0) {
+          pullRequest(null);
+          int event = dice.nextInt(10);
+          if (event < 4) {
+            Bug bug =
+                event == 0 && !settled.isEmpty()
+                    ? settled.get(dice.nextInt(settled.size()))
+                    : newBug();
+            pullRequest(bug);
+            pullRequest(bug);
+            if (dice.nextBoolean()) {
+              settled.remove(bug);
+              open.add(bug);
+              told.remove(bug.number);
+            }
+          }
+        }
+        if (night(day > 0 && dice.nextInt(12) == 0)) {
+          settled.addAll(fixed);
+          fixed.clear();
+        }
+      }
+    }
+
+    private Bug newBug() {
+      double rate = 0.25 + 0.75 * Math.pow(dice.nextDouble(), 3);
+      return new Bug(bugs++, dice.nextInt(QUESTIONS), dice.nextInt(QUESTIONS), rate);
+    }
+
+    private void pullRequest(Bug extra) {
+      Gate gate = line.compare(batch(runs, extra));
+      Set<Integer> untold = untold(gate);
+      if (extra != null && shown(gate).contains(extra.number)) {
+        untold.add(extra.number);
+        countRegression(gate, extra.number);
+      }
+      countAlarm(gate, untold);
+    }
+
+    /** Whether it was whole. */
+    private boolean night(boolean dies) {
+      BatchFailures batch = batch(dies ? 1 + dice.nextInt(runs * 8 / 10) : runs, null);
+      Gate gate = line.record(batch);
+      Set<Integer> untold = untold(gate);
+      tally.shortNights += dies ? 1 : 0;
+      tally.shortPassed += dies && batch.whole() ? 1 : 0;
+      countAlarm(gate, untold);
+      for (int bug : untold) {
+        boolean caught = alarming(gate).contains(bug);
+        if (bug >= flaky.size() && (caught || !dies)) {
+          countRegression(gate, bug);
+        }
+        if (caught || bug < flaky.size()) {
+          told.add(bug);
+        }
+      }
+      return !dies;
+    }
+
+    private void countRegression(Gate gate, int bug) {
+      tally.regressions++;
+      if (!alarming(gate).contains(bug)) {
+        List<Fingerprint> its =
+            gate.answer().prints().stream().filter(print -> Bug.causing(print) == bug).toList();
+        boolean isFaint = gate.tonight().runs().runsOf(its).cardinality() < 3;
+        tally.variants += isFaint ? 1 : 0;
+        tally.misses += isFaint ? 0 : 1;
+      }
+    }
+
+    private void countAlarm(Gate gate, Set<Integer> untold) {
+      tally.gates++;
+      if (untold.isEmpty() && gate.hasUnexcused()) {
+        boolean isNewWay = !gate.answer().marks().novel().isEmpty();
+        tally.newWays += isNewWay ? 1 : 0;
+        tally.falseAlarms += isNewWay ? 0 : 1;
+      }
+    }
+
+    private Set<Integer> untold(Gate gate) {
+      Set<Integer> untold = shown(gate);
+      untold.removeAll(told);
+      return untold;
+    }
+
+    private static Set<Integer> shown(Gate gate) {
+      return gate.answer().prints().stream()
+          .map(Bug::causing)
+          .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private static Set<Integer> alarming(Gate gate) {
+      return gate.answer().prints().stream()
+          .filter(gate.answer()::isAlarming)
+          .map(Bug::causing)
+          .collect(Collectors.toSet());
+    }
+
+    /** Where two bugs fail one question in a run, its verdict shows the one that struck first. */
+    private BatchFailures batch(int size, Bug extra) {
+      var present = new ArrayList<>(flaky);
+      present.addAll(open);
+      if (extra != null) {
+        present.add(extra);
+      }
+      var all = new ArrayList<List<Failure>>();
+      for (int run = 0; run < size; run++) {
+        Collections.shuffle(present, dice);
+        var byQuestion = new TreeMap<String, Failure>();
+        present.stream()
+            .filter(bug -> dice.nextDouble() < bug.rate)
+            .flatMap(bug -> bug.strike(dice).stream())
+            .forEach(it -> byQuestion.putIfAbsent(it.fingerprint().question(), it));
+        all.add(List.copyOf(byQuestion.values()));
+      }
+      return line.batch(SUITE, all);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 300})
+  void noRegressionIsMissedAndFewNightsCryWolf(int runs) {
+    long seed = Long.getLong("seed", 1);
+    int projects = Integer.getInteger("projects", 4);
+    var tally = new Tally();
+    for (int project = 0; project < projects; project++) {
+      new Project(seed + project, runs, tally).play();
+    }
+    int months = MONTHS * projects;
+    String found =
+        """
+        %d runs a night, %d months from seed %d, %d gates: of %d regressions %d missed and %d taken \
+        for variants; %d false alarms by chance and %d for new ways; %d of %d short nights passed\
+        """
+            .formatted(
+                runs,
+                months,
+                seed,
+                tally.gates,
+                tally.regressions,
+                tally.misses,
+                tally.variants,
+                tally.falseAlarms,
+                tally.newWays,
+                tally.shortPassed,
+                tally.shortNights);
+    System.out.println(found);
+    assertThat(tally.regressions).as(found).isGreaterThan(10 * months);
+    assertThat(tally.misses).as(found).isZero();
+    assertThat(tally.variants).as(found).isLessThan(tally.regressions / 100);
+    assertThat(tally.shortPassed).as(found).isZero();
+    assertThat(tally.falseAlarms).as(found).isLessThanOrEqualTo(months);
+    assertThat(tally.newWays).as(found).isLessThanOrEqualTo(tally.gates / 30);
+  }
+}

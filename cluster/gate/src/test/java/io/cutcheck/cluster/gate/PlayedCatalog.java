@@ -1,0 +1,115 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.batch.ResultRow;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.run.Tags;
+import io.cutcheck.cluster.catalog.suite.StoreSuite;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.SuiteError;
+import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.issues.Fingerprint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A catalog in memory with the suite "s", whose questions x and y fail where a letter is "h". */
+final class PlayedCatalog {
+  static final String SUITE =
+      """
+      [x]
+      query = 'possibly any(p.x for p in procs)'
+      [y]
+      query = 'possibly any(p.y for p in procs)'
+      """;
+  static final Baseline MAIN = new Baseline("main", null, null);
+
+  final MemoryCatalog catalog = new MemoryCatalog();
+  private final Map<String, Suite> suites = new HashMap<>();
+  final BatchService batches = new BatchService(catalog, suites::get, Clock.SYSTEM);
+
+  /** What further runs are asked. */
+  private String version;
+
+  private int runs;
+
+  PlayedCatalog() {
+    use(SUITE);
+  }
+
+  /** Further runs are asked this version of "s". */
+  void use(String text) {
+    try {
+      var store = new StoreSuite(now(), StoreSuite.Mode.DRAFT, "s", text, 2, 1 << 20);
+      version = catalog.execute(store).orElseThrow().version();
+      suites.put(version, Suite.parse(text));
+    } catch (Unavailable | SuiteError e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  Call now() {
+    return Call.at(catalog.position());
+  }
+
+  /** Adds so many runs with these statuses. */
+  PlayedCatalog add(String batch, int count, String letters) {
+    return add(batch, count, letters, true);
+  }
+
+  PlayedCatalog add(String batch, int count, String letters, boolean withFingerprints) {
+    var failures = new ArrayList<Failure>();
+    for (int at = 0; at < 2 && withFingerprints; at++) {
+      if (letters.charAt(at) == 'h') {
+        String id = new Fingerprint("xy".substring(at, at + 1), "set").id();
+        failures.add(new Failure(at, id, "failed", "set", null, List.of(at), List.of(at), null));
+      }
+    }
+    var results = new Results(letters, false, List.of(), Map.of());
+    List<String> prints = failures.stream().map(Failure::fingerprint).toList();
+    Call call = now();
+    catalog.commit(
+        tx -> {
+          BatchTable.open(tx, call, batch, "2027-01-04T00:00:00Z");
+          BatchTable.bind(tx, batch, SuiteTable.resolve(tx, version).orElseThrow(), false);
+          for (int made = 0; made < count; made++) {
+            String run = "r" + runs++;
+            MemberTable.put(
+                tx, batch, new MemberRow(run, runs, "", 1, false, 0, Tags.NONE, List.of()));
+            ResultTable.put(
+                tx, batch, version, new ResultRow(run, results, false, prints), failures);
+          }
+          return null;
+        });
+    return this;
+  }
+
+  /** A batch of 20 runs, of which so many fail x. */
+  PlayedCatalog night(String batch, int failing) {
+    return add(batch, failing, "hn").add(batch, 20 - failing, "nn");
+  }
+
+  /** What the command does: declares, judges, and records. Returns the exit code. */
+  int gate(String batch, Baseline baseline) throws Unavailable, InterruptedException {
+    batches.declare(now(), batch, baseline, null);
+    GateReport report = batches.digests().report(batch, "s", baseline, 1, "");
+    if (report.night() != null) {
+      batches.record(now(), batch, "s", report.night());
+    }
+    return report.digest().gate().exit();
+  }
+
+  BatchDigest digest(String batch) throws Unavailable, InterruptedException {
+    return batches.digests().digest(batch, "s", Baseline.NONE, 1);
+  }
+}

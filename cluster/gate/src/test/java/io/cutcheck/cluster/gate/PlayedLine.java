@@ -1,0 +1,54 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.view.issues.Fingerprint;
+import io.cutcheck.view.issues.NightFailures;
+import io.cutcheck.view.issues.NightFailures.Failure;
+import io.cutcheck.view.issues.Subjects;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** One line's nights and its suite's issues, without a catalog. */
+final class PlayedLine {
+  final List<Night> nights = new ArrayList<>();
+  final List<IssueRow> issues = new ArrayList<>();
+  private int batches;
+
+  /** A failure whose reason is about one process and one variable, both with this number. */
+  static Failure failure(String question, String key, int subject) {
+    var bits = new BitSet();
+    bits.set(subject);
+    return new Failure(new Fingerprint(question, key), new Subjects(bits, bits, bits));
+  }
+
+  /** A batch that has decided every question in every run, and declares no size. */
+  BatchFailures batch(Set<String> questions, List<List<Failure>> runs) {
+    var failures = new NightFailures(String.valueOf(batches), "s", questions);
+    for (int run = 0; run < runs.size(); run++) {
+      failures.add("r" + run, runs.get(run));
+    }
+    var asked = new TreeMap<String, Night.Asked>();
+    questions.forEach(name -> asked.put(name, new Night.Asked(name, "w", runs.size(), true)));
+    var whole = new BatchFailures(batches++, runs.size(), true, asked, failures);
+    return BatchSize.shortfall(runs.size(), null, nights.reversed().stream()).isPresent()
+        ? whole.cutShort()
+        : whole;
+  }
+
+  /** As with {@code --base}. */
+  Gate compare(BatchFailures batch) {
+    return Gate.of(batch, nights, Optional.empty(), new KnownIssues(issues));
+  }
+
+  /** As with {@code --line}. */
+  Gate record(BatchFailures batch) {
+    Gate gate = compare(batch);
+    nights.add(gate.night());
+    return gate;
+  }
+}
