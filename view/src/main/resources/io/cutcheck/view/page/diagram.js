@@ -95,8 +95,7 @@ export async function diagram({ source, run, reason, options, signal }) {
 
   function remember() {
     if (signal.aborted) return;
-    const kept = { ...(options.has('batch') && { batch: options.get('batch') }),
-      ...(options.has('schedule') && { schedule: true }), ...asked, at: Math.round(view.at), zoom: Math.round(view.zoom) };
+    const kept = { ...(options.has('schedule') && { schedule: true }), ...asked, at: Math.round(view.at), zoom: Math.round(view.zoom) };
     history.replaceState(null, '', `${location.hash.split('?')[0]}?${new URLSearchParams(kept)}`);
   }
 

@@ -61,7 +61,7 @@ export const path = (...segments) => `/${segments.map(encodeURIComponent).join('
 export const link = (...segments) => `#${path(...segments)}`;
 
 /** A run may be in several batches, so a link to it says from which one it was followed. */
-export const inBatch = (batch, href) => (batch ? `${href}?${new URLSearchParams({ batch })}` : href);
+export const inBatch = (batch, href) => (batch ? link('batches', batch) + href.slice(1) : href);
 
 /** Opens that screen, also if it is the one that is open. */
 export function go(href) {

@@ -11,7 +11,9 @@ import { verdictScreen } from 'page/verdict.js';
 
 let leaving;
 
-function openScreen(context, [place, name, kind, check, query]) {
+function openScreen(context, segments) {
+  const [place, name, kind, check, query] = segments;
+  if (place === 'batches' && kind === 'runs') return openScreen({ ...context, from: name }, segments.slice(2));
   if (place === 'runs' && kind === 'queries') return verdictScreen(context, name, { key: check });
   if (place === 'runs' && query) return verdictScreen(context, name, { suite: check, name: query });
   if (place === 'runs') return runScreen(context, name, check);

@@ -12,11 +12,11 @@ export const loadReport = (run, suite, signal) =>
   load(path('v1', 'runs', run, 'checks', suite), { key: `report/${run}`, signal });
 
 /** The run's size, its suites, the batch by which the reader came, and the way to it from the first screen. */
-export async function aboutRun(run, options, signal) {
+export async function aboutRun(run, from, signal) {
   const about = saved
     ? { ...await loadReport(run), batches: [saved.digest.batch], checks: [saved.digest] }
     : await load(path('v1', 'runs', run), { signal });
-  const batch = about.batches.length === 1 ? about.batches[0] : about.batches.find((one) => one === options.get('batch'));
+  const batch = about.batches.length === 1 ? about.batches[0] : about.batches.find((one) => one === from);
   const within = (...segments) => inBatch(about.batches.length > 1 && batch, link('runs', run, ...segments));
   return {
     batch,
@@ -43,8 +43,8 @@ function verdictCard(verdict, href) {
 const kindOfReport = ({ verdicts, warnings }) =>
   worstOf([...verdicts.map(kindOf), warnings?.length ? 'warned' : 'passed'], (kind) => kind);
 
-export async function runScreen({ show, signal, options }, run, wanted) {
-  const about = await aboutRun(run, options, signal);
+export async function runScreen({ show, signal, from }, run, wanted) {
+  const about = await aboutRun(run, from, signal);
   const own = about.suites.length > 1 ? ownSuites(about.suites).slice(0, MOST_MARKED) : [];
   const kinds = new Map();
   const mark = (suites) => Promise.all(suites.map(async (name) => kinds.set(name, kindOfReport(await loadReport(run, name, signal)))));

@@ -31,7 +31,7 @@ const PEAKS = {
   title: 'Peaks', isBad: () => false,
   tick: (tick) => tick.toLocaleString('en-US', { notation: 'compact', maximumSignificantDigits: 3 }),
   values: [worst, ({ peak }) => peak?.median ?? null],
-  words: (point) => (point.peak ? `${number(worst(point))}, median ${number(point.peak.median)}` : 'no peak'),
+  words: (point) => (point.peak ? `${number(worst(point))}, median ${number(point.peak.median)},` : 'no peak'),
 };
 
 /** A query's results in one batch. Its `doubt` says why they are not those of a whole night. */
@@ -46,7 +46,7 @@ function pointOf(name, { suite, runs, short, queries }) {
 function plotCard(name, measure, batches, plots) {
   const points = batches.map((batch) => pointOf(name, batch));
   const words = (at) => `${[points[at].decided > 0 && measure.words(points[at]), points[at].doubt]
-    .filter(Boolean).join(', ') || 'no runs'} in ${batches[at].batch}`;
+    .filter(Boolean).join(', ').replace(',,', ',') || 'no runs'} in ${batches[at].batch}`;
   const latest = batches.length - 1;
   const caption = html('span.quiet', words(latest));
   const area = html('div.plot', { role: 'img', 'aria-label': `${measure.title} of ${name}: ${batches.map((_, at) => words(at)).join('; ')}` });

@@ -59,9 +59,9 @@ function facts({ culprit, bindings = [], values, messages, lead_up: leadUp = [] 
 }
 
 /** An ad-hoc query has a `key`; a suite's has `suite` and `name`. */
-export async function verdictScreen({ show, signal, options }, run, { suite, name, key }) {
+export async function verdictScreen({ show, signal, options, from }, run, { suite, name, key }) {
   const url = key ? path('v1', 'runs', run, 'queries', key) : path('v1', 'runs', run, 'checks', suite);
-  const about = await aboutRun(run, options, signal);
+  const about = await aboutRun(run, from, signal);
   const body = html('div');
   const work = workButton(url, update);
   let verdict;
@@ -76,8 +76,7 @@ export async function verdictScreen({ show, signal, options }, run, { suite, nam
     const atMiss = miss && !options.has('schedule');
     const reason = atMiss ? miss.reason : verdict.reason;
     const other = miss && !saved && verdict.status === 'avoidable' && html('p',
-      html('a', { href: `${location.hash.split('?')[0]}?${new URLSearchParams({
-        ...(options.has('batch') && { batch: options.get('batch') }), ...(atMiss && { schedule: true }) })}` },
+      html('a', { href: location.hash.split('?')[0] + (atMiss ? '?schedule=true' : '') },
         atMiss ? 'Step through a schedule that avoids it' : 'Go to where it comes closest'));
     try {
       const { element, marks, goTo } = await diagram(
