@@ -11,7 +11,7 @@ final class PreviousGate {
   private PreviousGate() {}
 
   static boolean isInUse() {
-    return !"log".equals(System.getProperty("cutcheck.catalog", System.getenv("CUTCHECK_CATALOG")));
+    return PreviousNodeCommand.isChosen();
   }
 
   /** Prints one suite's digest, and returns the exit code. */
