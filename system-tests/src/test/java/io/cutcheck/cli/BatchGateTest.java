@@ -738,15 +738,30 @@ class BatchGateTest {
     api.put("/v1/runs/mistaken-0/pin?batch=mistaken-0", "").is(204);
   }
 
-  /** It is expected to fail, and then counts as skipped. */
   @Test
-  void andOfOneThatReachesNoRoute() throws Exception {
+  void andOfOneWhoseNameCannotBeDecoded() throws Exception {
     Path suite = suite("untold", "x");
-    submit(suite, "untold", run("untold"));
-    String status = putVerbatim("/v1/runs/9%?batch=untold");
-    assumeTrue(
-        submit(suite, "untold").exit() != 0,
-        "an open bug: journal/bugs/misread-upload-leaves-no-rejection.md: " + status);
+    int batches = 0;
+    for (String name : List.of("9%", "%zz", "a%00", "%u0041", "../../../a", "a#b", "%", "a%2")) {
+      String batch = "untold-" + batches++;
+      submit(suite, batch, run(batch));
+
+      assertThat(putVerbatim("/v1/runs/" + name + "?batch=" + batch)).as(name).contains("400");
+
+      assertThat(submit(suite, batch).exit()).as(name).isEqualTo(2);
+    }
+  }
+
+  /** Such a request names no batch, so only the batch's declared size can miss it. */
+  @Test
+  void aRequestThatCannotBeReadAtAllLeavesItsBatchShort() throws Exception {
+    Path suite = suite("unread", "x");
+    api.put("/v1/batches/unread", "{\"runs\": 2}");
+    submit(suite, "unread", run("unread"));
+
+    assertThat(putVerbatim("/v1/runs/a b?batch=unread")).doesNotContain(" 20");
+
+    assertThat(digest("unread", GATE).exit()).isEqualTo(3);
   }
 
   @Test

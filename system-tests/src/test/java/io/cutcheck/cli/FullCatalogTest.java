@@ -2,31 +2,27 @@ package io.cutcheck.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cli.Api.Answer;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The write token against a real ZooKeeper server with a small heap. */
+/** The write token against a real keeper with a small heap. */
 class FullCatalogTest {
   private static final String SUITE = "[q]\nquery = 'possibly true'\n#";
   private static final int TAGS_A_RUN = 20;
   private static final byte[] NOTHING = {};
 
   @Test
-  void uploadsAreRefusedBeforeTheHeapIsFullAndDeletingMakesRoom(@TempDir Path folder)
-      throws Exception {
+  void aCatalogThatIsLargerThanTheHeapStillServes(@TempDir Path folder) throws Exception {
     var tar = new ByteArrayOutputStream();
     Traces.writeTar(RunSource.ofLogs("run", Map.of("a.jsonl", "{\"set\":{\"x\":1}}\n")), tar);
     try (var cluster = TestCluster.up(folder, 1)) {
       Api api = cluster.api(0);
-      // Of the room of 24 MiB, these take most, since they count five times.
       byte[] suite = (SUITE + "x".repeat(250_000)).getBytes();
       for (int i = 0; i < 17; i++) {
         assertThat(api.persist("PUT", "/v1/suites/s" + i, suite).status()).isLessThan(300);
@@ -34,24 +30,19 @@ class FullCatalogTest {
       cluster.node(0).kill();
       cluster.node(0).start(Map.of("_JAVA_OPTIONS", "-Xms96m -Xmx96m"));
       cluster.awaitReady(0);
-      // Nothing would free their room, so this node stores no more of them.
-      Eventually.holds(
-          "the suites' own bound",
-          () -> api.put("/v1/suites/beyond", SUITE).text().contains("the suites' texts"));
       String kept = "/v1/runs/kept";
       assertThat(api.persist("PUT", kept + "?suite=s0", tar.toByteArray()).status())
           .isLessThan(300);
 
-      Answer answer;
-      for (int stored = 0; !isFull(answer = api.put(tagged(stored), tar.toByteArray())); ) {
-        assertThat(answer.status()).isIn(200, 201, 503);
-        stored += answer.status() < 300 ? 1 : 0;
-        assertThat(stored).as("uploads without a refusal").isLessThan(40 * TAGS_A_RUN);
+      for (int sent = 0; sent < 40 * TAGS_A_RUN; sent++) {
+        assertThat(api.persist("PUT", tagged(sent), tar.toByteArray()).status()).isIn(200, 201);
       }
-      var asked = new AtomicInteger();
-      Eventually.holds(
-          "a refused suite",
-          () -> isFull(api.put("/v1/suites/more" + asked.incrementAndGet(), SUITE)));
+      // With these, the texts alone take more than the heap.
+      for (int i = 17; i < 420; i++) {
+        assertThat(api.persist("PUT", "/v1/suites/s" + i, suite).status()).isLessThan(300);
+      }
+
+      assertThat(api.persist("/v1/suites/s17").is(200).text()).hasSize(suite.length);
       Eventually.holds(
           "the verdict",
           () -> api.persist(kept + "/checks/s0?wait=30").text().contains("\"held\""));
@@ -67,9 +58,5 @@ class FullCatalogTest {
   private static String tagged(int sent) {
     return "/v1/runs/r%d?batch=b&tag=t%d=%s"
         .formatted(sent / TAGS_A_RUN, sent % TAGS_A_RUN, "%01".repeat(1000));
-  }
-
-  private static boolean isFull(Answer answer) {
-    return answer.status() == 503 && answer.text().contains("share of the heap");
   }
 }
