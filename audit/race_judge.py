@@ -67,7 +67,7 @@ ANSWERS = {
     "delete_batch": {200}, "list": {200}, "cluster": {200}, "check": {202, 404}, "check_batch": {202, 404},
     **dict.fromkeys(["pin", "unpin", "cancel", "cancel_query", "cancel_batch"], {204, 404}),
     **dict.fromkeys(["describe", "logs", "report", "ask", "verdict", "members", "summary", "get_suite"], {200, 404}),
-    "night_suite": {200, 201}, "night_upload": {200, 201, 422}, "night_check": {202}, "drain": {202},
+    "night_suite": {200, 201}, "night_upload": {200, 201, 422}, "drain": {202},
     **dict.fromkeys(["mute", "merge", "undrain"], {204}),
     **dict.fromkeys(["night_report", "night_view", "issues", "drains"], {200}),
 }
@@ -84,6 +84,7 @@ Move = collections.namedtuple("Move", "start over step entry unless")
 class Judge:
     def __init__(self, entries, samples):
         self.entries, self.samples = entries, samples
+        self.gates = [entry for entry in entries if entry["op"] == "gate"]
         self.calls = [entry for entry in entries if entry["op"] in ANSWERS and entry["sent"]]
         self.findings, self.tried = [], collections.Counter()
         self.sights, self.moves = collections.defaultdict(list), collections.defaultdict(list)
@@ -448,8 +449,6 @@ class Judge:
     def _night_suite(self, call, status, reply):
         pass
 
-    _night_check = _night_suite
-
     def _night_upload(self, call, status, reply):
         if answered(call):
             self.test("broken logs are rejected, and only those", (status == 422) == (call["symptom"] == REJECTED), f"{call['run']} got {status}", call)
@@ -491,17 +490,20 @@ class Judge:
         self.test("digests and summaries agree with the reports", said == true, f"the {call['view']} of {call['batch']} says {said}, and not {true}", call)
 
     def _gate(self, gate):
-        """Exit code 4, for a cluster that does not answer, passes nothing. A suite's user makes one batch after another."""
+        """Exit code 4, for a cluster that does not answer, passes nothing. A suite's user makes one batch after another, and only a gated one excuses."""
         def failing(night):
             return {(suite, question) for suite, runs in night[0].items() for questions in runs.values() for question in questions}
 
         batch = gate["batch"]
         suite, began = (self.nights[batch][0][key] for key in ("suite", "start"))
-        earlier = [self._night(other, gate) for other, uploads in list(self.nights.items()) if uploads and uploads[0]["suite"] == suite and uploads[0]["start"] < began]
+        before = {other for other, uploads in self.nights.items() if uploads and uploads[0]["suite"] == suite and uploads[0]["start"] < began}
+        gates = [other for other in self.gates if other["batch"] in before]
+        earlier = [self._night(other["batch"], other) if other["exit"] in (0, 1, 2, 3) and other["recorded"] else None for other in gates]
         if gate["exit"] != 4 and (night := self._night(batch, gate)) and all(earlier):
+            short = any(10 * len(night[0][suite]) < 9 * len(other[0][suite]) for other in earlier)
             mutes = [call for call in self.calls if call["op"] == "mute" and call["status"] == 204 and call["end"] < gate["start"]]
             muted = {key for key, note in {(call["suite"], call["question"]): call["note"] for call in mutes}.items() if note}
-            true = 1 if failing(night).difference(muted, *map(failing, earlier)) else 2 if night[1] else 0
+            true = 1 if failing(night).difference(muted, *map(failing, earlier)) else 2 if night[1] else 3 if short else 0
             self.test("a gate fails on what is new or rejected", gate["exit"] == true, f"{gate['command']} of {batch} exited with {gate['exit']}, and not {true}", gate)
 
     def _mute(self, call, status, reply):

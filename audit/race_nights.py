@@ -41,21 +41,17 @@ def look(client, batch, suite):
 class Team:
     """The user of one suite, which asks about these symptoms."""
 
-    def __init__(self, client, suite, symptoms=SYMPTOMS):
+    def __init__(self, client, suite, symptoms=SYMPTOMS, filler=None):
         self.client, self.world, self.suite = client, client.world, suite
-        self._filler = client.rng.randrange(76, 81)  # The same in all its runs: a label is a part of a failure's fingerprint.
+        self.filler = filler or client.rng.randrange(76, 81)  # The same in all its runs: a label is a part of a failure's fingerprint.
         client.call("night_suite", "PUT", f"/v1/suites/{suite}", suite_text(symptoms).encode(), suite=suite)
 
-    def upload(self, batch, symptom):
-        run, facts = self.world.fresh("night"), dict(suite=self.suite, batch=batch, symptom=symptom)
-        tar = _tar(symptom, self._filler)
+    def upload(self, batch, symptom, run=None):
+        run, facts = run or self.world.fresh("night"), dict(suite=self.suite, batch=batch, symptom=symptom)
+        tar = _tar(symptom, self.filler)
         if self.client.call("night_upload", "PUT", f"/v1/runs/{run}?suite={self.suite}&batch={batch}", tar, run=run, **facts)["status"] in (200, 201):
             self._await_report(run)
         return run
-
-    def check(self, run):
-        self.client.call("night_check", "PUT", f"/v1/runs/{run}/checks/{self.suite}", run=run, suite=self.suite)
-        self._await_report(run)
 
     def _await_report(self, run):
         def read():
@@ -70,10 +66,11 @@ class Team:
         arguments = [batch] if command == "digest" else ["--batch", batch, "--suite", path, "--wait"]
         access = ["--server", ",".join(self.client.rng.sample(self.world.urls, len(self.world.urls)))]
         access += ["--cacert", self.world.credentials / "ca.pem", "--token-file", self.world.credentials / "write.token"]
-        start, line = now(), ["timeout", "300", self.world.samples.cutcheck, command, *arguments, "--fail-on-new", *access]
+        start, line = now(), ["timeout", "300", self.world.samples.cutcheck, command, *arguments, "--fail-on-new", "--line", "main", *access]
         done = subprocess.run(line, capture_output=True, stdin=subprocess.DEVNULL)
         said = (done.stdout[-300:] + done.stderr[-300:]).decode(errors="replace")
-        self.world.record.write(op="gate", command=command, batch=batch, exit=done.returncode, said=said, start=start, end=now())
+        self.world.record.write(op="gate", command=command, batch=batch, exit=done.returncode, said=said, recorded=b"not recorded" not in done.stderr,
+                                start=start, end=now())
 
     def issues(self):
         """The id of each failing question's issue."""
@@ -93,12 +90,14 @@ class Team:
 
 
 def two_nights(c):
-    """The second night may fail in the old way, fail in a new way that may be muted, or have a run that is rejected."""
+    """The second night may fail in the old way, fail in a new way that may be muted, be short, or have a run that is rejected."""
     rng, team, first, second = c.rng, Team(c, c.world.fresh("nightly")), c.world.fresh("monday"), c.world.fresh("tuesday")
     old, new = rng.sample(SYMPTOMS, 2)
     for symptom in old, None:
         team.upload(first, symptom)
     look(c, first, team.suite)
+    if rng.random() < 0.8:
+        team.gate(first, "digest")
     team.upload(second, rng.choice([old, None]))
     look(c, second, team.suite)
     for symptom in filter(lambda _: rng.random() < 0.5, [new, REJECTED, old]):
@@ -114,7 +113,7 @@ def large_night(c, size):
     batch, team = c.world.fresh("large"), Team(c, c.world.fresh("nightly"), SYMPTOMS[:1])
     runs = [team.upload(batch, SYMPTOMS[1]) for _ in range(size)]
     look(c, batch, team.suite)
-    Team(c, c.world.fresh("seldom")).check(c.rng.choice(runs))
+    Team(c, c.world.fresh("seldom"), filler=team.filler).upload(batch, SYMPTOMS[1], c.rng.choice(runs))
     team.gate(batch, "digest")
 
 

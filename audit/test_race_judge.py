@@ -130,8 +130,8 @@ def night_cases():
     def counts(kind, failed=0, passed=0, doubtful=0):
         return view(kind, failed=failed, passed=passed, doubtful=doubtful, running=0)
 
-    def gate(code):
-        return step("gate", command="digest", batch="b", exit=code)
+    def gate(code, batch="b"):
+        return step("gate", command="digest", batch=batch, exit=code, recorded=True)
 
     def triage(op, note, status=204, **more):
         return step(op, status, suite="s", issue="i", question="lost", note=note, **more)
@@ -141,7 +141,8 @@ def night_cases():
         return step("issues", 200, suite="s", reply={"ungrouped": 0, "issues": [issue]})
 
     failed, passed = [uploaded("r", "lost"), report("r", "held")], [uploaded("r", None), report("r", "never_held")]
-    known, rejected = [uploaded("old", "lost", "a"), report("old", "held"), *failed], uploaded("bad", REJECTED)
+    first, rejected = [uploaded("old", "lost", "a"), report("old", "held")], uploaded("bad", REJECTED)
+    known = [*first, gate(1, "a"), *failed]
     agree, gated = "digests and summaries agree with the reports", "a gate fails on what is new or rejected"
     return [
         ("verdicts are true", failed[:1], report("r", "held"), report("r", "never_held")),
@@ -153,6 +154,8 @@ def night_cases():
         (agree, [*passed, rejected], counts("results", passed=1, doubtful=1), counts("results", passed=1)),
         (gated, failed, gate(1), gate(0)),
         (gated, known, gate(0), gate(1)),
+        (gated, [*first, *failed], gate(1), gate(0)),
+        (gated, [*first, uploaded("more", None, "a"), report("more", "never_held"), gate(1, "a"), *failed], gate(3), gate(0)),
         (gated, [*known, rejected], gate(2), gate(0)),
         (gated, [*known, report("r", "held", "other")], gate(1), gate(0)),
         (gated, [*failed, triage("mute", "n")], gate(0), gate(1)),

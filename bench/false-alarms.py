@@ -12,13 +12,13 @@ import argparse, itertools, json, os, pathlib, random, subprocess, tempfile, url
 CUTCHECK = os.environ.get("CUTCHECK", str(pathlib.Path(__file__).resolve().parent.parent / "cutcheck"))
 
 
-def submit(options, batch, runs):
+def submit(options, batch, runs, role="--base"):
     """Uploads runs given as (name, seed, bugs). Returns the exit code, the issues named, and each run's failed questions."""
     with tempfile.TemporaryDirectory() as scratch:
         for name, seed, bugs in runs:
             subprocess.run(options.make.format(out=f"{scratch}/{name}", seed=seed, bugs=",".join(bugs)), shell=True, check=True, capture_output=True)
         done = subprocess.run([CUTCHECK, "submit", *(f"{scratch}/{name}" for name, _, _ in runs), "--server", options.url, "--suite", options.suite,
-                               "--batch", batch, "--wait", "--json", "--fail-on-new"], capture_output=True, text=True)
+                               "--batch", batch, "--wait", "--json", "--fail-on-new", role, "main"], capture_output=True, text=True)
     failed = {report["run"]: {verdict["name"] for verdict in report["verdicts"] if verdict["status"] != verdict["expect"]}
               for report in map(json.loads, done.stdout.splitlines())}
     return done.returncode, [line for line in done.stderr.splitlines() if line.startswith("cutcheck: issue")], failed
@@ -47,7 +47,7 @@ def main():
 
     alarms = 0
     for number in range(1, options.nights + 1):
-        code, issues, _ = submit(options, f"{prefix}-night-{number:02}", night())
+        code, issues, _ = submit(options, f"{prefix}-night-{number:02}", night(), "--line")
         alarms += number > 3 and code == 1
         print(f"night {number}: exit {code}", *issues, sep="\n  ", flush=True)
     count = json.load(urllib.request.urlopen(f"{options.url}/v1/suites/{prefix}/issues"))["count"]
