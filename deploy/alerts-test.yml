@@ -35,14 +35,24 @@ tests:
             exp_annotations: {summary: "A ZooKeeper server is gone, and the next reboot may stop the cluster"}
   - interval: 1m
     input_series:
-      - {series: 'cutcheck_store_set_aside{job="cutcheck",instance="n1"}', values: '0 12+0x30'}
+      - {series: 'cutcheck_catalog_stopped{job="cutcheck",instance="n1"}', values: '0 1+0x30'}
     alert_rule_test:
-      - {eval_time: 4m, alertname: CutcheckCatalogLacksRuns}
-      - eval_time: 7m
-        alertname: CutcheckCatalogLacksRuns
+      - {eval_time: 1m, alertname: CutcheckCatalogStopped}
+      - eval_time: 3m
+        alertname: CutcheckCatalogStopped
         exp_alerts:
           - exp_labels: {severity: critical, job: cutcheck}
-            exp_annotations: {summary: "The catalog has lost acknowledged runs; run cutcheck cluster rebuild"}
+            exp_annotations: {summary: "The catalog has gone back, so calls get 503; run cutcheck cluster rebuild"}
+  - interval: 1m
+    input_series:
+      - {series: 'cutcheck_catalog_under_replicated{job="cutcheck",instance="n1"}', values: '0 1+0x30'}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: CutcheckArchiveLacksACopy}
+      - eval_time: 17m
+        alertname: CutcheckArchiveLacksACopy
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutcheck}
+            exp_annotations: {summary: "The catalog's archive lacks a copy; start or add a node, or make room on its disk"}
   - interval: 1m
     input_series:
       - {series: 'up{job="cutcheck",instance="n1"}', values: '1 0+0x30'}

@@ -44,11 +44,16 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "A ZooKeeper server is gone, and the next reboot may stop the cluster"}
-      - alert: CutcheckCatalogLacksRuns
-        expr: max by (job) (cutcheck_store_set_aside) > 0
-        for: 5m
+      - alert: CutcheckCatalogStopped
+        expr: max by (job) (cutcheck_catalog_stopped) > 0
+        for: 1m
         labels: {severity: critical}
-        annotations: {summary: "The catalog has lost acknowledged runs; run cutcheck cluster rebuild"}
+        annotations: {summary: "The catalog has gone back, so calls get 503; run cutcheck cluster rebuild"}
+      - alert: CutcheckArchiveLacksACopy
+        expr: max by (job) (cutcheck_catalog_under_replicated) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The catalog's archive lacks a copy; start or add a node, or make room on its disk"}
       - alert: CutcheckNodeDown
         expr: up{job="cutcheck"} == 0
         for: 10m

@@ -1,6 +1,6 @@
 # A batch can pass without an upload that was not read as one
 
-Status: open for a request line that can't be parsed
+Status: fixed
 
 ## How it showed
 
@@ -17,12 +17,13 @@ Jetty refuses the first request line before any route or token is seen. The seco
 
 ## Fix
 
-For the first, none is possible behind Jetty's parser: a call that shows no right to write must leave nothing in a batch, or any stranger could fail a night.
-Its sender gets a 4xx. The second is fixed: a `PUT` that names a batch, and has a body or a `from`, is an upload whatever its path looks like.
+For the first, the name is escaped before Jetty decodes it (`Router.readable`), so the call reaches its route, shows its token, and is refused as any illegal name is.
+A request that is no HTTP at all, such as one with a blank in its path, names no batch and can leave nothing in one. Its batch is then short of its declared size.
+For the second, a `PUT` that names a batch, and has a body or a `from`, is an upload whatever its path looks like.
 
 ## Test
 
-`BatchGateTest.andOfOneWhoseNameMakesItAPinOrACheck` failed without the fix. `andOfOneThatReachesNoRoute` is expected to fail.
+`BatchGateTest.andOfOneWhoseNameMakesItAPinOrACheck` failed without the fix. `andOfOneWhoseNameCannotBeDecoded` has eight names of the first kind, and `aRequestThatCannotBeReadAtAllLeavesItsBatchShort` the rest.
 
 ## Cost
 
@@ -30,7 +31,7 @@ A pin or a check that is sent with both a `batch` and a body, which it has no us
 
 ## Review
 
-The fixed part, on three real nodes: 14 names, each sent in nine ways (chunked, with `Expect`, as HTTP/1.0, with `from`, with a bad tag). Every call with a body got 400 and left one rejection, which the same logs under a legal name mended.
+The second fix, on three real nodes: 14 names, each sent in nine ways (chunked, with `Expect`, as HTTP/1.0, with `from`, with a bad tag). Every call with a body got 400 and left one rejection, which the same logs under a legal name mended.
 Pins and checks with a body and no batch, or a batch and no body, still work. The test fails without the fix.
 
 One gap was found. An upload to `a/pin` or `a/checks/b` that has a `from`, and also a badly encoded parameter, got 400 and left its batch untold: `Router.hasLogs` failed on the parameters first. An empty body without `from` is still a pin or a check.
