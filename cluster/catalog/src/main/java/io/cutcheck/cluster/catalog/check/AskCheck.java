@@ -2,7 +2,6 @@ package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -27,11 +26,7 @@ public record AskCheck(Call call, String run, String suite) implements Command<O
     Supplier<JobClaim> claim =
         () -> JobClaim.of(new Owners(tx).leastBusy(stored), JobOrigin.BACKGROUND);
     CheckRow check = CheckTable.ask(tx, call, stored, CheckRow.of(tx, stored, version), claim);
-    if (stored.batches().size() == 1) {
-      // As an altered one, so that it never takes the bare name from what the batch is asked whole.
-      BatchTable.bind(tx, stored.batches().getFirst(), version, true);
-      ResultTable.ask(tx, stored.batches().getFirst(), check);
-    }
+    ResultTable.askOfRun(tx, stored, version, check);
     return Optional.of(check);
   }
 }

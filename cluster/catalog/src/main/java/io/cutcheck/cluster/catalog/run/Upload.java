@@ -152,6 +152,8 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
     if (upload.batch() != null) {
 
       ResultTable.ask(tx, upload.batch(), check);
+    } else {
+      ResultTable.askOfRun(tx, run, suite, check);
     }
     return check;
   }
