@@ -76,8 +76,8 @@ final class DrainCommand implements Callable<Integer> {
         err.println(
             "cutcheck: "
                 + String.join(", ", away)
-                + " are down, and may have the only copies of runs that the catalog lacks. Start"
-                + " them. If they are gone for good, run \"cutcheck cluster rebuild --force\"");
+                + " are down, and may have the only copies of some runs. Start them. If they are"
+                + " gone for good, drain them again");
       }
       shownAway = away;
       if (copies != shown) {

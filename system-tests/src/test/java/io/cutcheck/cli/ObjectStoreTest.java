@@ -54,6 +54,7 @@ class ObjectStoreTest {
       }
 
       try (var cluster = TestCluster.up(folder.resolve("second"), 1)) {
+        run.putSuite(cluster.api(0)); // A blank cluster has no store yet.
         cluster.node(0).kill();
         try (Machine wrong = cluster.node(0).withFlags(s3.flags())) {
           wrong.start();
@@ -65,8 +66,8 @@ class ObjectStoreTest {
           fresh.start();
           Api api = cluster.api(0);
           Eventually.holds("advice", () -> api.get("/readyz").text().contains("cluster rebuild"));
-          assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).out())
-              .startsWith("1 runs added");
+          assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
+          assertThat(api.persist("/v1/runs").is(200).json().get("runs")).hasSize(1);
           assertThat(api.persist(run.reportPath()).is(200).text()).isEqualTo(report);
           assertThat(api.get("/v1/batches/night").json().get("runs")).hasToString("[\"run\"]");
           run.assertIntact(api);
@@ -91,7 +92,7 @@ class ObjectStoreTest {
       try (Machine mistaken = second.node(0).withFlags(s3.flags())) {
         mistaken.start();
         Ran refused = cutcheck("cluster", "rebuild", "--server", second.servers());
-        assertThat(refused.err()).contains("another cluster is using it");
+        assertThat(refused.err()).contains("a cluster is still writing to s3://store/prod");
         assertThat(refused.exit()).isEqualTo(2);
         assertThat(other.get("/readyz").is(503).text()).doesNotContain("cluster rebuild");
         run.assertIntact(owner);
@@ -151,12 +152,14 @@ class ObjectStoreTest {
       api.put("/v1/suites/s", "[q]\nquery = 'possibly true'\n").is(201);
       api.put("/v1/runs/run?suite=s&batch=b", Sample.of(folder, "run", 1).bytes()).is(201);
       api.get("/v1/runs/run/checks/s?wait=60").is(200);
-      String mute = "/v1/suites/s/issues/00000000/mute";
+      JsonNode issues = api.get("/v1/suites/s/issues").is(200).json();
+      String mute = "/v1/suites/s/issues/" + issues.at("/issues/0/id").asText() + "/mute";
 
       s3.server().kill();
       api.put(mute, "").is(503);
       s3.startServer();
-      api.persist("PUT", mute, new byte[0]).is(404);
+      api.persist("PUT", mute, new byte[0]).is(204);
+      api.put("/v1/suites/s/issues/00000000/mute", "").is(404);
     }
   }
 
@@ -179,16 +182,17 @@ class ObjectStoreTest {
       Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
       Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
       node.start();
-      cluster.awaitReady(0);
+      Eventually.holds("advice", () -> api.get("/readyz").text().contains("cluster rebuild"));
 
-      List<String> paths = List.of("/v1/runs/run", "/v1/batches/night");
+      List<String> paths = List.of("/v1/runs/run", "/v1/runs/lost", "/v1/batches/night");
       for (String path : paths) {
-        api.persist(path).is(200); // Once the bucket has been surveyed.
+        api.get(path).is(503);
         assertThat(api.send("DELETE", path, BodyPublishers.noBody()).is(503).text())
-            .contains("may be a copy");
+            .contains("cluster rebuild");
       }
       assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
       for (String path : paths) {
+        api.persist(path).is(200);
         api.persist("DELETE", path, new byte[0]);
         api.get(path).is(404);
       }

@@ -95,7 +95,7 @@ public final class ProtocolLog {
     write(event -> event.put(NEEDED, key(run, report), run));
   }
 
-  /** The run's files may lawfully go: it is about to be deleted, or the catalog has lost it. */
+  /** The run's files may lawfully go: a block has deleted it. */
   public static void released(String run) {
     write(event -> event.put(RELEASED, run, true));
   }

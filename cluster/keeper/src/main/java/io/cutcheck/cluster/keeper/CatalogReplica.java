@@ -7,7 +7,9 @@ import io.cutcheck.cluster.archive.MissingBlocks;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.DamagedRows;
 import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.ProtocolLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -82,9 +84,18 @@ final class CatalogReplica {
     ReplayedRows rows = require();
     try {
       List<Row> changes = rows.apply(block).orElse(List.of());
+      logReleases(changes);
       recent.add(block, changes, read(CatalogView::sighting));
     } catch (DamagedRows damage) {
       throw discard(rows, damage);
+    }
+  }
+
+  private static void logReleases(List<Row> changes) {
+    if (ProtocolLog.address() != null) {
+      changes.stream()
+          .filter(row -> row.value() == null && row.key().startsWith(RunTable.RUNS.key()))
+          .forEach(row -> ProtocolLog.released((String) row.key().parts().getLast()));
     }
   }
 

@@ -71,7 +71,7 @@ final class BucketStore implements RunStore {
         new BucketMaintenance(
             bucket,
             peers,
-            new Collector(catalog, views, fence, FileTable.BUCKET, files, tasks),
+            new Collector(catalog, views, fence, FileTable.BUCKET, files, _ -> false, tasks),
             new BucketSweeper(catalog, views, fence, files, tasks.clock()),
             settings,
             tasks);

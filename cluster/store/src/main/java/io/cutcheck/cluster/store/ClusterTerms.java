@@ -26,8 +26,9 @@ import org.slf4j.LoggerFactory;
  * The number of copies and the retention time by which the cluster goes: the highest that any node
  * has promised by its flags. So one node's flags can raise them, and never lower them.
  *
- * <p>Each node records its own {@link Promises}. A blank cluster has no place for them, so whoever
- * records the first also records those of the other members.
+ * <p>Each node records its own {@link Promises}. A blank cluster has no place for them, so each
+ * node keeps a draft of the terms, with those of the members that it has seen. The first to write
+ * records its draft.
  */
 final class ClusterTerms {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterTerms.class);
@@ -49,6 +50,7 @@ final class ClusterTerms {
   private final Map<Member, Flags> answers = new ConcurrentHashMap<>();
   private final Semaphore changes = new Semaphore(0);
   private volatile String promisedTo;
+  private volatile Terms draft = Terms.NONE;
   private List<Promise> reported = List.of();
 
   ClusterTerms(
@@ -129,6 +131,10 @@ final class ClusterTerms {
     if (founded) {
       record(views.recent(null).terms());
       report();
+    } else {
+      draft = withMachines(draft); // At once, since a member may leave while it is asked.
+      askAsNeeded(draft);
+      draft = withMembers(draft);
     }
     boolean settled = founded && !awaitsAnotherKernel(views.terms());
     tasks.clock().<Boolean>await(settled ? LOOK_AGAIN : LOOK_AGAIN_SOON, changes::tryAcquire);
@@ -150,14 +156,22 @@ final class ClusterTerms {
   }
 
   private Terms revised(Terms recorded) {
-    Terms terms = withFlags(recorded, peers.self().id(), own);
-    if (recorded.storeId().isEmpty()) {
-      String id = "%016x".formatted(tasks.random().nextLong());
-      terms = terms.withStore(id, views.location());
-      for (Member node : peers.all()) {
-        terms = answers.get(node) instanceof Flags its ? withFlags(terms, node.id(), its) : terms;
-      }
+    if (!recorded.storeId().isEmpty()) {
+      return withMachines(withFlags(recorded, peers.self().id(), own));
     }
+    String id = "%016x".formatted(tasks.random().nextLong());
+    return withMembers(recorded.version() == 0 ? draft : recorded).withStore(id, views.location());
+  }
+
+  private Terms withMembers(Terms known) {
+    Terms terms = withFlags(known, peers.self().id(), own);
+    for (Member node : peers.all()) {
+      terms = answers.get(node) instanceof Flags its ? withFlags(terms, node.id(), its) : terms;
+    }
+    return withMachines(terms);
+  }
+
+  private Terms withMachines(Terms terms) {
     return terms.withMachines(
         KnownMachines.revisedHosts(terms.machines(), peers),
         KnownMachines.revisedKernels(terms.kernels(), peers, answers.keySet()));

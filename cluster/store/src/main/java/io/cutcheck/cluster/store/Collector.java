@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileTable.Removal;
 import io.cutcheck.cluster.catalog.file.ForgetRemovals;
@@ -39,11 +40,17 @@ final class Collector {
     boolean remove(FileName file, long fence) throws IOException;
   }
 
+  /** Asked before a copy goes whose file is still in use on other nodes. */
+  interface SecondLook {
+    boolean isSpare(FileRow file) throws InterruptedException;
+  }
+
   private final Catalog catalog;
   private final ViewReader views;
   private final Fence fence;
   private final String holder;
   private final Place place;
+  private final SecondLook secondLook;
   private final BackgroundTasks tasks;
   private final Semaphore changes = new Semaphore(0);
 
@@ -53,12 +60,14 @@ final class Collector {
       Fence fence,
       String holder,
       Place place,
+      SecondLook secondLook,
       BackgroundTasks tasks) {
     this.catalog = catalog;
     this.views = views;
     this.fence = fence;
     this.holder = holder;
     this.place = place;
+    this.secondLook = secondLook;
     this.tasks = tasks;
   }
 
@@ -117,10 +126,13 @@ final class Collector {
         page.rows(),
         removal -> {
           FileName file = FileName.parse(removal.file());
-          if (page.named().contains(removal.file()) || remove(file, page.fence())) {
+          FileRow row = page.named().get(removal.file());
+          if (row != null && (row.replicas().isEmpty() || row.replicas().contains(holder))) {
             done.add(removal);
           } else if (place.stamp(file) >= page.fence()) {
             leastFenced.accumulateAndGet(place.stamp(file), Math::min);
+          } else if ((row == null || secondLook.isSpare(row)) && remove(file, page.fence())) {
+            done.add(removal);
           }
         });
     return List.copyOf(done);

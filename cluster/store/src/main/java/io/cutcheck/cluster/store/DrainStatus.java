@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import java.util.List;
 import java.util.SortedMap;
@@ -14,15 +15,17 @@ import java.util.TreeMap;
  *
  * @param nodes for each draining node, how many runs still count on it, at least
  * @param mayGo whether there are some, and no file counts on any of them
+ * @param away those that files count on, and that have gone down since they were drained
  */
-public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo) {
+public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo, List<String> away) {
   private static final int MOST_COUNTED = 200_000;
 
   /** Counts in the index of files by replica. */
   public record Read() implements Query<DrainStatus> {
     @Override
     public DrainStatus read(Rows rows) {
-      List<String> draining = DrainList.read(rows).nodes();
+      DrainList drain = DrainList.read(rows);
+      List<String> draining = drain.nodes();
       var nodes = new TreeMap<String, Integer>();
       for (String node : draining) {
         long runs =
@@ -35,8 +38,13 @@ public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo) {
                 .count();
         nodes.put(node, (int) runs);
       }
+      List<String> away =
+          draining.stream()
+              .filter(node -> nodes.get(node) > 0 && !NodeRow.isUp(rows, node))
+              .filter(node -> !drain.givenUp().contains(node))
+              .toList();
       return new DrainStatus(
-          nodes, !nodes.isEmpty() && nodes.values().stream().allMatch(runs -> runs == 0));
+          nodes, !nodes.isEmpty() && nodes.values().stream().allMatch(runs -> runs == 0), away);
     }
   }
 }

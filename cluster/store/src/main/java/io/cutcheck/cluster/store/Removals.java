@@ -5,16 +5,19 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.Terms;
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileTable.Removal;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A page of one holder's removal rows, with the fence and the names of the same state.
  *
- * @param named the files among them whose copy there the catalog counts on all the same
+ * @param named the files among them that something still uses, by name
  */
-public record Removals(String storeId, long fence, List<Removal> rows, List<String> named) {
+public record Removals(String storeId, long fence, List<Removal> rows, Map<String, FileRow> named) {
   static final int PAGE = 500;
 
   /**
@@ -37,8 +40,8 @@ public record Removals(String storeId, long fence, List<Removal> rows, List<Stri
           page,
           page.stream()
               .map(Removal::file)
-              .filter(file -> FileTable.names(rows, holder, file))
-              .toList());
+              .flatMap(file -> FileTable.FILES.get(rows, file).stream())
+              .collect(Collectors.toMap(FileRow::name, row -> row)));
     }
   }
 

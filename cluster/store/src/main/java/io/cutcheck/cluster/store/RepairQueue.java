@@ -60,7 +60,7 @@ final class RepairQueue {
     }
   }
 
-  /** A survey has missed this node's copy. That hastens no retry. */
+  /** A copy was missed, as it may be again and again. That hastens no retry. */
   synchronized void missing(FileName file) {
     if (!(lacking.get(file) instanceof Lack known) || known.misplaced != null) {
       lacking(file);

@@ -81,7 +81,8 @@ final class ReplicatedStore implements RunStore {
     terms.start();
     fence.start();
     maintenance.start();
-    new Collector(catalog, views, fence, peers.self().id(), disk, tasks).start(() -> true);
+    var moved = new MovedCopies(holders, repairs);
+    new Collector(catalog, views, fence, peers.self().id(), disk, moved, tasks).start(() -> true);
     sweeper.start(settings.retention().dividedBy(4));
   }
 

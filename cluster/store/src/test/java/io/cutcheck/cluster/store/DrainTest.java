@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.MemoryCatalog;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.CancelDrain;
 import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.cluster.Leave;
 import io.cutcheck.cluster.catalog.cluster.StartDrain;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.time.Duration;
@@ -92,6 +93,10 @@ class DrainTest {
           cluster.node("n1").kill();
           stores.drain("n1");
           stores.sleep(600);
+          stores
+              .catalog()
+              .execute(new Leave("n1", cluster.node("n1").peers().self().incarnation()));
+          assertThat(stores.catalog().read(new DrainStatus.Read()).away()).containsExactly("n1");
           assertThat(stores.catalog().read(new DrainStatus.Read()).nodes()).containsEntry("n1", 1);
 
           stores.start("n1", "", "n1", one);

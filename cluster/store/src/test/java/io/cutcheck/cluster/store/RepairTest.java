@@ -246,7 +246,8 @@ class RepairTest {
         4,
         (cluster, stores, run, replicas) -> {
           String check = run.publish();
-          stores.sleep(1);
+          stores.sleep(20); // A writer that is no replica has a fourth copy until then.
+          stores.assertTidy(3);
           for (String node : replicas) {
             Files.write(
                 stores.folderOf(node).resolve(run.check(check).report().file()), new byte[1]);
@@ -265,6 +266,25 @@ class RepairTest {
           assertThat(stores.lacking()).isEmpty();
           run.upload();
           assertThat(run.row().orElseThrow().isLost()).isFalse();
+        });
+  }
+
+  @Test
+  void aCopyThatHasMovedStaysUntilItsSuccessorsHaveIt() {
+    play(
+        6,
+        (cluster, stores, run, replicas) -> {
+          stores.drain(replicas.toArray(String[]::new));
+          while (!stores.catalog().read(new DrainStatus.Read()).mayGo()) {
+            cluster.clock().sleep(Duration.ofMillis(10));
+          }
+          FileRow moved = run.logsFile();
+          for (String node : moved.replicas()) {
+            Files.delete(stores.folderOf(node).resolve(moved.name()));
+          }
+          stores.sleep(60);
+          run.assertReadable();
+          stores.assertTidy(3);
         });
   }
 
