@@ -38,6 +38,10 @@ It costs one stop of all nodes, two of three holders after a power cut, and a pu
 Three things differ from the sketch. A run has tags of its own besides each batch's, since a run need not be in a batch. A rejection goes by one name, its run's or its tar's, since
 an upload of that name must mend all that were sent under it. A pinned run that another batch shares leaves a deleted batch, as the manual has always said.
 
+A batch's *summary* shows any check that its runs have, whoever asked for it, since programs ask single runs and then read that. Its digest and gate go only by what it asked itself.
+The first attempt counted a single run's check as its batch's, unless the run was shared. That let one click on a run's page leave a night unchecked for a suite that nobody meant for it,
+and the races still missed the checks of shared runs.
+
 ## What the model found
 
 `CommandHistoriesTest` plays seeded histories against `PlainCatalog`, a model in maps, sends old commands again, and holds every index and total against `Recount`. Its first runs found five bugs in the commands:
@@ -49,6 +53,8 @@ an upload of that name must mend all that were sent under it. A pinned run that 
 | a repeated rejection stood twice, as `r1` and `r1+again` | one label at a time |
 | a member that came back after its expiry kept results that followed no check | it is asked again whatever its batch had asked |
 | logs that came back after a loss, into a new batch, failed the command | the batch is opened first |
+
+The model missed one that real nodes showed: an upload from before a deletion tagged a later run with the same logs, since the node had compared them anew. Any upload from before its name's deletion is now late.
 
 A wrong guess: that an expired member's results could simply stay when the same logs return. They can, until another batch asks the new run the same version and the two disagree for a while.
 

@@ -154,7 +154,8 @@ public final class BatchService {
         () -> {
           var runs = new ArrayList<ReadMembers.Run>();
           BatchReader.Rest rest =
-              reader.read(found.head().row(), version, ReadMembers.Detail.STATUSES, runs::add);
+              reader.read(
+                  found.head().row(), version, ReadMembers.Detail.KNOWN_STATUSES, runs::add);
           return BatchSummary.of(runs, rest, found.version(), suite, found.shortfall(), limit);
         });
   }

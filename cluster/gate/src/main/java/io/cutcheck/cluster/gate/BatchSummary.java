@@ -20,7 +20,7 @@ import java.util.Map;
  *
  * @param runs how many the batch has, the expired ones included
  * @param finished how many of them have only final verdicts
- * @param unchecked the runs that were not asked this suite
+ * @param unchecked the runs that have no check against this suite
  * @param setAside the runs whose job keeps failing; their verdicts count as running
  * @param warned the runs that have warnings of their own, such as being unsealed
  * @param shortfall null unless the batch is short

@@ -13,6 +13,7 @@ import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Results;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +30,12 @@ public record ReadMembers(
   private static final int PAGE_BYTES = 2 << 20;
   private static final int MOST_REJECTIONS = 10_000;
 
-  /** How much is read of each member. Each includes those before it. */
+  /** How much is read of each member. From STATUSES on, each includes those before it. */
   public enum Detail {
+    /**
+     * Its run's statuses, whoever asked for them. They are shown, and no batch is judged by them.
+     */
+    KNOWN_STATUSES,
     STATUSES,
     FAILURES,
     TAGS
@@ -95,8 +100,11 @@ public record ReadMembers(
     String name = member.run();
     ResultRow result =
         version == null ? null : ResultTable.RESULTS.get(rows, batchId, version, name).orElse(null);
+    if (result == null && version != null && detail == Detail.KNOWN_STATUSES) {
+      result = CheckTable.CHECKS.get(rows, member.runId(), version).map(ResultRow::of).orElse(null);
+    }
     List<Failure> failures =
-        result == null || detail == Detail.STATUSES
+        result == null || detail.compareTo(Detail.FAILURES) < 0
             ? List.of()
             : result.fingerprints().stream()
                 .flatMap(it -> ResultTable.FAILURES.get(rows, batchId, version, it, name).stream())

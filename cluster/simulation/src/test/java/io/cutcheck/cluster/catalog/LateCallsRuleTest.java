@@ -15,10 +15,12 @@ import io.cutcheck.cluster.catalog.order.StartOrder;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,33 @@ class LateCallsRuleTest {
     assertThat(client.catalog.<Long>inspect(rows -> FileTable.REMOVALS.scan(rows, "n1").count()))
         .isEqualTo(2);
     assertThat(client.send(client.upload("r", "b"))).isEqualTo(UploadOutcome.Kind.CREATED);
+  }
+
+  @Test
+  void anUploadFromBeforeADeletionDoesNotTagALaterRunWithTheSameLogs() {
+    Call sent = client.now();
+    client.run(new DeleteRun(client.now(), "r"));
+    client.run(client.upload("r", null));
+    RunUpload now = client.upload("r", "logs", null, null, Map.of("k", "v")).runs().getFirst();
+    var late =
+        new RunUpload(
+            sent,
+            "r",
+            now.nonce(),
+            now.sameAs(),
+            null,
+            null,
+            now.receivedHash(),
+            "",
+            null,
+            null,
+            now.tags(),
+            Map.of(),
+            List.of());
+
+    assertThat(client.send(new Upload(null, "n1", List.of(late))))
+        .isEqualTo(UploadOutcome.Kind.REFUSED);
+    assertThat(client.stored("r").orElseThrow().tags().values()).isEmpty();
   }
 
   @Test

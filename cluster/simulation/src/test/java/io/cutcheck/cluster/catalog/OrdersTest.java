@@ -3,9 +3,6 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutcheck.cluster.catalog.batch.BatchRow;
-import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.check.AskCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
@@ -19,7 +16,6 @@ import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,28 +74,6 @@ class OrdersTest {
     assertThat(finished(cancel).tally().overtaken()).isPositive();
     assertThat(finished(deletion).tally().done()).isEqualTo(RUNS);
     assertThat(client.catalog.<Boolean>inspect(FileTable.FILES::hasAny)).isFalse();
-  }
-
-  @Test
-  void aCheckOfOneRunCountsInItsBatchUnlessAnotherSharesIt() {
-    client.run(client.upload("r001", "other"));
-    client.run(client.edit("second"));
-    client.run(new AskCheck(client.now(), "r000", "s"));
-    client.run(new AskCheck(client.now(), "r001", "s"));
-
-    BatchRow batch = client.batch("b").orElseThrow();
-    assertThat(
-            client.catalog.<List<String>>inspect(
-                rows ->
-                    ResultTable.RESULTS
-                        .values(rows, batch.id(), "s@v2")
-                        .map(it -> it.run())
-                        .toList()))
-        .containsExactly("r000");
-    assertThat(
-            client.catalog.<Optional<String>>inspect(
-                rows -> BatchTable.suiteToRead(rows, batch, "s")))
-        .contains("s@v1");
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,7 +40,6 @@ final class PlainCatalog {
 
   private static final class Batch {
     String version;
-    String versionOfOneRun;
     long minute;
     final SortedMap<String, Member> members = new TreeMap<>();
     final Set<String> rejections = new TreeSet<>();
@@ -68,7 +66,7 @@ final class PlainCatalog {
     run.reprieved = false;
     if (batchName == null) {
       if (checked) {
-        askOfRun(name, run);
+        ask(run, "s@v" + edits);
       }
       return true;
     }
@@ -96,19 +94,6 @@ final class PlainCatalog {
       ask(batch, member);
     }
     return true;
-  }
-
-  private void askOfRun(String name, Run run) {
-    String version = "s@v" + edits;
-    for (Batch batch : batches.values()) {
-      if (batch.members.get(name) instanceof Member member
-          && member.run == run
-          && membersOf(run).count() == 1) {
-        batch.versionOfOneRun = Objects.requireNonNullElse(batch.versionOfOneRun, version);
-        member.asked.put(version, "");
-      }
-    }
-    ask(run, version);
   }
 
   void reject(String name, String batchName) {
@@ -229,11 +214,7 @@ final class PlainCatalog {
         (name, run) -> lines.add(line(name, Client.blob(run.logs).hash(), run.pinned, run.checks)));
     batches.forEach(
         (name, batch) -> {
-          lines.add(
-              line(
-                  name,
-                  batch.version == null ? batch.versionOfOneRun : batch.version,
-                  batch.rejections));
+          lines.add(line(name, batch.version, batch.rejections));
           batch.members.forEach(
               (run, it) -> lines.add(line(name, run, it.run == null, it.tags, it.asked)));
         });

@@ -11,7 +11,7 @@ import java.util.List;
  * @param fingerprints those of its failure rows
  */
 public record ResultRow(String run, Results results, boolean setAside, List<String> fingerprints) {
-  static ResultRow of(CheckRow check) {
+  public static ResultRow of(CheckRow check) {
     return new ResultRow(
         check.id().run(),
         check.results(),

@@ -6,8 +6,6 @@ import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import java.util.List;
 
 /** Each batch's copy of the checks that it has asked for, with their totals and failures. */
@@ -26,17 +24,6 @@ public final class ResultTable {
   /** From now on, the batch follows this check of one of its members. */
   public static void ask(Transaction tx, String batch, CheckRow check) {
     put(tx, batch, check.id().name(), ResultRow.of(check), check.findings().failures());
-  }
-
-  /**
-   * A call that names no batch has asked for the check. That counts in the run's batch, unless
-   * several share it, but never takes the bare name from a version that the batch is asked itself.
-   */
-  public static void askOfRun(Transaction tx, RunRow run, SuiteRow suite, CheckRow check) {
-    if (run.batches().size() == 1) {
-      BatchTable.bind(tx, run.batches().getFirst(), suite, true);
-      ask(tx, run.batches().getFirst(), check);
-    }
   }
 
   /** The check has changed, which concerns the batch if it has asked for it. */

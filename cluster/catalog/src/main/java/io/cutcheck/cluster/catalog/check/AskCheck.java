@@ -2,7 +2,6 @@ package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -12,8 +11,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Has a stored run checked against a suite. That counts as its batch's check, unless several share
- * it. The answer is empty if there is no such run or suite.
+ * Has a stored run checked against a suite. No batch has asked for that, so none is judged by it.
+ * The answer is empty if there is no such run or suite.
  */
 public record AskCheck(Call call, String run, String suite) implements Command<Optional<CheckRow>> {
   @Override
@@ -25,8 +24,6 @@ public record AskCheck(Call call, String run, String suite) implements Command<O
     }
     Supplier<JobClaim> claim =
         () -> JobClaim.of(new Owners(tx).leastBusy(stored), JobOrigin.BACKGROUND);
-    CheckRow check = CheckTable.ask(tx, call, stored, CheckRow.of(tx, stored, version), claim);
-    ResultTable.askOfRun(tx, stored, version, check);
-    return Optional.of(check);
+    return Optional.of(CheckTable.ask(tx, call, stored, CheckRow.of(tx, stored, version), claim));
   }
 }

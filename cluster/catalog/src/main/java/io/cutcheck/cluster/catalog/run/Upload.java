@@ -49,8 +49,9 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
 
   private UploadOutcome record(Transaction tx, RunUpload upload) {
     RunRow old = RunTable.RUNS.get(tx, upload.run()).orElse(null);
-    long lastSet = old == null ? Absences.at(tx, RunTable.RUNS.key(upload.run())) : old.setAt();
-    long block = upload.call().set(tx, lastSet, old == null, "the run " + upload.run());
+    // Though the name has a run again, the deletion came between this call and that run.
+    long deleted = Absences.at(tx, RunTable.RUNS.key(upload.run()));
+    long block = upload.call().set(tx, deleted, true, "the run " + upload.run());
     if (old != null && old.id() != upload.sameAs() && old.nonce() != upload.nonce()) {
       return UploadOutcome.of(UploadOutcome.Kind.NAME_TAKEN, old);
     }
@@ -152,8 +153,6 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
     if (upload.batch() != null) {
 
       ResultTable.ask(tx, upload.batch(), check);
-    } else {
-      ResultTable.askOfRun(tx, run, suite, check);
     }
     return check;
   }
