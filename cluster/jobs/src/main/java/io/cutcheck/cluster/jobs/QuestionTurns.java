@@ -92,9 +92,10 @@ final class QuestionTurns implements SafePoint {
   private void letOthersGo() {
     Duration used = permit.questionTime();
     job.markLong(at, permit.hasHadItsTurn());
-    if (open.get().getFirst() != at) {
+    int next = open.get().getFirst();
+    if (next != at) {
       cancelled = true; // Unless it comes back from there.
-      relay.suspend(at, memory);
+      relay.suspend(at, next, memory);
       cancelled = false;
     }
     begin(used);

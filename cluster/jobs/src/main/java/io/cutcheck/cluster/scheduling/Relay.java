@@ -22,9 +22,11 @@ public final class Relay {
   private static final int MOST_SUSPENDED = 3;
   private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
+  private record Suspended(Semaphore baton, Permit memory) {}
+
   private final Permit permit;
   private final Consumer<Relay> loop;
-  private final Map<Integer, Semaphore> suspended = new HashMap<>();
+  private final Map<Integer, Suspended> suspended = new HashMap<>();
   private final Queue<WorkerThread.Started<Void>> others = new ConcurrentLinkedQueue<>();
   private volatile Thread runner;
   private volatile boolean ended;
@@ -56,34 +58,33 @@ public final class Relay {
 
   /** Passes the baton to that task, if it is suspended. */
   public synchronized boolean resume(int task) {
-    Semaphore waiting = suspended.remove(task);
+    Suspended waiting = suspended.remove(task);
     if (waiting != null) {
       runner = null;
-      waiting.release();
+      waiting.memory.close();
+      waiting.baton.release();
     }
     return waiting != null;
   }
 
   /**
-   * Waits until the loop comes back to this task.
+   * Lets the next task go on, and waits until the turn comes back to this one.
    *
-   * @param memory what the task holds meanwhile
+   * @param bytes what the task holds meanwhile
    * @throws CancellationException if there is no memory for that, or the permit is stopped. Unless
    *     the thread still has the baton, it must then leave the loop
    */
-  public void suspend(int task, long memory) {
-    var baton = new Semaphore(0);
-    try (Permit held = permit.scheduler.request(WorkClass.SPARE, memory, 0)) {
-      held.releaseCore();
-      if (!held.admitted || !handOn(task, baton)) {
-        throw new CancellationException("no memory to keep it in");
-      }
-      while (!permit.clock.<Boolean>await(LOOK_EVERY, baton::tryAcquire)) {
-        if ((held.stop != null || permit.stop != null || ended) && giveUp(task)) {
+  public void suspend(int task, int next, long bytes) {
+    Suspended self = handOn(task, next, bytes);
+    try (Permit memory = self.memory) {
+      while (!permit.clock.<Boolean>await(LOOK_EVERY, self.baton::tryAcquire)) {
+        if ((memory.stop != null || permit.stop != null || ended) && giveUp(task)) {
           throw new CancellationException("its memory is needed");
         }
       }
-      runner = Thread.currentThread();
+      synchronized (this) {
+        runner = Thread.currentThread();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       permit.cancel();
@@ -91,15 +92,26 @@ public final class Relay {
     }
   }
 
-  private synchronized boolean handOn(int task, Semaphore baton) {
-    if (suspended.size() >= MOST_SUSPENDED) {
-      return false;
+  /** Whoever takes the baton needs this lock first. */
+  private synchronized Suspended handOn(int task, int next, long bytes) {
+    boolean resumed = resume(next); // First, so that this one can have its memory.
+    Permit memory = permit.scheduler.request(WorkClass.SPARE, bytes, 0);
+    try {
+      memory.releaseCore();
+      if (!memory.admitted || suspended.size() >= MOST_SUSPENDED) {
+        throw new CancellationException("there is no room to suspend it");
+      }
+      if (!resumed) {
+        others.add(WorkerThread.start(permit, this::runLoop));
+        runner = null;
+      }
+    } catch (RuntimeException | Error e) {
+      memory.close();
+      throw e;
     }
-    // The successor needs this lock before it takes the baton.
-    others.add(WorkerThread.start(permit, this::runLoop));
-    suspended.put(task, baton);
-    runner = null;
-    return true;
+    var self = new Suspended(new Semaphore(0), memory);
+    suspended.put(task, self);
+    return self;
   }
 
   /** False if the baton is on its way. */

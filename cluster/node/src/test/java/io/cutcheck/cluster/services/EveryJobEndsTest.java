@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.services;
 
-import static io.cutcheck.cluster.catalog.JobOrigin.BACKGROUND;
+import static io.cutcheck.cluster.catalog.check.JobOrigin.BACKGROUND;
+import static io.cutcheck.cluster.simulation.RowFixtures.claim;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.check.CancelCheck;
+import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
 import io.cutcheck.cluster.services.SimulatedWorker.Machine;
@@ -48,7 +48,7 @@ class EveryJobEndsTest {
         FOR_ONE_CHECK,
         (cluster, night) -> {
           night.store(1);
-          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
           List<Future<Void>> uploads = keepUploading(cluster, night);
 
           assertThat(night.endWithin(MOST_WORK_A_JOB.multipliedBy(2), List.of(job))).isTrue();
@@ -66,7 +66,7 @@ class EveryJobEndsTest {
         FOR_ONE_CHECK,
         (cluster, night) -> {
           night.store(1);
-          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
           assertThat(night.endWithin(MOST_WORK_A_JOB, List.of(job))).isTrue();
           Duration before = workDone(cluster, night);
 
@@ -81,7 +81,10 @@ class EveryJobEndsTest {
                           reader
                               .services()
                               .reports()
-                              .awaitWithProofs(job, Duration.ZERO, () -> false));
+                              .awaitWithProofs(
+                                  reader.services().reports().find(job).orElseThrow(),
+                                  Duration.ZERO,
+                                  () -> false));
           for (int i = 0; i < 2 * MOST_WORK_A_JOB.toSeconds() && !proved.isDone(); i++) {
             cluster.clock().sleep(Duration.ofSeconds(1));
           }
@@ -100,7 +103,7 @@ class EveryJobEndsTest {
           night.store(3);
           var jobs = new ArrayList<CheckId>();
           for (int i = 0; i < 3; i++) {
-            jobs.add(night.assign("stored-" + i, new JobClaim("n" + i % 2, BACKGROUND, 0, null)));
+            jobs.add(night.assign("stored-" + i, claim("n" + i % 2, BACKGROUND, 0, null)));
           }
           assertThat(night.endWithin(MOST_WORK_A_JOB.multipliedBy(2), jobs)).isTrue();
           assertThat(workDone(cluster, night)).isLessThan(MOST_WORK_A_JOB.multipliedBy(2));
@@ -114,22 +117,15 @@ class EveryJobEndsTest {
         FOR_ONE_CHECK,
         (cluster, night) -> {
           night.store(1);
-          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
-          var catalog = night.catalog();
+          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
           for (String next : List.of("n1", "n2")) {
             cluster.clock().sleep(Duration.ofSeconds(12));
-            catalog.catchUp();
-            var check = catalog.checks().read(job).orElseThrow();
-            catalog
-                .change(catalog.runs().read(job.run()))
-                .update(check, check.record().with(check.record().claim().movedTo(next)))
-                .commit();
+            night.rows().update(job, check -> check.with(check.claim().movedTo(next)));
           }
           cluster.clock().sleep(Duration.ofSeconds(8));
-          catalog.catchUp();
-          assertThat(catalog.checks().read(job).orElseThrow().record().claim().lostSeconds())
-              .isBetween(20L, 32L);
-          assertThat(night.worker("n2").services().scheduler().protectedMemory()).isPositive();
+
+          assertThat(night.rows().check(job).claim().lostSeconds()).isBetween(20L, 32L);
+          assertThat(night.worker("n2").jobs().scheduler().protectedMemory()).isPositive();
         });
   }
 
@@ -143,7 +139,7 @@ class EveryJobEndsTest {
         cluster -> {
           try (var night = new SimulatedNight(cluster, 3, FOR_ONE_CHECK, times, 2)) {
             night.store(1);
-            var claim = new JobClaim("n0", BACKGROUND, 0, null).havingLost(400);
+            var claim = claim("n0", BACKGROUND, 0, null).havingLost(400);
             CheckId job = night.assign("stored-0", claim);
 
             assertThat(night.endWithin(onTheSlowestCore.multipliedBy(3), List.of(job))).isTrue();
@@ -151,16 +147,12 @@ class EveryJobEndsTest {
         });
   }
 
-  /** Expected to fail: each turn that ends throws away what has no checkpoint. */
   @Test
   void twoLongQuestionsTakeLittleMoreThanEachAlone() {
     long alone = secondsOfWorkFor(1);
     long together = secondsOfWorkFor(2);
 
-    assumeTrue(
-        together < 2.5 * alone,
-        "an open bug: journal/bugs/turns-discard-the-checkers-work.md: %d s, and %d s alone"
-            .formatted(together, alone));
+    assertThat((double) together).as("seconds, against %d alone", alone).isLessThan(2.5 * alone);
   }
 
   private static long secondsOfWorkFor(int questions) {
@@ -173,7 +165,7 @@ class EveryJobEndsTest {
           try (var night =
               new SimulatedNight(cluster, 3, FOR_ONE_CHECK, times, questions, speeds)) {
             night.store(1);
-            CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+            CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
             assertThat(night.endWithin(Duration.ofMinutes(15), List.of(job))).isTrue();
             seconds.set(workDone(cluster, night).toSeconds());
           }
@@ -199,14 +191,19 @@ class EveryJobEndsTest {
         (cluster, night) -> {
           int arrivals = 120;
           night.store(arrivals);
-          CheckId first = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+          CheckId first = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
           var newer = new ArrayDeque<CheckId>();
           boolean ended = false;
           for (int i = 1; i < arrivals && !ended; i++) {
             ended = night.endWithin(Duration.ofSeconds(7), List.of(first));
-            newer.add(night.assign("stored-" + i, new JobClaim("n" + i % 2, BACKGROUND, 0, null)));
+            newer.add(night.assign("stored-" + i, claim("n" + i % 2, BACKGROUND, 0, null)));
             if (newer.size() > mostOpen) {
-              night.worker("n0").services().canceller().cancel(List.of(newer.remove()));
+              night
+                  .rows()
+                  .catalog()
+                  .execute(
+                      new CancelCheck(
+                          night.rows().now(), newer.remove().run(), SimulatedNight.SUITE));
             }
           }
           assertThat(ended).isTrue();
@@ -236,7 +233,7 @@ class EveryJobEndsTest {
     Duration sum = Duration.ZERO;
     for (SimulatedNode node : cluster.nodes()) {
       for (WorkClass kind : List.of(WorkClass.RECHECK, WorkClass.READ, WorkClass.LONG)) {
-        sum = sum.plus(night.worker(node.id()).services().scheduler().timeUsedBy(kind));
+        sum = sum.plus(night.worker(node.id()).jobs().scheduler().timeUsedBy(kind));
       }
     }
     return sum;

@@ -1,19 +1,16 @@
 package io.cutcheck.cluster.services;
 
+import static io.cutcheck.cluster.simulation.RowFixtures.claim;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
-import io.cutcheck.cluster.catalog.JobOrigin;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,29 +39,23 @@ class LongJobsTest {
           try (var night = new SimulatedNight(cluster, NODES, A_LONG_QUESTION, 1)) {
             night.store(JOBS);
             cluster.nodes().stream().skip(1).forEach(SimulatedNode::pause);
-            List<CheckId> jobs = giveJobsToFirstNode(night.catalog(), crashes);
+            List<CheckId> jobs = giveJobsToFirstNode(night, crashes);
             cluster.clock().sleep(Duration.ofSeconds(5));
             cluster.nodes().forEach(SimulatedNode::resume);
 
             cluster.clock().sleep(LONGEST);
-            night.catalog().catchUp();
-            assertThat(night.catalog().checks().readAll(jobs))
-                .extracting(job -> job.orElseThrow().record().claim())
+            assertThat(jobs)
+                .extracting(job -> night.rows().check(job).claim())
                 .as("the claims of unfinished jobs")
                 .containsOnlyNulls();
           }
         });
   }
 
-  private static List<CheckId> giveJobsToFirstNode(Catalog catalog, int crashes)
-      throws IOException {
-    var job = CheckRecord.pending(null, new JobClaim("n0", JobOrigin.BACKGROUND, crashes, null));
-    var ids = new ArrayList<CheckId>();
-    catalog.catchUp();
-    for (String run : catalog.runs().names()) {
-      ids.add(new CheckId(run, SimulatedNight.SUITE));
-      catalog.change(catalog.runs().read(run)).add(ids.getLast(), job).commit();
-    }
-    return ids;
+  private static List<CheckId> giveJobsToFirstNode(SimulatedNight night, int crashes) {
+    return IntStream.range(0, JOBS)
+        .mapToObj(
+            i -> night.assign("stored-" + i, claim("n0", JobOrigin.BACKGROUND, crashes, null)))
+        .toList();
   }
 }

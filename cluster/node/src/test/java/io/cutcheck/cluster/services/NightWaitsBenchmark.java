@@ -47,7 +47,8 @@ class NightWaitsBenchmark {
         "the leader",
         (cluster, _) -> {
           cluster.node("n0").pause();
-          cluster.zooKeeper().elect("n1", ELECTION);
+          cluster.zooKeeper().elect("n1");
+          cluster.keepers().stallUntil(cluster.clock().nanoTime() + ELECTION.toNanos());
         });
   }
 
@@ -73,7 +74,7 @@ class NightWaitsBenchmark {
   private static Duration addedBy(Fault fault, SimulatedCluster cluster) throws Exception {
     Clock clock = cluster.clock();
     try (var night = new SimulatedNight(cluster, NODES, PAYMENTS, PAYMENTS_QUESTIONS)) {
-      cluster.zooKeeper().elect("n0", Duration.ZERO);
+      cluster.zooKeeper().elect("n0");
       night.store(STORED_RUNS);
       long start = clock.nanoTime();
       Future<Void> load = night.uploadEvery(BETWEEN_UPLOADS);

@@ -2,7 +2,7 @@ package io.cutcheck.cluster.services;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.RunEntry;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.query.Question;
@@ -22,8 +22,7 @@ class OnDemandWorkTest {
           var slow = new Times(Duration.ofMillis(100), Duration.ofSeconds(40));
           try (var night = new SimulatedNight(cluster, 2, slow, 1)) {
             night.store(1);
-            night.catalog().catchUp();
-            RunEntry run = night.catalog().runs().read("stored-0");
+            RunRow run = night.rows().run("stored-0");
             Question question = Question.adHoc("possibly sum(p.x for p in procs) > 1");
             for (String id : new String[] {"n0", "n1"}) {
               SimulatedWorker worker = night.worker(id);
@@ -35,7 +34,7 @@ class OnDemandWorkTest {
               }
             }
             cluster.clock().sleep(Duration.ofMillis(500));
-            assertThat(night.worker("n0").services().scheduler().load().waiting()).isEqualTo(256);
+            assertThat(night.worker("n0").jobs().scheduler().load().waiting()).isEqualTo(256);
 
             Future<Void> upload = night.storeOn("n0", "small");
             cluster.clock().sleep(Duration.ofSeconds(5));

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.CheckRecord;
-import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
 import io.cutcheck.cluster.services.SimulatedWorker.Machine;
+import io.cutcheck.cluster.simulation.RowFixtures;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.upload.UploadReceipt;
@@ -98,11 +97,12 @@ final class SimulatedNight implements AutoCloseable {
     this.clock = cluster.clock();
     this.times = times;
     this.tar = sampleRun();
+    cluster.keepers().recordMembersOf(cluster.zooKeeper());
     cluster.network().chargeTransfers(this::copy);
     for (int i = 0; i < nodes; i++) {
       start("n" + i).processor().warm();
     }
-    catalog().suites().put(SUITE, suiteOf(questions));
+    rows().addSuite(SUITE, suiteOf(questions), questions);
   }
 
   /** Its file is padded to be much larger than a report, as a real one is. */
@@ -157,7 +157,7 @@ final class SimulatedNight implements AutoCloseable {
             disks.getPath("/" + id),
             (long) (REPAIR_RATE * tar.length));
     workers.put(id, worker);
-    worker.services().standBy(node.tasks());
+    worker.jobs().standBy();
     return worker;
   }
 
@@ -166,7 +166,7 @@ final class SimulatedNight implements AutoCloseable {
     worker(id).stop();
     clock.sleep(PROCESS_START);
     SimulatedWorker fresh = start(id);
-    while (!fresh.services().warmUp().isDone()) {
+    while (!fresh.jobs().warmUp().isDone()) {
       clock.sleep(CLIENT_LOOKS_EVERY);
     }
   }
@@ -202,19 +202,15 @@ final class SimulatedNight implements AutoCloseable {
   }
 
   /** Gives a node the check of a stored run. */
-  CheckId assign(String run, JobClaim claim) throws IOException {
-    var id = new CheckId(run, SUITE);
-    catalog().catchUp();
-    catalog().change(catalog().runs().read(run)).add(id, CheckRecord.pending(null, claim)).commit();
-    return id;
+  CheckId assign(String run, JobClaim claim) {
+    return rows().assign(run, SUITE, claim);
   }
 
   /** Whether all these checks end within the time. */
-  boolean endWithin(Duration limit, List<CheckId> ids) throws IOException, InterruptedException {
+  boolean endWithin(Duration limit, List<CheckId> ids) throws InterruptedException {
     for (long start = clock.nanoTime(); !clock.hasElapsed(limit, start); ) {
       clock.sleep(Duration.ofSeconds(1));
-      if (catalog().checks().readAll(ids).stream()
-          .allMatch(check -> check.orElseThrow().record().finished())) {
+      if (ids.stream().noneMatch(id -> rows().check(id).hasJob())) {
         return true;
       }
     }
@@ -236,14 +232,14 @@ final class SimulatedNight implements AutoCloseable {
 
   /** Uploads a run in the background, and waits for its report there. */
   void upload() {
-    var check = new CheckId("run-" + uploads.size(), SUITE);
+    String run = "run-" + uploads.size();
     long due = clock.nanoTime();
-    uploads.add(new Upload(due, cluster.clients().submit(() -> decide(check, due))));
+    uploads.add(new Upload(due, cluster.clients().submit(() -> decide(run, due))));
   }
 
-  private Duration decide(CheckId check, long dueNanos) throws InterruptedException {
-    send(worker -> worker.upload(check.run(), SUITE, tar, COPYING));
-    Report report = send(worker -> worker.awaitReport(check));
+  private Duration decide(String run, long dueNanos) throws InterruptedException {
+    send(worker -> worker.upload(run, SUITE, tar, COPYING));
+    Report report = send(worker -> worker.awaitReport(run, SUITE));
     assertThat(report.verdicts()).allMatch(verdict -> verdict.status() == Status.NEVER_HELD);
     return clock.since(dueNanos);
   }
@@ -286,14 +282,9 @@ final class SimulatedNight implements AutoCloseable {
     return workers.get(id);
   }
 
-  /** As a node that is up sees it. */
-  Catalog catalog() {
-    return workers.values().stream()
-        .filter(SimulatedWorker::isReady)
-        .findFirst()
-        .orElseThrow()
-        .node()
-        .catalog();
+  /** The catalog itself. */
+  RowFixtures rows() {
+    return new RowFixtures(cluster.keepers().catalog());
   }
 
   @Override

@@ -1,15 +1,19 @@
 package io.cutcheck.cluster.services;
 
 import io.cutcheck.check.CheckOptions;
-import io.cutcheck.cluster.catalog.CallArrival;
-import io.cutcheck.cluster.catalog.CheckId;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.lookup.CheckByName;
+import io.cutcheck.cluster.catalog.lookup.CheckTarget;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.CheckingSettings;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.ReceivedUpload;
-import io.cutcheck.cluster.store.ReplicatedStore;
+import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.StoreSettings;
-import io.cutcheck.cluster.upload.StateOnArrival;
 import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.query.Report;
@@ -38,7 +42,7 @@ final class SimulatedWorker {
 
   private final SimulatedNode node;
   private final SimulatedProcessor processor;
-  private final ReplicatedStore store;
+  private final RunStore store;
   private final NodeServices services;
   private boolean ready;
 
@@ -51,7 +55,8 @@ final class SimulatedWorker {
       throws IOException {
     this.node = node;
     this.processor = processor;
-    store = new ReplicatedStore(disk, STORE, node.catalog(), node.peers(), node.tasks());
+    store =
+        RunStore.open(disk, STORE, Optional.empty(), node.catalog(), node.peers(), node.tasks());
     services =
         NodeServices.create(
             new CheckingSettings(
@@ -69,7 +74,7 @@ final class SimulatedWorker {
             new SimpleMeterRegistry(),
             node.tasks());
     store.limitRepair(
-        repairBytesASecond, services.scheduler()::isBusy, services.scheduler()::usesAllCores);
+        repairBytesASecond, jobs().scheduler()::isBusy, jobs().scheduler()::usesAllCores);
     node.serve(store.endpoints());
     node.serve(services.endpoints());
   }
@@ -78,14 +83,12 @@ final class SimulatedWorker {
   void catchUp() throws IOException, InterruptedException {
     node.call(
         () -> {
-          node.catalog().open();
-          node.catalog().queues().open(node.id());
           store.bind();
           services.uploads().larger().announce();
           store.start();
           services.start(node.tasks());
           store.catchUp();
-          services.warmUp().start(node.tasks());
+          jobs().warmUp().start(node.tasks());
           return null;
         });
     ready = true;
@@ -113,31 +116,31 @@ final class SimulatedWorker {
   UploadReceipt answer(
       String run, String suite, byte[] tar, Duration receiving, BooleanSupplier clientHasGone)
       throws IOException, InterruptedException {
-    node.catalog().catchUp();
-    CallArrival arrival = node.catalog().marks().arrival(node.tasks().random().nextLong());
-    var found = StateOnArrival.read(node.catalog(), run, suite, arrival);
+    RunRow found = node.catalog().read(new CheckTarget(run, null, suite)).run();
     node.tasks().clock().sleep(processor.copy(receiving));
-    long nonce = arrival.nonce();
+    var request =
+        new UploadRequest(
+            Call.at(node.catalog().barrier()),
+            run,
+            suite == null ? null : SuiteChoice.of(suite),
+            null,
+            Map.of(),
+            node.tasks().random().nextLong(),
+            null);
     try (ReceivedUpload received =
         store.scratch().upload(new ByteArrayInputStream(tar), tar.length)) {
-      return services
-          .uploads()
-          .accept(
-              new UploadRequest(run, suite, null, Map.of(), nonce, found, null),
-              received,
-              clientHasGone,
-              false);
+      return services.uploads().accept(request, found, received, clientHasGone);
     }
   }
 
   /** The same for a client's GET that waits for the final report. */
-  Report awaitReport(CheckId check) throws IOException, InterruptedException {
-    node.catalog().catchUp();
+  Report awaitReport(String run, String suite) throws IOException, InterruptedException {
     return services
         .reports()
-        .await(check, Duration.ofMinutes(1))
+        .await(
+            node.catalog().read(new CheckByName(run, suite)).orElseThrow(), Duration.ofMinutes(1))
         .filter(Report::isFinal)
-        .orElseThrow(() -> new Unavailable(check + " is not final yet"));
+        .orElseThrow(() -> new Unavailable(run + " is not final yet"));
   }
 
   boolean isReady() {
@@ -152,8 +155,12 @@ final class SimulatedWorker {
     return processor;
   }
 
-  ReplicatedStore store() {
+  RunStore store() {
     return store;
+  }
+
+  JobServices jobs() {
+    return services.jobs();
   }
 
   NodeServices services() {

@@ -1,12 +1,12 @@
 package io.cutcheck.cluster.services;
 
-import static io.cutcheck.cluster.catalog.JobOrigin.BACKGROUND;
-import static io.cutcheck.cluster.catalog.JobOrigin.UPLOAD;
+import static io.cutcheck.cluster.catalog.check.JobOrigin.BACKGROUND;
+import static io.cutcheck.cluster.catalog.check.JobOrigin.UPLOAD;
+import static io.cutcheck.cluster.simulation.RowFixtures.claim;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.CheckId;
-import io.cutcheck.cluster.catalog.JobClaim;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
@@ -37,8 +37,8 @@ class StrandedJobsTest {
           night.startUnready("u1");
           List<CheckId> jobs =
               List.of(
-                  night.assign("stored-0", new JobClaim("u0", BACKGROUND, 1, "a bug")),
-                  night.assign("stored-1", new JobClaim("u1", UPLOAD, 1, "a bug")));
+                  night.assign("stored-0", claim("u0", BACKGROUND, 1, "a bug")),
+                  night.assign("stored-1", claim("u1", UPLOAD, 1, "a bug")));
           assertThat(night.endWithin(SOON, jobs)).isTrue();
         });
   }
@@ -49,9 +49,9 @@ class StrandedJobsTest {
         3,
         QUICK,
         (_, night) -> {
-          var scheduler = night.worker("n0").services().scheduler();
+          var scheduler = night.worker("n0").jobs().scheduler();
           try (Permit _ = scheduler.request(WorkClass.READ, scheduler.memoryBytes(), 0)) {
-            CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+            CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
             assertThat(night.endWithin(SOON, List.of(job))).isTrue();
           }
         });
@@ -64,14 +64,13 @@ class StrandedJobsTest {
         QUICK,
         (cluster, night) -> {
           cluster.clock().sleep(Duration.ofSeconds(5));
-          List<String> replicas = night.catalog().runs().read("stored-0").record().replicas();
+          List<String> replicas = night.rows().replicasOf("stored-0");
           for (String from : replicas) {
             replicas.stream()
                 .filter(to -> !to.equals(from))
                 .forEach(to -> cluster.network().cut(from, to));
           }
-          CheckId job =
-              night.assign("stored-0", new JobClaim(replicas.getFirst(), BACKGROUND, 0, null));
+          CheckId job = night.assign("stored-0", claim(replicas.getFirst(), BACKGROUND, 0, null));
           assertThat(night.endWithin(Duration.ofSeconds(90), List.of(job))).isTrue();
         });
   }
@@ -82,18 +81,13 @@ class StrandedJobsTest {
         3,
         QUICK,
         (cluster, night) -> {
-          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 12, null));
+          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 12, null));
           assertThat(night.endWithin(SOON, List.of(job))).isFalse();
 
-          Catalog catalog = night.catalog();
           cluster.nodes().stream()
               .skip(1)
               .forEach(node -> night.worker(node.id()).services().uploads().admission().stop());
-          var check = catalog.checks().read(job).orElseThrow();
-          catalog
-              .change(catalog.runs().read(job.run()))
-              .update(check, check.record().with(new JobClaim("n0", BACKGROUND, 0, null)))
-              .commit();
+          night.assign(job.run(), JobClaim.of("n0", BACKGROUND));
           assertThat(night.endWithin(SOON, List.of(job))).isTrue();
         });
   }
@@ -104,10 +98,10 @@ class StrandedJobsTest {
         3,
         new Times(Duration.ofMillis(100), Duration.ofMinutes(5)),
         (cluster, night) -> {
-          CheckId job = night.assign("stored-0", new JobClaim("n0", BACKGROUND, 0, null));
+          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
           for (int restarts = 0; restarts < 6; restarts++) {
             cluster.clock().sleep(Duration.ofSeconds(10));
-            JobClaim claim = night.catalog().checks().read(job).orElseThrow().record().claim();
+            JobClaim claim = night.rows().check(job).claim();
             assertThat(claim.attempts()).isOne();
             night.restart(claim.owner());
           }
@@ -120,7 +114,6 @@ class StrandedJobsTest {
         cluster -> {
           try (var night = new SimulatedNight(cluster, nodes, times, 1)) {
             night.store(2);
-            night.catalog().catchUp();
             scenario.play(cluster, night);
           }
         });

@@ -35,7 +35,7 @@ class TakenNameTest {
             SimulatedWorker node = night.worker("n0");
             byte[] tar = tarOf(1);
             assertThat(answer(node, tar)).isEqualTo(Kind.CREATED);
-            Scheduler scheduler = node.services().scheduler();
+            Scheduler scheduler = node.jobs().scheduler();
             var history = new ServiceHistory(0);
             history.hasLostAtLeast(Duration.ofHours(1));
 

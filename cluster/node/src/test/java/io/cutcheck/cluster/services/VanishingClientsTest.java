@@ -3,6 +3,7 @@ package io.cutcheck.cluster.services;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.WorkClass;
@@ -27,7 +28,7 @@ class VanishingClientsTest {
           try (var night = new SimulatedNight(cluster, 1, SLOW_TO_READ, 1)) {
             uploadAndLeave(cluster, night, "n0");
 
-            assertWorkedAndStopped(night.worker("n0").services().scheduler());
+            assertWorkedAndStopped(night.worker("n0").jobs().scheduler());
           }
         });
   }
@@ -39,12 +40,12 @@ class VanishingClientsTest {
         cluster -> {
           try (var night = new SimulatedNight(cluster, 1, SLOW_TO_READ, 1)) {
             // A node passes uploads on until it has warmed up, which this one never begins.
-            Scheduler cold = night.startUnready("cold").services().scheduler();
+            Scheduler cold = night.startUnready("cold").jobs().scheduler();
             cluster.clock().sleep(Duration.ofSeconds(1));
 
             uploadAndLeave(cluster, night, "cold");
 
-            assertWorkedAndStopped(night.worker("n0").services().scheduler());
+            assertWorkedAndStopped(night.worker("n0").jobs().scheduler());
             assertThat(cold.timeUsedBy(WorkClass.UPLOAD)).isZero();
           }
         });
@@ -56,7 +57,7 @@ class VanishingClientsTest {
         0,
         cluster -> {
           try (var night = new SimulatedNight(cluster, 1, SLOW_TO_READ, 1)) {
-            Scheduler scheduler = night.worker("n0").services().scheduler();
+            Scheduler scheduler = night.worker("n0").jobs().scheduler();
             try (Permit _ = scheduler.requestToAcknowledge(1, 1)) {
               uploadAndLeave(cluster, night, "n0");
 
@@ -75,7 +76,7 @@ class VanishingClientsTest {
         .withMessageContaining("the client has gone");
     assertThat(cluster.clock().since(start)).isLessThan(PATIENCE.plusSeconds(1));
     cluster.clock().sleep(Duration.ofSeconds(1));
-    assertThat(night.catalog().runs().read("run").exists()).isFalse();
+    assertThat(night.rows().catalog().inspect(RunTable::count)).isZero();
   }
 
   private static void assertWorkedAndStopped(Scheduler scheduler) {

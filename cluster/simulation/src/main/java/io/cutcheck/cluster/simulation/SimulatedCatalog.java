@@ -129,8 +129,11 @@ final class SimulatedCatalog implements Catalog {
   }
 
   private void travel() throws Unavailable {
+    long stall = Math.max(0, cluster.keepers().stalledUntilNanos() - cluster.clock().nanoTime());
     try {
-      cluster.clock().sleep(cluster.zooKeeper().isDown() ? PATIENCE : upTo(LONGEST_CALL));
+      cluster
+          .clock()
+          .sleep(cluster.zooKeeper().isDown() ? PATIENCE : upTo(LONGEST_CALL).plusNanos(stall));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("a call to the catalog was interrupted", e);

@@ -14,6 +14,7 @@ public final class SimulatedKeepers {
   private final MemoryCatalog catalog = new MemoryCatalog();
   private double lostAnswers;
   private double lateCommands;
+  private long stalledUntilNanos;
 
   SimulatedKeepers() {}
 
@@ -64,6 +65,15 @@ public final class SimulatedKeepers {
   /** This share of the commands fails, and is carried out up to half a minute later. */
   public void delayCommands(double share) {
     lateCommands = share;
+  }
+
+  /** Until that time of the cluster's clock, calls wait, as in an election. Then they succeed. */
+  public void stallUntil(long nanos) {
+    stalledUntilNanos = nanos;
+  }
+
+  long stalledUntilNanos() {
+    return stalledUntilNanos;
   }
 
   public void heal() {
