@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -51,11 +53,13 @@ final class JobAttempt {
   private final long startedAtNanos;
   private final List<Verdict> verdicts = new ArrayList<>();
   private final List<Integer> open = new ArrayList<>();
+  private final BitSet begun = new BitSet();
 
   private final RecordedVerdicts recorded;
   private final boolean hasFailedBefore;
   private Report header;
   private boolean news;
+  private boolean shared;
   private boolean wanted = true;
   private boolean takenAway;
   private String failure;
@@ -84,6 +88,9 @@ final class JobAttempt {
       if (verdicts.get(at).status() == Status.RUNNING && recorded.status(at) != Status.CANCELLED) {
         open.add(at);
       }
+    }
+    if (job.assists()) {
+      Collections.reverse(open); // Its owner begins at the other end.
     }
   }
 
@@ -136,6 +143,9 @@ final class JobAttempt {
       Trace trace,
       Checker checker,
       Function<QuestionContext, CheckOptions> options) {
+    synchronized (this) {
+      begun.set(at);
+    }
     Question question = recorded.toAsk(at, suite.questions().get(at));
     long memory = TraceLoader.memoryToSuspend(run, suite, question);
     var turns =
@@ -209,6 +219,21 @@ final class JobAttempt {
   /** Whether these statuses have cancelled a question that it still means to decide. */
   synchronized boolean isCancelledBy(String statuses) {
     return open.stream().anyMatch(at -> StatusLetters.status(statuses, at) == Status.CANCELLED);
+  }
+
+  /** Leaves out what another node has decided since this attempt began. */
+  synchronized void skipDecided(String statuses) {
+    shared |=
+        open.removeIf(
+            at ->
+                !begun.get(at)
+                    && !recorded.status(at).isFinal()
+                    && StatusLetters.status(statuses, at).isFinal());
+  }
+
+  /** Whether it has decided all that another node has left. */
+  synchronized boolean hasDoneItsShare() {
+    return shared && open.isEmpty();
   }
 
   void cancel() {

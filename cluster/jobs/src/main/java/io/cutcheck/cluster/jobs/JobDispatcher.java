@@ -142,7 +142,7 @@ public final class JobDispatcher {
 
   /** Whether a first check is under way that has not proved long. */
   public boolean isAtFirstCheck() {
-    return underWay.values().stream().anyMatch(permit -> permit.workClass() == WorkClass.UPLOAD);
+    return underWay.values().stream().anyMatch(permit -> permit.isStillShort(WorkClass.UPLOAD));
   }
 
   /** How many jobs this node has, waiting or running. */
@@ -213,8 +213,10 @@ public final class JobDispatcher {
 
   private void dispatch(QueuedJob job, WorkClass workClass, long changesSeen)
       throws IOException, InterruptedException {
-    JobRecord record = executor.ownJob(job.id()).orElse(null);
-    if (record == null) {
+    JobRecord record =
+        JobRecord.recent(catalog, job.id()).filter(it -> it.check().hasJob()).orElse(null);
+    job.setAssists(record != null && !record.isJobOf(peers.self().id()));
+    if (record == null || job.assists() && !isWorthAssisting(job)) {
       release(job);
       return;
     }
@@ -247,6 +249,14 @@ public final class JobDispatcher {
     } else {
       permit.close();
     }
+  }
+
+  /**
+   * A thief must first read the run again, and may take longer than this node would have. So a node
+   * that still has the trace, and nothing else in line, takes the questions from the far end.
+   */
+  private boolean isWorthAssisting(QueuedJob job) {
+    return job.keptBytes() > 0 && queue.waitingUploads().isEmpty() && !stopped;
   }
 
   private synchronized boolean begin(QueuedJob job, Permit permit) {

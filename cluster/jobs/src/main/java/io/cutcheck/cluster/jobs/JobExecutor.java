@@ -133,6 +133,9 @@ public final class JobExecutor {
       throws IOException {
     var attempt =
         new JobAttempt(job, record, publisher.stored(record.check()), suite, permit, clock);
+    if (job.assists()) {
+      return Optional.of(attempt);
+    }
     if (job.isFreshUpload() && job.cost() < LEAST_COST_TO_COUNT_FIRST) {
       tasks.once("counting an attempt", () -> countIfItLasts(attempt, record));
       return Optional.of(attempt);
@@ -208,7 +211,8 @@ public final class JobExecutor {
     } else if (attempt.continuesAs().isPresent()) {
       metrics.counter("cutcheck.job.preemptions").increment();
       amendClaim(attempt, STAYS, RetryPolicy::excused);
-    } else if (report.filter(Report::isFinal).isPresent()) {
+    } else if (report.filter(Report::isFinal).isPresent()
+        || attempt.hasDoneItsShare() && !attempt.job().assists()) {
       metrics.timer("cutcheck.jobs").record(attempt.elapsed());
       LOG.info("checked {} in {} ms", attempt.id(), attempt.elapsed().toMillis());
     } else if (stopping) {
@@ -230,7 +234,10 @@ public final class JobExecutor {
   void review(JobAttempt attempt, QueueQueries.JobState job) {
     if (job == null || attempt.isCancelledBy(job.statuses())) {
       attempt.cancel();
-    } else if (peers.isSelf(job.claim().owner())) {
+      return;
+    }
+    attempt.skipDecided(job.statuses());
+    if (peers.isSelf(job.claim().owner())) {
       attempt.job().learnFrom(job.claim());
     } else if (attempt.isLong()) {
       attempt.takeAway();
@@ -246,7 +253,7 @@ public final class JobExecutor {
   private void watch(JobAttempt attempt) throws InterruptedException {
     long savedAt = clock.nanoTime();
     for (clock.sleep(PAUSE); running.get(attempt.id()) == attempt; clock.sleep(PAUSE)) {
-      if (attempt.isLong() || clock.hasElapsed(SAVE_EVERY, savedAt)) {
+      if (attempt.isLong() || attempt.job().assists() || clock.hasElapsed(SAVE_EVERY, savedAt)) {
         savedAt = clock.nanoTime();
         attempt
             .report(true)

@@ -19,9 +19,6 @@ import java.util.function.Supplier;
  * searching, since it then has checkpoints and holds helpers, or if there is no memory for it.
  */
 final class QuestionTurns implements SafePoint {
-  /** Questions that were never tried wait for a long one no more than so many short phases. */
-  private static final int PATIENCE_IN_SHORT_PHASES = 3;
-
   private final int at;
   private final QueuedJob job;
   private final Supplier<List<Integer>> open;
@@ -63,10 +60,7 @@ final class QuestionTurns implements SafePoint {
     var limits = TimeLimits.forQuestion(job.usualClass(), events, Math.max(0, job.turnsOf(at)));
     List<Integer> others = open.get().stream().filter(other -> other != at).toList();
     othersAreUntried = others.stream().anyMatch(other -> job.turnsOf(other) < 0);
-    Duration time =
-        othersAreUntried
-            ? limits.shortPhase().multipliedBy(PATIENCE_IN_SHORT_PHASES)
-            : limits.turn();
+    Duration time = othersAreUntried ? limits.patience() : limits.turn();
     slice = others.isEmpty() ? Optional.empty() : Optional.of(time);
     onTurn.run();
     permit.resumeQuestion(job.classOf(at), limits, used);

@@ -24,7 +24,7 @@ final class QueueFollower {
   private static final Duration BETWEEN_READS = Duration.ofMillis(10);
 
   private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(200);
-  private static final Duration REVIEW_AT_LEAST_EVERY = Duration.ofSeconds(2);
+  private static final Duration REVIEW_AT_LEAST_EVERY = Duration.ofMillis(300);
   private static final Duration COUNT_EVERY = Duration.ofSeconds(10);
 
   private final Catalog catalog;

@@ -34,6 +34,7 @@ final class QueuedJob {
   private final Map<Integer, Integer> turnsOfLongQuestions = new HashMap<>();
 
   private boolean backedOff;
+  private boolean assists;
 
   /** What an upload on this node has handed over, until the first attempt. */
   private RunFacts uploaded;
@@ -89,6 +90,17 @@ final class QueuedJob {
   /** Whether this node has just read the run, and no attempt has begun since. */
   boolean isFreshUpload() {
     return uploaded != null;
+  }
+
+  /**
+   * Whether another node has the job, and this one only shares the work, since it has the trace.
+   */
+  boolean assists() {
+    return assists;
+  }
+
+  void setAssists(boolean value) {
+    assists = value;
   }
 
   long keptBytes() {

@@ -49,6 +49,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   private final long fullCost;
   private volatile double shareLeft = 1;
   private volatile boolean late;
+  private volatile WorkClass askedAs;
   private final Semaphore changed = new Semaphore(0);
 
   Permit(
@@ -62,6 +63,7 @@ public final class Permit implements SafePoint, AutoCloseable {
     this.scheduler = scheduler;
     this.clock = clock;
     this.workClass = workClass;
+    this.askedAs = workClass;
     this.history = history;
     this.protection = new Protection(history);
     this.memory = memory;
@@ -116,6 +118,7 @@ public final class Permit implements SafePoint, AutoCloseable {
     scheduler.update(
         () -> {
           workClass = newClass;
+          askedAs = newClass;
           limits = newLimits;
           questionNanos = used.toNanos();
         });
@@ -192,6 +195,14 @@ public final class Permit implements SafePoint, AutoCloseable {
   /** The core time that the present question has had. */
   public Duration questionTime() {
     return Duration.ofNanos(questionNanos);
+  }
+
+  /**
+   * Whether the present question began in this class, and has not proved long beyond doubt. On a
+   * core that is also copying files, a short one can overrun its short phase.
+   */
+  public boolean isStillShort(WorkClass usual) {
+    return askedAs == usual && questionNanos < limits.patience().toNanos();
   }
 
   public boolean hasHadItsTurn() {

@@ -11,6 +11,7 @@ import java.time.Duration;
 public record TimeLimits(Duration shortPhase, Duration turn) {
   private static final Duration FOREVER = Duration.ofDays(365);
   private static final Duration FIRST_TURN = Duration.ofSeconds(30);
+  private static final int PATIENCE_IN_SHORT_PHASES = 3;
   private static final int MOST_DOUBLINGS = 20;
 
   /** For work that its input bounds, such as parsing. */
@@ -27,5 +28,10 @@ public record TimeLimits(Duration shortPhase, Duration turn) {
             : Duration.ofSeconds(1).plusNanos(1000 * events);
     return new TimeLimits(
         shortPhase, FIRST_TURN.multipliedBy(1L << Math.min(turnsTaken, MOST_DOUBLINGS)));
+  }
+
+  /** How long others wait for the question, in the hope that it is short after all. */
+  public Duration patience() {
+    return shortPhase.multipliedBy(PATIENCE_IN_SHORT_PHASES);
   }
 }
