@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** The catalog goes back in time or is lost, and ZooKeeper servers are destroyed and replaced. */
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("long")
+@DisabledIfEnvironmentVariable(named = "CUTCHECK_CATALOG", matches = "log")
 class RecoveryTest {
   @TempDir private Path folder;
 

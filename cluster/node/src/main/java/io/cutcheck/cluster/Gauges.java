@@ -44,6 +44,14 @@ record Gauges(MeterRegistry metrics) {
         "catalog.under.replicated",
         "1 while the catalog's archive lacks a copy",
         () -> log.status().underReplicated() ? 1 : 0);
+    add(
+        "catalog.stopped",
+        "1 while the cluster waits for `cluster rebuild`",
+        () -> log.status().stopped() ? 1 : 0);
+    add(
+        "store.displaced",
+        "1 once another cluster's rebuild has taken over the bucket",
+        () -> log.status().displaced() ? 1 : 0);
     add("warm", "1 once this node has warmed up", () -> jobs.warmUp().isDone() ? 1 : 0);
     add("members", "nodes in the cluster", () -> coordination.members().list().size());
     add(

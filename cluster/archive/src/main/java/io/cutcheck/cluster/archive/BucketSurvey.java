@@ -69,7 +69,9 @@ final class BucketSurvey {
   }
 
   private Diverged stillWritten() {
-    return new Diverged("a cluster is still writing to " + log.bucket().location());
+    return new Diverged(
+        Diverged.Kind.STILL_WRITTEN,
+        log.bucket().location() + ": another cluster is using it, and is still writing");
   }
 
   /** A rebuild that was cut short leaves a generation with no pointer, which confirmed nothing. */

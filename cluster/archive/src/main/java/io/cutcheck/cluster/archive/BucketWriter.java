@@ -154,7 +154,8 @@ final class BucketWriter {
         throw new Unavailable(where(own) + " is missing or another cluster's; check --store");
       }
       if (!Arrays.equals(mark, markOf(cluster, generation)) || gets.take().isPresent()) {
-        throw new Diverged("a rebuild has ended the generation " + where(own));
+        throw new Diverged(
+            Diverged.Kind.LATER_GENERATION, "a rebuild has ended the generation " + where(own));
       }
       if (gets.take().isPresent()) {
         throw new Diverged(where(pointer) + " names a snapshot that " + block + " does not");

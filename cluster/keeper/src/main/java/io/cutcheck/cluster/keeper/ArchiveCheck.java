@@ -45,7 +45,7 @@ final class ArchiveCheck {
   private void check() throws IOException, InterruptedException {
     for (byte[] encoded : keepers.call(LogCall.NEWEST, heard.caller()).encoded()) {
       LogBlock newest = LogBlock.decode(encoded);
-      mismatch = mismatch(newest).map(why -> new NotServing(why, true)).orElse(null);
+      mismatch = mismatch(newest).map(NotServing::refused).orElse(null);
       if (mismatch != null) {
         throw mismatch;
       }

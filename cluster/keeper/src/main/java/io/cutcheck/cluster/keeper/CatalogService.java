@@ -150,6 +150,7 @@ public final class CatalogService implements AutoCloseable {
     LogCall.Leadership known =
         Objects.requireNonNullElse(
             poller.leadership(), new LogCall.Leadership("", false, List.of()));
+    NotServing.Kind trouble = poller.trouble();
     return new LogStatus(
         known.leader(),
         heard.position(),
@@ -157,7 +158,9 @@ public final class CatalogService implements AutoCloseable {
         election.role() instanceof Leader,
         known.underReplicated(),
         known.holders(),
-        context.archive().isCatchingUp());
+        context.archive().isCatchingUp(),
+        trouble == NotServing.Kind.STOPPED || trouble == NotServing.Kind.DISPLACED,
+        trouble == NotServing.Kind.DISPLACED);
   }
 
   /** Whether the archive is whole without these nodes, as the leader last said. */

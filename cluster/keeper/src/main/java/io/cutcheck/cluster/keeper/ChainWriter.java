@@ -41,7 +41,7 @@ final class ChainWriter {
   }
 
   /** It fails if another has led since, which then explains the evidence. */
-  void stop(String why) throws IOException, InterruptedException {
+  void stop(NotServing why) throws IOException, InterruptedException {
     replace(new HeadValue(head.block(), why));
   }
 

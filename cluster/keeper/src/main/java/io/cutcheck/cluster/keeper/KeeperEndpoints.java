@@ -132,7 +132,7 @@ final class KeeperEndpoints {
   private LogCall.Offer backUp(LogCall.Caller caller) throws IOException, InterruptedException {
     admit(caller);
     if (barrier() == null) {
-      throw new NotServing("the cluster is blank, so there is nothing to back up", true);
+      throw NotServing.refused("the cluster is blank, so there is nothing to back up");
     }
     return context
         .offers()

@@ -41,7 +41,7 @@ final class Leader implements KeeperRole {
   @Override
   public NotServing obstacle() {
     return inbox.evidence() instanceof WentBack evidence
-        ? NotServing.stopped(evidence.getMessage())
+        ? NotServing.stoppedBy(evidence)
         : obstacle;
   }
 
@@ -80,7 +80,7 @@ final class Leader implements KeeperRole {
     while (!session.hasEnded()) {
       try {
         if (chain.head().stopped() != null) {
-          show(NotServing.stopped(chain.head().stopped()));
+          show(chain.head().stopped());
         } else if (chain.head().block() == null) {
           new Founding(context, session, chain, inbox).run(this::show);
           if (chain.head().block() != null) {
@@ -127,13 +127,13 @@ final class Leader implements KeeperRole {
   private void stop(ChainWriter chain, IOException evidence)
       throws IOException, InterruptedException {
     show(NotServing.forNow("the catalog's leader is making sure that it still leads"));
-    chain.stop(evidence.getMessage());
-    show(NotServing.stopped(evidence.getMessage()));
+    chain.stop(NotServing.stoppedBy(evidence));
+    show(chain.head().stopped());
     inbox.forgetEvidence();
     LOG.error(obstacle.getMessage());
   }
 
-  private boolean rebuildIfAsked(ChainWriter chain) throws InterruptedException {
+  private boolean rebuildIfAsked(ChainWriter chain) throws IOException, InterruptedException {
     Pending<LogCall.Repair, LogCall.Repaired> asked = inbox.rebuilds().take(AFTER_FAILURE);
     if (asked == null) {
       return false;
@@ -147,13 +147,16 @@ final class Leader implements KeeperRole {
       }
       asked.answer().complete(new LogCall.Repaired(result, null));
       return result.changed();
+    } catch (Diverged e) {
+      stop(chain, e);
+      asked.answer().complete(new LogCall.Repaired(null, "nothing was rebuilt: " + e.getMessage()));
     } catch (RebuildRefused e) {
       asked.answer().complete(new LogCall.Repaired(null, e.getMessage()));
     } catch (IOException e) {
       asked
           .answer()
           .completeExceptionally(
-              new NotServing("the rebuild failed, and may be run again: " + e.getMessage(), true));
+              NotServing.refused("the rebuild failed, and may be run again: " + e.getMessage()));
     } finally {
       asked.answer().completeExceptionally(NotServing.forNow("the rebuild has not ended"));
     }

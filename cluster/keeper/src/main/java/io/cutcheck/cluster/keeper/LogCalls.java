@@ -21,7 +21,7 @@ final class LogCalls {
     A answer(Q question) throws IOException, InterruptedException;
   }
 
-  private record Reply<A>(A answer, String refusal, boolean lasting) {}
+  private record Reply<A>(A answer, String refusal, NotServing.Kind kind) {}
 
   private final Peers peers;
   private final Map<LogCall<?, ?>, Handler<Object, ?>> handlers = new ConcurrentHashMap<>();
@@ -39,9 +39,9 @@ final class LogCalls {
             request -> {
               Q question = request.json(call.question(), MOST_BYTES);
               try {
-                return new Reply<>(callSelf(call, question), null, false);
+                return new Reply<>(callSelf(call, question), null, null);
               } catch (NotServing refusal) {
-                return new Reply<A>(null, refusal.getMessage(), refusal.isLasting());
+                return new Reply<A>(null, refusal.getMessage(), refusal.kind());
               }
             }));
   }
@@ -66,7 +66,7 @@ final class LogCalls {
         peers.call(
             peer, call.path(), body, call.silence(), in -> HttpJson.MAPPER.readValue(in, type));
     if (reply.refusal() != null) {
-      throw new NotServing(reply.refusal(), reply.lasting());
+      throw new NotServing(reply.kind(), reply.refusal());
     }
     return reply.answer();
   }

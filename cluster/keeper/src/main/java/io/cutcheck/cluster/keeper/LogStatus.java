@@ -9,6 +9,8 @@ import java.util.List;
  * @param underReplicated whether a holder of the archive is away or still fetching
  * @param holders the nodes whose disks have the archive; none with a bucket
  * @param catchingUp whether this node is a holder that is still fetching
+ * @param stopped whether the cluster waits for a rebuild
+ * @param displaced whether that is because a rebuild has taken its bucket
  */
 public record LogStatus(
     String leader,
@@ -17,4 +19,6 @@ public record LogStatus(
     boolean leading,
     boolean underReplicated,
     List<String> holders,
-    boolean catchingUp) {}
+    boolean catchingUp,
+    boolean stopped,
+    boolean displaced) {}

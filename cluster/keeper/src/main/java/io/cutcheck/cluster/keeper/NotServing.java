@@ -1,19 +1,34 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.archive.Diverged;
 import java.io.IOException;
 import java.util.Objects;
 
 /** An answer that says why a keeper can't do this. Its message is for the operator. */
 final class NotServing extends IOException {
-  private final boolean lasting;
+  /** Only an operator can change any but the first, so that waiting is of no use. */
+  enum Kind {
+    FOR_NOW,
+    REFUSED,
+    /** The cluster has stopped. */
+    STOPPED,
+    /** It has stopped because a rebuild has taken its bucket. */
+    DISPLACED
+  }
 
-  NotServing(String why, boolean lasting) {
+  private final Kind kind;
+
+  NotServing(Kind kind, String why) {
     super(why);
-    this.lasting = lasting;
+    this.kind = kind;
   }
 
   static NotServing forNow(String why) {
-    return new NotServing(why, false);
+    return new NotServing(Kind.FOR_NOW, why);
+  }
+
+  static NotServing refused(String why) {
+    return new NotServing(Kind.REFUSED, why);
   }
 
   static NotServing of(Exception cause) {
@@ -22,22 +37,38 @@ final class NotServing extends IOException {
         : forNow(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
   }
 
-  static NotServing stopped(String why) {
-    return new NotServing(
-        "the cluster has stopped, because its catalog has gone back: %s. Start all nodes that are left, and run `cutcheck cluster rebuild`"
-            .formatted(why),
-        true);
+  /** For a {@link WentBack}, or what the archive has found. */
+  static NotServing stoppedBy(IOException evidence) {
+    String why = evidence.getMessage();
+    return switch (evidence instanceof Diverged found ? found.kind() : Diverged.Kind.OTHER_BLOCK) {
+      case OTHER_BLOCK ->
+          new NotServing(
+              Kind.STOPPED,
+              "the cluster has stopped, because its catalog has gone back: %s. Start all nodes that are left, and run `cutcheck cluster rebuild`"
+                  .formatted(why));
+      case LATER_GENERATION ->
+          new NotServing(
+              Kind.DISPLACED,
+              "a rebuild has taken over this cluster's bucket: %s. If another cluster made it, shut this one down. If it was this cluster's own, its keepers have gone back since; run `cutcheck cluster rebuild`"
+                  .formatted(why));
+      case STILL_WRITTEN ->
+          new NotServing(
+              Kind.STOPPED,
+              why + ". Give this cluster another --store, or stop that one and rebuild");
+    };
   }
 
   static NotServing tooOld(int clusterLevel, int ownLevel) {
-    return new NotServing(
+    return refused(
         "the catalog has format level %d, and this version reads only up to %d. Run the newer version here"
-            .formatted(clusterLevel, ownLevel),
-        true);
+            .formatted(clusterLevel, ownLevel));
   }
 
-  /** Whether only an operator can change it, so that waiting is of no use. */
+  Kind kind() {
+    return kind;
+  }
+
   boolean isLasting() {
-    return lasting;
+    return kind != Kind.FOR_NOW;
   }
 }

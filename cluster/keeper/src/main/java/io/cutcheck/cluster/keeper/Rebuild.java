@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockId;
-import io.cutcheck.cluster.archive.Diverged;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Transaction;
@@ -43,19 +42,14 @@ final class Rebuild {
     if (head.block() == null && head.stopped() == null && repair.backup() == null) {
       return new RebuildResult(false, 0, "No node knows of a catalog, so nothing was changed.");
     }
-    try {
-      while (true) {
-        List<Member> members = context.peers().all();
-        boolean settled = hasSettled();
-        if (attempt(repair, settled).orElse(null) instanceof RebuildResult result) {
-          return result;
-        }
-        do {
-          context.clock().sleep(LOOK_EVERY);
-        } while (members == context.peers().all() && !hasSettled());
+    while (true) {
+      List<Member> members = context.peers().all();
+      if (attempt(repair, hasSettled()).orElse(null) instanceof RebuildResult result) {
+        return result;
       }
-    } catch (Diverged e) {
-      throw new RebuildRefused("nothing was rebuilt: " + e.getMessage());
+      do {
+        context.clock().sleep(LOOK_EVERY);
+      } while (members == context.peers().all() && !hasSettled());
     }
   }
 

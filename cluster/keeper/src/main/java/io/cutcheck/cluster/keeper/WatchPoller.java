@@ -84,6 +84,11 @@ final class WatchPoller {
         .map(NotServing::getMessage);
   }
 
+  /** Null if the last poll succeeded. */
+  NotServing.Kind trouble() {
+    return trouble instanceof NotServing why ? why.kind() : null;
+  }
+
   /** Whether the last poll was answered, if only to say that the cluster has stopped. */
   boolean isAnswered() {
     return !(trouble instanceof NotServing why) || why.isLasting();
