@@ -126,8 +126,7 @@ public final class DiskArchive implements LogArchive {
     Optional<String> unsure = DiskSurvey.whyUnsure(head, answers);
     if (unsure.isPresent()) {
       throw new Unavailable(
-          "the catalog may have gone back: %s. Start them, or run `cutcheck cluster rebuild`"
-              .formatted(unsure.get()));
+          "the catalog may have gone back: %s. Start them".formatted(unsure.get()));
     }
   }
 

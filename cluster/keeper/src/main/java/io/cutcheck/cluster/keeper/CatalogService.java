@@ -182,11 +182,15 @@ public final class CatalogService implements AutoCloseable {
           client.call(
               LogCall.ASK_REBUILD,
               new LogCall.Repair(context.tasks().random().nextLong(), options.force(), backup));
+      poller.refresh();
       if (done.refusal() != null) {
         throw new RebuildRefused(done.refusal());
       }
       awaitReady();
       return done.result();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the node is stopping", e);
     } finally {
       if (backup != null) {
         context.offers().withdraw(backup.number());
@@ -194,18 +198,13 @@ public final class CatalogService implements AutoCloseable {
     }
   }
 
-  private void awaitReady() throws Unavailable {
+  private void awaitReady() throws Unavailable, InterruptedException {
     Clock clock = context.clock();
-    try {
-      for (long start = clock.nanoTime(); whyNotReady().orElse(null) instanceof String why; ) {
-        if (clock.hasElapsed(SERVES_AFTER_REBUILD, start)) {
-          throw new Unavailable("the catalog was rebuilt, but does not serve yet: " + why);
-        }
-        clock.sleep(CHECK_ARCHIVE_EVERY);
+    for (long start = clock.nanoTime(); whyNotReady().orElse(null) instanceof String why; ) {
+      if (clock.hasElapsed(SERVES_AFTER_REBUILD, start)) {
+        throw new Unavailable("the catalog was rebuilt, but does not serve yet: " + why);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Unavailable("the node is stopping", e);
+      clock.sleep(CHECK_ARCHIVE_EVERY);
     }
   }
 

@@ -98,7 +98,7 @@ final class Leader implements KeeperRole {
       } catch (IOException e) {
         NotServing why = NotServing.of(e);
         if (!why.getMessage().equals(obstacle == null ? null : obstacle.getMessage())) {
-          LOG.warn("the catalog can't start yet: {}", why.getMessage());
+          LOG.warn(why.getMessage());
         }
         show(why);
         if (context.clock().hasElapsed(LONGEST_START, since) && !context.otherKeepers().isEmpty()) {

@@ -1,10 +1,13 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockId;
+import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.archive.MissingBlocks;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +36,15 @@ final class LeaderStart {
 
   /** May be repeated after a failure. */
   void run() throws IOException, InterruptedException {
+    try {
+      start();
+    } catch (Unavailable | MissingBlocks | DamagedData e) {
+      throw new NotServing(
+          NotServing.Kind.WITHOUT_ARCHIVE, "the catalog can't start: " + e.getMessage());
+    }
+  }
+
+  private void start() throws IOException, InterruptedException {
     CatalogReplica replica = context.replica();
     LogBlock head = chain.head().block();
     if (replica.last() instanceof BlockId own

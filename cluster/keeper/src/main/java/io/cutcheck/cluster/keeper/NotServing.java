@@ -6,9 +6,11 @@ import java.util.Objects;
 
 /** An answer that says why a keeper can't do this. Its message is for the operator. */
 final class NotServing extends IOException {
-  /** Only an operator can change any but the first, so that waiting is of no use. */
+  /** Only an operator can change any but the first two, so that waiting is of no use. */
   enum Kind {
     FOR_NOW,
+    /** The leader can't start, since a part of the archive is away, or perhaps gone. */
+    WITHOUT_ARCHIVE,
     REFUSED,
     /** The cluster has stopped. */
     STOPPED,
@@ -69,6 +71,6 @@ final class NotServing extends IOException {
   }
 
   boolean isLasting() {
-    return kind != Kind.FOR_NOW;
+    return kind != Kind.FOR_NOW && kind != Kind.WITHOUT_ARCHIVE;
   }
 }

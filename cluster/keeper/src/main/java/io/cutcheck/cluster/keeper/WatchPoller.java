@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Holds one long poll at a keeper for all of a node's watches. It is also the heartbeat by which
@@ -44,6 +45,7 @@ final class WatchPoller {
   private final HeardPosition heard;
   private final Pulse news;
   private final Set<Watcher> watchers = new LinkedHashSet<>();
+  private final AtomicLong polls = new AtomicLong();
   private volatile boolean hasNewWatchers;
   private volatile LogCall.Leadership leadership;
   private volatile NotServing trouble = NotServing.forNow("this node has not yet reached a keeper");
@@ -54,6 +56,7 @@ final class WatchPoller {
     this.keepers = keepers;
     this.heard = heard;
     news = new Pulse(context.clock());
+    troubleSince = context.clock().nanoTime();
   }
 
   void start() {
@@ -81,7 +84,22 @@ final class WatchPoller {
                 why.isLasting()
                     || leadership == null
                     || context.clock().hasElapsed(READY_DESPITE_FAILURES, troubleSince))
-        .map(NotServing::getMessage);
+        .map(this::explain);
+  }
+
+  /** Nodes that are only starting are no reason for a rebuild, which scripts may act on. */
+  private String explain(NotServing why) {
+    boolean stuck =
+        why.kind() == NotServing.Kind.WITHOUT_ARCHIVE
+            && context.clock().hasElapsed(context.sessionTimeout().multipliedBy(3), troubleSince);
+    return why.getMessage()
+        + (stuck ? ". If that is gone for good, run `cutcheck cluster rebuild`" : "");
+  }
+
+  /** Waits a moment for the answer to a poll that begins after this call. */
+  void refresh() throws InterruptedException {
+    long before = polls.get();
+    news.await(READY_DESPITE_FAILURES, () -> polls.get() >= before + 2);
   }
 
   /** Null if the last poll succeeded. */
@@ -119,6 +137,8 @@ final class WatchPoller {
       leadership = trouble.isLasting() ? null : leadership;
       context.clock().sleep(AFTER_FAILURE);
     }
+    polls.incrementAndGet();
+    news.fire();
   }
 
   /** A new watch ends the poll by means of an empty one. Hanging up would cost the connection. */
