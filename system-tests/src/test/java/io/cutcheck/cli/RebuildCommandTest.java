@@ -282,7 +282,7 @@ class RebuildCommandTest {
   }
 
   private static Ran digest(TestCluster cluster) throws Exception {
-    return cutcheck("digest", "night", "--server", cluster.servers());
+    return cutcheck("digest", "night", "--fail-on-new", "--server", cluster.servers());
   }
 
   private static Map<String, String> answers(Api api, List<String> paths) {

@@ -70,8 +70,7 @@ final class BucketSurvey {
 
   private Diverged stillWritten() {
     return new Diverged(
-        Diverged.Kind.STILL_WRITTEN,
-        log.bucket().location() + ": another cluster is using it, and is still writing");
+        Diverged.Kind.STILL_WRITTEN, "a cluster is still writing to " + log.bucket().location());
   }
 
   /** A rebuild that was cut short leaves a generation with no pointer, which confirmed nothing. */

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -9,6 +10,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.TablePropertiesCollectorFactory;
 
 /** RocksDB's settings. It takes the cache and two write buffers, however many rows there are. */
 final class RocksTuning {
@@ -20,6 +22,10 @@ final class RocksTuning {
   private static final Cache CACHE = new LRUCache(CACHE_BYTES, 2, false, 0.5);
 
   private static final Filter FILTER = new BloomFilter(10);
+
+  /** Jobs and expiry are queues, and a scan from a queue's start passes every deleted row. */
+  private static final TablePropertiesCollectorFactory AGAINST_TOMBSTONES =
+      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(32_768, 30_000, 0);
 
   private RocksTuning() {}
 
@@ -34,7 +40,9 @@ final class RocksTuning {
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setPartitionFilters(true)
             .setPinTopLevelIndexAndFilter(true);
-    return new Options()
+    Options options = new Options();
+    options.setTablePropertiesCollectorFactory(List.of(AGAINST_TOMBSTONES));
+    return options
         .setTableFormatConfig(tables)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setWriteBufferSize(WRITE_BUFFER_BYTES)

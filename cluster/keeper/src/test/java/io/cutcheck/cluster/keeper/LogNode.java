@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -59,7 +60,8 @@ final class LogNode {
     }
   }
 
-  LogNode(String[] arguments, Origin origin) throws IOException {
+  LogNode(String[] arguments, Origin origin, Function<CatalogService, PeerEndpoint> further)
+      throws IOException {
     Path data = Files.createDirectories(Path.of(arguments[0]));
     int port = Integer.parseInt(arguments[1]);
     CoordinationOptions options =
@@ -73,13 +75,17 @@ final class LogNode {
     endpoints.addAll(service.endpoints());
     endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));
     addTestCalls();
+    endpoints.add(further.apply(service));
     listen(options, port);
     coordination.setMember(true);
   }
 
   public static void main(String[] arguments) throws IOException {
     endWithParent();
-    new LogNode(arguments, Origin.NONE);
+    new LogNode(
+        arguments,
+        Origin.NONE,
+        service -> PeerEndpoint.get("/test/all", _ -> service.catalog().read(new Ledger.All())));
   }
 
   static void endWithParent() {
@@ -88,10 +94,6 @@ final class LogNode {
         .orElseThrow()
         .onExit()
         .thenRun(() -> Runtime.getRuntime().halt(0));
-  }
-
-  CatalogService service() {
-    return service;
   }
 
   private void addTestCalls() {
@@ -103,7 +105,6 @@ final class LogNode {
                 catalog.execute(
                     new Ledger.Append(call.name("name"), (int) call.number("ballast", 0)))));
     endpoints.add(PeerEndpoint.get("/test/last", _ -> catalog.read(new Ledger.Last())));
-    endpoints.add(PeerEndpoint.get("/test/all", _ -> catalog.read(new Ledger.All())));
     endpoints.add(PeerEndpoint.get("/test/leads-zookeeper", _ -> coordination.leadsEnsemble()));
     endpoints.add(
         PeerEndpoint.get(

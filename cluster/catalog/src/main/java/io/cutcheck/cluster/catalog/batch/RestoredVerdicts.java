@@ -37,7 +37,9 @@ public final class RestoredVerdicts {
     // In the order of their names, which puts the checks before the results that follow them.
     return step(tx, CheckTable.CHECKS, from, check -> reopen(tx, check.value()))
         .or(() -> step(tx, Checkpoints.CHECKPOINTS, from, saved -> forget(tx, saved.value())))
-        .or(() -> step(tx, ResultTable.RESULTS, from, result -> cancel(tx, result)));
+        .or(() -> step(tx, ResultTable.FAILURES, from, failure -> tx.write(failure.key(), null)))
+        .or(() -> step(tx, ResultTable.RESULTS, from, result -> cancel(tx, result)))
+        .or(() -> step(tx, ResultTable.TOTALS, from, totals -> recount(tx, totals)));
   }
 
   private static <V> Optional<Key> step(
@@ -65,6 +67,16 @@ public final class RestoredVerdicts {
 
   private static void forget(Transaction tx, Checkpoints.Checkpoint saved) {
     Checkpoints.remove(tx, saved.job().runId(), saved.key());
+  }
+
+  private static void recount(Transaction tx, Table.Entry<Totals> row) {
+    Totals totals = Totals.none(row.text(1));
+    for (ResultRow result :
+        (Iterable<ResultRow>)
+            ResultTable.RESULTS.values(tx, row.number(0), row.text(1))::iterator) {
+      totals = totals.plus(result.results().statuses(), 1);
+    }
+    ResultTable.TOTALS.put(tx, totals, row.number(0), row.text(1));
   }
 
   private static void cancel(Transaction tx, Table.Entry<ResultRow> row) {

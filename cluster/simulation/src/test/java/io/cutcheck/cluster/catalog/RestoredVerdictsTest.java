@@ -1,0 +1,60 @@
+package io.cutcheck.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.catalog.batch.RestoredVerdicts;
+import io.cutcheck.cluster.catalog.batch.ResultRow;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.batch.Totals;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RestoredVerdictsTest {
+  private static final int STORED = 600;
+
+  private final Client client = new Client();
+
+  @Test
+  void noFinalStatusOfABackupSurvivesThoughItsTotalsWereForged() {
+    client.run(client.upload("expired", "b"));
+    publishAll();
+    client.pass(Client.RETENTION.minusMinutes(1));
+    IntStream.range(0, STORED).forEach(at -> client.run(client.upload("r" + at, "b")));
+    publishAll();
+    client.pass(Duration.ofMinutes(2));
+    assertThat(client.stored("expired")).isEmpty();
+    client.catalog.commit(
+        tx -> {
+          Table.Entry<Totals> row = ResultTable.TOTALS.scan(tx).findFirst().orElseThrow();
+          ResultTable.TOTALS.put(tx, row.value().plus("nn", 1), row.number(0), row.text(1));
+          return null;
+        });
+
+    for (Optional<Key> next = Optional.of(Key.EMPTY); next.isPresent(); ) {
+      Key from = next.get();
+      next = client.catalog.commit(tx -> RestoredVerdicts.drop(tx, from));
+    }
+
+    assertThat(client.checks())
+        .hasSize(STORED)
+        .allMatch(
+            check -> check.hasJob() && check.report() == null && "rr".equals(check.statuses()));
+    List<ResultRow> results =
+        client.catalog.inspect(rows -> ResultTable.RESULTS.values(rows).toList());
+    assertThat(results)
+        .hasSize(STORED + 1)
+        .allMatch(
+            row -> row.results().statuses().equals("expired".equals(row.run()) ? "cc" : "rr"));
+    assertThat(client.problems()).isEmpty();
+  }
+
+  private void publishAll() {
+    client.checks().stream()
+        .filter(CheckRow::hasJob)
+        .forEach(check -> client.run(client.publish(check, "hn")));
+  }
+}
