@@ -1,7 +1,12 @@
 package io.cutcheck.cluster.catalog;
 
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Table;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.batch.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
@@ -30,7 +35,15 @@ class RestoredVerdictsTest {
     client.catalog.commit(
         tx -> {
           Table.Entry<Totals> row = ResultTable.TOTALS.scan(tx).findFirst().orElseThrow();
-          ResultTable.TOTALS.put(tx, row.value().plus("nn", 1), row.number(0), row.text(1));
+          Totals forged =
+              CatalogCodec.read(
+                  CatalogCodec.MAPPER
+                      .<ObjectNode>valueToTree(row.value())
+                      .put("runs", 7)
+                      .toString()
+                      .getBytes(UTF_8),
+                  Totals.class);
+          ResultTable.TOTALS.put(tx, forged, row.number(0), row.text(1));
           return null;
         });
 
