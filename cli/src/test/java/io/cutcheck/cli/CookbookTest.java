@@ -66,6 +66,7 @@ class CookbookTest {
       leader_completeness  | n3 | "commit":0 | "commit":1,"log_term":{"1":0},"log_hash":{"1":666}
       state_machine_safety | n3 | "applied":0,"state_hash":0 | "applied":1,"state_hash":66 | "set":{"term":2, | "set":{"applied":0,"state_hash":0,"term":2,
       atomicity            | bank-a | {"t2":"aborted"} | {"t1":null,"t2":"aborted"} | bank-b | "t2":"aborted" | "t1":"aborted","t2":"aborted"
+      stale_read           | writer | "recv":["written1"] | "label":"gave up" | backup | "version":1 | "version":0
       bank_total           | bank-b | "t2":"aborted"} | "t2":"committed"},"amount":{"t2":5},"balance":135
       commit_without_votes | bank-b | "kind":"yes","txn":"t1" | "kind":"no","txn":"t1" | bank-a | "send":[{"id":"yes1a" | "send":[{"id":"again","to":"coordinator","data":{"kind":"yes","txn":"t1"}},{"id":"yes1a" | coordinator | ["yes1a", | ["again","yes1a",
       """;
@@ -147,6 +148,56 @@ class CookbookTest {
         """;
     Map<String, String> logs = Map.of("client.jsonl", client, "server.jsonl", server);
     assertThat(check(logs, recipe("stale_read").question).isUnexpected()).isTrue();
+  }
+
+  @Test
+  void clientsMayNumberTheirOwnRequestsAndOverlapTheirReads() throws Exception {
+    String read = "{'id':'%s','to':'server','data':{'kind':'read','key':'x','request':%d}}";
+    String value =
+        "{'id':'%s','to':'%s','data':{'kind':'value','key':'x','request':%d,'version':%d}}";
+    Map<String, String> logs =
+        logs(
+            "early",
+            "{'ts':1,'send':[%s,%s]}\n{'ts':200,'recv':['v2']}\n{'ts':201,'recv':['v1']}"
+                .formatted(read.formatted("r1", 1), read.formatted("r2", 2)),
+            "late",
+            "{'ts':300,'send':[%s]}\n{'ts':302,'recv':['v3']}".formatted(read.formatted("r3", 1)),
+            "server",
+            "{'ts':2,'recv':['r1'],'send':[%s]}\n".formatted(value.formatted("v1", "early", 1, 0))
+                + "{'ts':100,'recv':['r2'],'send':[%s]}\n"
+                    .formatted(value.formatted("v2", "early", 2, 1))
+                + "{'ts':301,'recv':['r3'],'send':[%s]}"
+                    .formatted(value.formatted("v3", "late", 1, 1)));
+    assertThat(check(logs, recipe("stale_read").question).isUnexpected()).isFalse();
+    assertThat(check(logs, recipe("reads_go_back").question).isUnexpected()).isFalse();
+  }
+
+  @Test
+  void anAnswerCountsOnceAndOnlyForItsOwnClient() throws Exception {
+    String message = "{'id':'%s','to':'%s','data':{'kind':'%s','txn':1}}";
+    Map<String, String> logs =
+        logs(
+            "answered",
+            "{'ts':1,'send':[%s]}\n{'ts':3,'recv':['a']}\n{'ts':5000,'recv':['again']}"
+                .formatted(message.formatted("p", "server", "pay")),
+            "forgotten",
+            "{'ts':1,'send':[%s]}".formatted(message.formatted("q", "server", "pay")),
+            "server",
+            "{'ts':2,'recv':['p','q'],'send':[%s,%s]}"
+                .formatted(
+                    message.formatted("a", "answered", "paid"),
+                    message.formatted("again", "answered", "paid")));
+    assertThat(check(logs, recipe("answered_late").question).isUnexpected()).isFalse();
+    assertThat(check(logs, recipe("never_answered").question).isUnexpected()).isTrue();
+  }
+
+  /** Processes and their logs in turn, with single quotes for double ones. */
+  private static Map<String, String> logs(String... namesAndTexts) {
+    Map<String, String> logs = new TreeMap<>();
+    for (int at = 0; at < namesAndTexts.length; at += 2) {
+      logs.put(namesAndTexts[at] + ".jsonl", namesAndTexts[at + 1].replace('\'', '"'));
+    }
+    return logs;
   }
 
   /** One run has all that the recipes of the first group describe, and lacks what they require. */
