@@ -36,6 +36,7 @@ After that, those 40 and 40 new ones were all `never_held`, and 10 recordings of
 **The price.** 295 of the recording's 883 events follow their predecessor only by a guess. The import warns of that for each instance, and
 marks each such event in `meta`, where a witness shows it. A real overlap of two siblings that is shorter than the resolution is
 lost. Verdicts carry no warning of their own: nearly every recording from that SDK has guesses, and `--strict` would be of no use.
+(3.0 reversed that: see [import-doubts](import-doubts.md).)
 
 **Decoding.** Protobuf goes through OpenTelemetry's own classes. JSON does not, because OTLP writes ids in hex where protobuf's JSON
 parser expects base64. `--listen` speaks gRPC, the Java SDK's default, in some twenty lines on Jetty's HTTP/2: one unary call did not

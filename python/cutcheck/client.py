@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import socket
 import tarfile
 import tempfile
@@ -194,7 +195,7 @@ class Client:
 def _pack(tar, folder, name, above):
     """Leaves out, as the program does, a link that is no log and leads nowhere or back to a folder above it."""
     for entry in sorted(folder.iterdir()):
-        if ".jsonl" in entry.name or entry.name == "manifest.json":
+        if re.search(r"\.(jsonl|ndjson|ldjson)|^manifest\.json$", entry.name, re.IGNORECASE):
             if entry.is_socket():  # tarfile would pass over it in silence.
                 raise OSError(f"{entry} is no file")
         elif entry.is_symlink() and (not entry.exists() or entry.resolve() in above):

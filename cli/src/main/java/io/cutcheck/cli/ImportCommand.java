@@ -1,16 +1,20 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.importer.DoubtKind;
 import io.cutcheck.importer.ImportException;
+import io.cutcheck.importer.ImportOptions;
 import io.cutcheck.importer.ImportResult;
 import io.cutcheck.importer.InitialValue;
-import io.cutcheck.importer.LosslessText;
 import io.cutcheck.importer.ShiVizImporter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,24 +44,43 @@ final class ImportCommand {
             "A variable's value before the first event, on every process or on one. Repeatable.")
     private List<String> init = List.of();
 
-    abstract ImportResult read(List<InitialValue> initialValues)
-        throws ImportException, IOException;
+    @Option(
+        names = "--accept",
+        split = ",",
+        paramLabel = "DOUBT",
+        description =
+            "A kind of doubt that you can rule out, as a warning names it. It becomes a note, and"
+                + " is not stored with the run. Repeatable.")
+    private Set<DoubtKind> accepted = new HashSet<>();
+
+    abstract ImportResult read(ImportOptions options) throws ImportException, IOException;
 
     @Override
     public Integer call() throws IOException {
       OutputFolder.requireEmpty(out);
+      for (DoubtKind kind : accepted) {
+        if (!kind.canBeAccepted()) {
+          throw new UsageError("--accept " + kind + ": a run that lacks events can't be sealed");
+        }
+      }
       ImportResult imported;
       try {
         List<InitialValue> initialValues = new ArrayList<>();
         for (String text : init) {
           initialValues.add(InitialValue.parse(text));
         }
-        imported = read(initialValues);
+        imported = read(new ImportOptions(initialValues, accepted));
       } catch (ImportException e) {
         throw new UsageError(TextFormat.printable(e.getMessage()));
       }
       imported.notes().forEach(note -> err().println("note: " + TextFormat.printable(note)));
       imported.warnings().forEach(text -> err().println("warning: " + TextFormat.printable(text)));
+      if (!imported.warnings().isEmpty()) {
+        err()
+            .println(
+                "note: every check of the run repeats these warnings, and exits 2 with --strict. If"
+                    + " you can rule one out, import with --accept and its name");
+      }
       for (ImportResult.ImportedRun run : imported.runs()) {
         Path folder = imported.runs().size() == 1 ? out : out.resolve(run.name());
         run.writeTo(folder);
@@ -75,13 +98,6 @@ final class ImportCommand {
     PrintWriter err() {
       return spec.commandLine().getErr();
     }
-
-    static String text(Path file) throws IOException {
-      if (Files.isDirectory(file)) {
-        throw new UsageError(file + ": a folder; name a file");
-      }
-      return LosslessText.of(Files.readAllBytes(file));
-    }
   }
 
   @Command(
@@ -92,27 +108,36 @@ final class ImportCommand {
           "  cutcheck import shiviz app.log --out run \\%n    --pattern '(?<event>.*)\\n"
               + "(?<host>\\S*) (?<clock>{.*})'")
   static final class ImportShiVizCommand extends ImportSubcommand {
-    @Parameters(paramLabel = "FILE")
-    private Path file;
+    @Parameters(
+        paramLabel = "FILE",
+        arity = "1..*",
+        description = "A log, or one for each process; plain, gzip or zstd; or a folder of them.")
+    private List<Path> inputs;
 
     @Option(
         names = "--pattern",
         paramLabel = "REGEX",
         description =
             "Matches one event, as in JavaScript, with the groups host and clock. Other named"
-                + " groups become variables. Default: GoVector's.")
-    private String pattern = ShiVizImporter.GOVECTOR_PATTERN;
+                + " groups become variables. Default: the file's first line, or else GoVector's or"
+                + " ShiViz's, whichever fits.")
+    private Optional<String> pattern = Optional.empty();
 
     @Option(
         names = "--delimiter",
         paramLabel = "REGEX",
         description =
-            "Separates executions; its group trace names the next. Default: ${DEFAULT-VALUE}")
-    private String delimiter = ShiVizImporter.USUAL_DELIMITER;
+            "Separates executions; its group trace names the next. Default: the file's second line,"
+                + " or else === NAME ===.")
+    private Optional<String> delimiter = Optional.empty();
 
     @Override
-    ImportResult read(List<InitialValue> initialValues) throws ImportException, IOException {
-      return ShiVizImporter.read(file.toString(), text(file), pattern, delimiter, initialValues);
+    ImportResult read(ImportOptions options) throws ImportException, IOException {
+      ShiVizImporter importer = new ShiVizImporter(pattern, delimiter);
+      for (Path file : ImportInputs.files(inputs, out(), importer::recordLoss)) {
+        importer.add(file.toString(), Files.readAllBytes(file));
+      }
+      return importer.finish(options);
     }
   }
 }

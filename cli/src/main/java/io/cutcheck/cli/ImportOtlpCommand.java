@@ -1,20 +1,18 @@
 package io.cutcheck.cli;
 
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.partitioningBy;
 
 import io.cutcheck.importer.ImportException;
+import io.cutcheck.importer.ImportOptions;
 import io.cutcheck.importer.ImportResult;
-import io.cutcheck.importer.InitialValue;
 import io.cutcheck.importer.OtlpImporter;
 import io.cutcheck.importer.OtlpReceiver;
 import io.cutcheck.importer.SavedExports;
+import io.cutcheck.importer.TimestampUnit;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,6 +57,14 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
           "With --listen: run this shell command with OTEL_EXPORTER_OTLP_ENDPOINT set, and stop"
               + " listening when it ends.")
   private String command;
+
+  @Option(
+      names = "--ts-unit",
+      paramLabel = "UNIT",
+      description =
+          "The unit of ts, and so of a skew: ms (milliseconds, the default), us or ns. Each keeps"
+              + " the fraction, which ts() in a query rounds down.")
+  private TimestampUnit unit = TimestampUnit.MS;
 
   private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
   private String commandFailure;
@@ -132,12 +138,10 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
   }
 
   @Override
-  ImportResult read(List<InitialValue> initialValues) throws ImportException, IOException {
+  ImportResult read(ImportOptions options) throws ImportException, IOException {
     OtlpImporter importer = new OtlpImporter();
-    for (Path input : inputs) {
-      for (Path file : filesIn(input, importer)) {
-        importer.add(file);
-      }
+    for (Path file : ImportInputs.files(inputs, out(), importer::recordLoss)) {
+      importer.add(file);
     }
     if (listen != null) {
       saved = SavedExports.beside(out());
@@ -148,7 +152,7 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
       }
       importer.endListening();
     }
-    return importer.finish(initialValues);
+    return importer.finish(options, unit);
   }
 
   private void awaitEndOfRun(OtlpReceiver receiver, OtlpImporter importer) throws IOException {
@@ -186,21 +190,5 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
     }
     return InetSocketAddress.createUnresolved(
         parts.group(1) == null ? "127.0.0.1" : parts.group(1), Integer.parseInt(parts.group(2)));
-  }
-
-  private List<Path> filesIn(Path input, OtlpImporter importer) throws IOException {
-    if (!Files.isDirectory(input)) {
-      return List.of(input);
-    }
-    try (Stream<Path> entries = Files.list(input)) {
-      Map<Boolean, List<Path>> isFile =
-          entries.sorted().collect(partitioningBy(Files::isRegularFile));
-      Path run = out().toAbsolutePath().normalize();
-      isFile.get(false).stream()
-          .filter(other -> !other.toAbsolutePath().normalize().equals(run))
-          .filter(other -> !inputs.contains(other))
-          .forEach(other -> importer.recordLoss(other + " is no file, and is not read"));
-      return isFile.get(true);
-    }
   }
 }

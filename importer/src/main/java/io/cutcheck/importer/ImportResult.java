@@ -11,7 +11,8 @@ import java.util.SortedMap;
  * What an importer made: one run or several.
  *
  * @param notes what was skipped or assumed
- * @param warnings where the runs may differ from what happened, so that a verdict could mislead
+ * @param warnings where the runs may differ from what happened, so that a verdict could mislead.
+ *     Each is stored with its run
  */
 public record ImportResult(List<ImportedRun> runs, List<String> notes, List<String> warnings) {
   /** A valid run, as the text of each log by its file name. The name suits a folder. */

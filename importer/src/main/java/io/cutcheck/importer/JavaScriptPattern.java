@@ -51,6 +51,11 @@ final class JavaScriptPattern {
     return javaNames.containsKey(name) ? match.group(javaNames.get(name)) : null;
   }
 
+  /** Where the group starts, or -1 where {@link #group} is null. */
+  int start(MatchResult match, String name) {
+    return javaNames.containsKey(name) ? match.start(javaNames.get(name)) : -1;
+  }
+
   /** The matched text, with blanks in place of these groups. */
   String without(MatchResult match, String... names) {
     char[] text = match.group().toCharArray();

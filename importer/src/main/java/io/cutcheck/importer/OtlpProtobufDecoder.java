@@ -5,60 +5,66 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
-import io.cutcheck.importer.OtlpSpan.SpanEvent;
-import io.cutcheck.importer.OtlpSpan.SpanOrigin;
-import io.cutcheck.importer.OtlpSpan.SpanRole;
 import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
-import io.opentelemetry.proto.common.v1.AnyValue;
-import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.trace.v1.ResourceSpans;
 import io.opentelemetry.proto.trace.v1.ScopeSpans;
-import io.opentelemetry.proto.trace.v1.Span;
-import io.opentelemetry.proto.trace.v1.Status;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /** Decodes OTLP's protobuf encoding, with OpenTelemetry's own protocol classes. */
 final class OtlpProtobufDecoder {
   /** A request starts with the tag of its only field. */
   static final byte FIRST_BYTE = 0x0A;
 
+  /** Where OTLP had its spans for a while before 1.0, in the same form. */
+  private static final int OLDER_SCOPES = 1000;
+
   /** As deep as protobuf's own parser goes. */
   private static final int DEEPEST = 100;
 
   private final String source;
   private final OtlpLimits limits;
+  private final SpanReader spans;
   private long fields;
 
-  OtlpProtobufDecoder(String source, OtlpLimits limits) {
+  OtlpProtobufDecoder(String source, OtlpLimits limits, SpanReader spans) {
     this.source = source;
     this.limits = limits;
+    this.spans = spans;
   }
 
-  /** Decodes one request, or several that each follow their length, as the Collector saves them. */
-  List<OtlpSpan> decode(byte[] bytes) throws IOException, ImportException {
-    List<OtlpSpan> spans = new ArrayList<>();
-    ByteBuffer rest = ByteBuffer.wrap(bytes);
-    if (bytes[0] == FIRST_BYTE) {
-      addSpans(rest, spans);
-      return spans;
+  /** Adds no span unless all of the request can be parsed. */
+  void decode(byte[] request) throws IOException, ImportException {
+    countFields(
+        CodedInputStream.newInstance(request), ExportTraceServiceRequest.getDescriptor(), 0);
+    List<ResourceSpans> resources = new ArrayList<>();
+    for (ResourceSpans resource :
+        ExportTraceServiceRequest.parseFrom(request).getResourceSpansList()) {
+      resources.add(resource.getScopeSpansCount() == 0 ? withOlderScopes(resource) : resource);
     }
-    while (rest.hasRemaining()) {
-      int length = rest.remaining() < Integer.BYTES ? -1 : rest.getInt();
-      if (length < 0 || length > rest.remaining()) {
-        throw new InvalidProtocolBufferException("a request is shorter than its length says");
-      }
-      addSpans(rest.slice(rest.position(), length), spans);
-      rest.position(rest.position() + length);
+    for (ResourceSpans resource : resources) {
+      spans.add(resource, id -> HexFormat.of().formatHex(id.toByteArray()));
     }
-    return spans;
+  }
+
+  private ResourceSpans withOlderScopes(ResourceSpans resource)
+      throws IOException, ImportException {
+    UnknownFieldSet unknown = resource.getUnknownFields();
+    if (unknown.asMap().keySet().stream().anyMatch(number -> number != OLDER_SCOPES)) {
+      throw new ImportException(
+          "%s: its spans are in none of OTLP's fields of ResourceSpans, but in %s"
+              .formatted(source, unknown.asMap().keySet()));
+    }
+    ResourceSpans.Builder current = resource.toBuilder();
+    for (ByteString scope : unknown.getField(OLDER_SCOPES).getLengthDelimitedList()) {
+      countFields(scope.newCodedInput(), ScopeSpans.getDescriptor(), 0);
+      current.addScopeSpans(ScopeSpans.parseFrom(scope));
+    }
+    return current.build();
   }
 
   /** Walks a message without building it. */
@@ -85,80 +91,5 @@ final class OtlpProtobufDecoder {
         in.skipField(tag);
       }
     }
-  }
-
-  private void addSpans(ByteBuffer request, List<OtlpSpan> spans)
-      throws IOException, ImportException {
-    countFields(
-        CodedInputStream.newInstance(request), ExportTraceServiceRequest.getDescriptor(), 0);
-    for (ResourceSpans resource :
-        ExportTraceServiceRequest.parseFrom(request).getResourceSpansList()) {
-      if (resource.getScopeSpansCount() == 0 && !resource.getUnknownFields().asMap().isEmpty()) {
-        throw new ImportException(
-            source + ": its spans are in no field of OTLP 1; use a newer exporter");
-      }
-      Map<String, Object> about = attributes(resource.getResource().getAttributesList());
-      // Lists and the like make no variables, but tell instances apart.
-      for (KeyValue pair : resource.getResource().getAttributesList()) {
-        AnyValue value = pair.getValue();
-        if (value.hasArrayValue() || value.hasKvlistValue() || value.hasBytesValue()) {
-          about.putIfAbsent(pair.getKey(), HexFormat.of().formatHex(value.toByteArray()));
-        }
-      }
-      for (ScopeSpans scope : resource.getScopeSpansList()) {
-        SpanOrigin origin = SpanOrigin.of(about, scope.getScope().getName());
-        scope.getSpansList().forEach(span -> spans.add(span(origin, span)));
-      }
-    }
-  }
-
-  private static OtlpSpan span(SpanOrigin origin, Span span) {
-    return new OtlpSpan(
-        origin,
-        id(span.getTraceId(), span.getSpanId()),
-        id(span.getTraceId(), span.getParentSpanId()),
-        span.getLinksList().stream()
-            .map(link -> id(link.getTraceId(), link.getSpanId()))
-            .filter(Objects::nonNull)
-            .toList(),
-        span.getName(),
-        switch (span.getKind()) {
-          case SPAN_KIND_CLIENT -> SpanRole.CLIENT;
-          case SPAN_KIND_SERVER -> SpanRole.SERVER;
-          default -> SpanRole.OTHER;
-        },
-        span.getStartTimeUnixNano(),
-        span.getEndTimeUnixNano(),
-        span.getStatus().getCode() == Status.StatusCode.STATUS_CODE_ERROR,
-        attributes(span.getAttributesList()),
-        span.getEventsList().stream().map(OtlpProtobufDecoder::event).toList(),
-        span.getDroppedEventsCount() != 0
-            || span.getDroppedAttributesCount() != 0
-            || span.getEventsList().stream().anyMatch(it -> it.getDroppedAttributesCount() != 0));
-  }
-
-  private static SpanEvent event(Span.Event event) {
-    return new SpanEvent(
-        event.getTimeUnixNano(), event.getName(), attributes(event.getAttributesList()));
-  }
-
-  private static Map<String, Object> attributes(List<KeyValue> pairs) {
-    Map<String, Object> attributes = new LinkedHashMap<>();
-    for (KeyValue pair : pairs) {
-      AnyValue value = pair.getValue();
-      switch (value.getValueCase()) {
-        case INT_VALUE -> attributes.put(pair.getKey(), value.getIntValue());
-        case BOOL_VALUE -> attributes.put(pair.getKey(), value.getBoolValue());
-        case STRING_VALUE -> attributes.put(pair.getKey(), value.getStringValue());
-        case DOUBLE_VALUE -> attributes.put(pair.getKey(), Double.toString(value.getDoubleValue()));
-        default -> {}
-      }
-    }
-    return attributes;
-  }
-
-  private static String id(ByteString traceId, ByteString spanId) {
-    HexFormat hex = HexFormat.of();
-    return OtlpSpan.id(hex.formatHex(traceId.toByteArray()), hex.formatHex(spanId.toByteArray()));
   }
 }

@@ -7,15 +7,17 @@ import java.util.stream.Stream;
 
 /**
  * One OpenTelemetry span, from either encoding. An id is the trace's id and the span's, in hex.
- * Times are in nanoseconds. Attributes that are lists or maps are left out.
+ * Times are in nanoseconds. An attribute is a Long, Double, Boolean or String.
  *
  * @param parent null for a root
- * @param cutShort whether its SDK says that it has dropped events or attributes
+ * @param remoteParent whether its parent, if it has one, is in another process
+ * @param cutShort whether its SDK says that it has dropped events, links or attributes
  */
 record OtlpSpan(
     SpanOrigin origin,
     String id,
     String parent,
+    boolean remoteParent,
     List<String> links,
     String name,
     SpanRole role,
@@ -27,9 +29,6 @@ record OtlpSpan(
     boolean cutShort) {
 
   private static final int ENTRY_BYTES = 128;
-  private static final int GRPC_CANCELLED = 1;
-  private static final int GRPC_DEADLINE_EXCEEDED = 4;
-  private static final int HTTP_ACCEPTED = 202;
 
   /** OpenTelemetry's span kind, as far as it decides order. */
   enum SpanRole {
@@ -45,7 +44,7 @@ record OtlpSpan(
     static SpanOrigin of(Map<String, Object> resource, String scope) {
       String service = resource.getOrDefault("service.name", "unknown_service").toString();
       Stream<String> keys =
-          resource.containsKey("service.instance.id")
+          hasInstanceId(resource)
               ? Stream.of("service.instance.id")
               : Stream.of("host.name", "process.pid");
       String process =
@@ -56,25 +55,62 @@ record OtlpSpan(
       return new SpanOrigin(process, service, scope, resource);
     }
 
+    private static boolean hasInstanceId(Map<String, Object> resource) {
+      return !resource.getOrDefault("service.instance.id", "").equals("");
+    }
+
+    SpanOrigin named(String name) {
+      return new SpanOrigin(name, service, scope, resource);
+    }
+
     /** Whether two instances would have different names. In containers, all may have one pid. */
     boolean namesItsInstance() {
-      return resource.containsKey("service.instance.id")
+      return hasInstanceId(resource)
           || resource.containsKey("process.pid") && resource.containsKey("host.name");
     }
   }
 
-  /** Null if there is no span id. */
+  /** Null if there is no span id, for which some exporters write zeros. */
   static String id(String traceId, String spanId) {
-    return spanId.isEmpty() ? null : traceId + "/" + spanId;
+    return spanId.chars().allMatch(digit -> digit == '0') ? null : traceId + "/" + spanId;
+  }
+
+  OtlpSpan withOrigin(SpanOrigin other) {
+    return new OtlpSpan(
+        other,
+        id,
+        parent,
+        remoteParent,
+        links,
+        name,
+        role,
+        start,
+        end,
+        failed,
+        attributes,
+        events,
+        cutShort);
+  }
+
+  OtlpSpan withIds(String own, String parents) {
+    return new OtlpSpan(
+        origin,
+        own,
+        parents,
+        remoteParent,
+        links,
+        name,
+        role,
+        start,
+        end,
+        failed,
+        attributes,
+        events,
+        cutShort);
   }
 
   String process() {
     return origin.process();
-  }
-
-  /** The ids of the spans that this one refers to: its parent, and those it links to. */
-  List<String> causes() {
-    return Stream.concat(Stream.ofNullable(parent), links.stream()).distinct().toList();
   }
 
   /** Roughly what it takes on the heap, apart from its origin, which spans share. */
@@ -102,25 +138,11 @@ record OtlpSpan(
         && role == SpanRole.CLIENT
         && served.role == SpanRole.SERVER
         && !failed
-        && !leftEarly();
-  }
-
-  /** Whether the call was cancelled, timed out, or was only told that its request is accepted. */
-  private boolean leftEarly() {
-    return has("rpc.grpc.status_code", GRPC_CANCELLED)
-        || has("rpc.grpc.status_code", GRPC_DEADLINE_EXCEEDED)
-        || has("http.response.status_code", HTTP_ACCEPTED)
-        || has("http.status_code", HTTP_ACCEPTED);
-  }
-
-  private boolean has(String attribute, int value) {
-    return Integer.toString(value).equals(String.valueOf(attributes.get(attribute)));
+        && CallOutcome.of(attributes) != CallOutcome.LEFT_EARLY;
   }
 
   /** Whether the span records a response, which a call that was abandoned does not. */
   boolean gotResponse() {
-    return attributes.containsKey("http.response.status_code")
-        || attributes.containsKey("http.status_code")
-        || has("rpc.grpc.status_code", 0);
+    return CallOutcome.of(attributes) == CallOutcome.ANSWERED;
   }
 }

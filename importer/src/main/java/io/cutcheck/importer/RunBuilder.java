@@ -67,11 +67,10 @@ final class RunBuilder {
   private final Map<String, ImportedLog> logs = new TreeMap<>();
   private final List<InferredMessage> messages = new ArrayList<>();
   private final Map<String, Class<?>> types = new HashMap<>();
-  private boolean sealed = true;
+  private final ImportDoubts doubts;
 
-  /** Leaves the run unsealed, so that every check of it warns that it may lack events. */
-  void markIncomplete() {
-    sealed = false;
+  RunBuilder(ImportDoubts doubts) {
+    this.doubts = doubts;
   }
 
   ImportedLog process(String name) {
@@ -84,8 +83,7 @@ final class RunBuilder {
   }
 
   /** Writes the logs as text, and checks them with the ordinary reader. */
-  ImportResult.ImportedRun finish(
-      String name, List<InitialValue> initialValues, Collection<String> notes)
+  ImportResult.ImportedRun finish(String name, ImportOptions options, Collection<String> notes)
       throws ImportException, IOException {
     nameProcesses(notes);
     int sent = 0;
@@ -99,7 +97,11 @@ final class RunBuilder {
       inferTypes(log.init);
       log.events.forEach(this::inferTypes);
     }
-    initialise(initialValues, notes);
+    initialise(options.initialValues(), notes);
+    doubts.accept(options.accepted(), notes);
+    ImportedEvent start = logs.values().iterator().next().init;
+    doubts.variables().forEach(start::set);
+    inferTypes(start);
     SortedMap<String, String> files = new TreeMap<>();
     logs.values().forEach(log -> files.put(log.name + ".jsonl", text(log)));
     try {
@@ -181,7 +183,7 @@ final class RunBuilder {
     for (ImportedEvent event : log.events) {
       text.append(event.line.<JsonNode>set("set", values(event))).append('\n');
     }
-    if (sealed) {
+    if (!doubts.lacksEvents()) {
       text.append("{\"end\":").append(log.events.size()).append("}\n");
     }
     return LONE_SURROGATE

@@ -50,7 +50,7 @@ final class SpanConstraints {
   }
 
   /** Returns a timeline for each process, by name. The spans are in the order of their export. */
-  static List<ProcessTimeline> timelines(Map<String, OtlpSpan> spansById, List<String> warnings) {
+  static List<ProcessTimeline> timelines(Map<String, OtlpSpan> spansById, ImportDoubts doubts) {
     SpanConstraints constraints = new SpanConstraints(spansById);
     List<ProcessTimeline> timelines = new ArrayList<>();
     spansById.values().stream()
@@ -58,7 +58,8 @@ final class SpanConstraints {
         .forEach((process, own) -> timelines.add(constraints.timeline(process, own)));
     spansById.values().forEach(constraints::orderAfterCauses);
     if (!constraints.contradicted.isEmpty()) {
-      warnings.add(
+      doubts.add(
+          DoubtKind.ODD_TIMES,
           ("%d spans start before their parent or end after their call, by over %d ms. Either"
                + " clocks differ, or a span was backdated or answered early. Of that order only a"
                + " server's start after its caller's is kept, so a held may be false. The first is"
@@ -70,7 +71,8 @@ final class SpanConstraints {
     }
     List<String> moved = constraints.movedEvents;
     if (!moved.isEmpty()) {
-      warnings.add(
+      doubts.add(
+          DoubtKind.ODD_TIMES,
           ("%d span events lie outside their spans by over %d ms, and are moved to the nearer end,"
                   + " which may hide what they overlap. The first is in %s")
               .formatted(moved.size(), USUAL_SKEW_MILLIS, moved.getFirst()));

@@ -13,7 +13,17 @@ import java.util.TreeMap;
  */
 final class VectorClockLog {
   record ClockedEvent(
-      String host, Map<String, Long> clock, int line, String label, Map<String, Object> variables) {
+      String host,
+      Map<String, Long> clock,
+      String file,
+      int line,
+      String label,
+      Map<String, Object> variables) {
+    /** Its place, as a message about the other event names it. */
+    String seenFrom(ClockedEvent other) {
+      return file.equals(other.file) ? "line " + line : file + ":" + line;
+    }
+
     long knows(String other) {
       return clock.getOrDefault(other, 0L);
     }
@@ -23,13 +33,8 @@ final class VectorClockLog {
     }
   }
 
-  private final String file;
   private final Map<String, List<ClockedEvent>> byHost = new TreeMap<>();
   private final Map<String, ClockedEvent> initialStates = new TreeMap<>();
-
-  VectorClockLog(String file) {
-    this.file = file;
-  }
 
   /** An entry whose clock counts nothing is not an event: it is its host's initial state. */
   void add(ClockedEvent entry) throws ImportException {
@@ -40,9 +45,9 @@ final class VectorClockLog {
         && !first.variables().equals(entry.variables())) {
       throw error(
           entry,
-          "the clock counts nothing, as on line %d, so \"%s\" has two initial states; count each"
+          "the clock counts nothing, as on %s, so \"%s\" has two initial states; count each"
               + " event",
-          first.line(),
+          first.seenFrom(entry),
           entry.host());
     }
   }
@@ -51,12 +56,11 @@ final class VectorClockLog {
     return byHost.getOrDefault(host, List.of()).size();
   }
 
-  boolean isEmpty() {
-    return byHost.isEmpty();
-  }
-
-  RunBuilder toRun() throws ImportException {
-    RunBuilder builder = new RunBuilder();
+  /**
+   * @param namesFiles whether an event's line needs its file beside it
+   */
+  RunBuilder toRun(ImportDoubts doubts, boolean namesFiles) throws ImportException {
+    RunBuilder builder = new RunBuilder(doubts);
     Map<String, List<RunBuilder.ImportedEvent>> events = new TreeMap<>();
     for (String host : byHost.keySet()) {
       sortByOwnClock(byHost.get(host));
@@ -64,7 +68,9 @@ final class VectorClockLog {
       process.init().set("host", host);
       events.put(
           host,
-          byHost.get(host).stream().map(entry -> describe(entry, process.addEvent())).toList());
+          byHost.get(host).stream()
+              .map(entry -> describe(entry, process.addEvent(), namesFiles))
+              .toList());
     }
     for (ClockedEvent initial : initialStates.values()) {
       initial.variables().forEach(builder.process(initial.host()).init()::set);
@@ -83,11 +89,14 @@ final class VectorClockLog {
   }
 
   private static RunBuilder.ImportedEvent describe(
-      ClockedEvent entry, RunBuilder.ImportedEvent event) {
+      ClockedEvent entry, RunBuilder.ImportedEvent event, boolean namesFile) {
     if (entry.label() != null) {
       event.line().put("label", entry.label());
     }
     event.line().putObject("meta").put("source_line", entry.line());
+    if (namesFile) {
+      event.line().withObjectProperty("meta").put("source_file", entry.file());
+    }
     entry.variables().forEach(event::set);
     return event;
   }
@@ -102,10 +111,10 @@ final class VectorClockLog {
       if (entry.number() <= index) {
         throw error(
             entry,
-            "the clock of \"%s\" goes backwards or stands still: line %d has its event %d too; if"
+            "the clock of \"%s\" goes backwards or stands still: %s has its event %d too; if"
                 + " the file holds several executions, give --delimiter",
             entry.host(),
-            entries.get(index - 1).line(),
+            entries.get(index - 1).seenFrom(entry),
             entry.number());
       }
       if (entry.number() > index + 1) {
@@ -132,17 +141,19 @@ final class VectorClockLog {
         if (number > countOf(host)) {
           throw error(
               entry,
-              "the clock counts event %d of \"%s\", which is missing, or the pattern does not match"
-                  + " it",
+              "the clock counts event %d of \"%s\", %s",
               number,
-              host);
+              host,
+              byHost.containsKey(host)
+                  ? "which is missing, or the pattern does not match it"
+                  : "which has no events in this execution; name its file too");
         }
         ClockedEvent sender = byHost.get(host).get((int) number - 1);
         if (sender.knows(entry.host()) >= entry.number()) {
           throw error(
               entry,
-              "this event and that of line %d each claim to follow the other",
-              sender.line());
+              "this event and that of %s each claim to follow the other",
+              sender.seenFrom(entry));
         }
         requireCovers(entry, sender);
         news.add(sender);
@@ -161,17 +172,17 @@ final class VectorClockLog {
       if (later.knows(host) < earlier.knows(host)) {
         throw error(
             later,
-            "the clock goes backwards: \"%s\" is %d here, but %d on line %d, which this event"
+            "the clock goes backwards: \"%s\" is %d here, but %d on %s, which this event"
                 + " follows",
             host,
             later.knows(host),
             earlier.knows(host),
-            earlier.line());
+            earlier.seenFrom(later));
       }
     }
   }
 
   private ImportException error(ClockedEvent entry, String format, Object... arguments) {
-    return new ImportException(file, entry.line(), format.formatted(arguments));
+    return new ImportException(entry.file(), entry.line(), format.formatted(arguments));
   }
 }

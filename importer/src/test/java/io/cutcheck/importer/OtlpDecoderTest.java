@@ -32,12 +32,12 @@ class OtlpDecoderTest {
           """
               .formatted(name)
               .getBytes(UTF_8);
-      List<OtlpSpan> expected = OtlpDecoder.decode("in", json, LIMIT);
+      List<OtlpSpan> expected = decode(json);
       assertThat(expected).extracting(OtlpSpan::id).containsExactly("ab/0c");
       byte[] proto = protobuf(name);
       byte[] framed = ByteBuffer.allocate(4 + proto.length).putInt(proto.length).put(proto).array();
       for (byte[] form : List.of(proto, framed, gzip(proto), gzip(json), Zstd.compress(framed))) {
-        assertThat(OtlpDecoder.decode("in", form, LIMIT)).isEqualTo(expected);
+        assertThat(decode(form)).isEqualTo(expected);
       }
     }
   }
@@ -45,11 +45,11 @@ class OtlpDecoderTest {
   @Test
   void damagedAndOversizedInputIsRefused() throws Exception {
     byte[] proto = protobuf("work");
-    assertThatThrownBy(() -> OtlpDecoder.decode("in", Arrays.copyOf(proto, 12), LIMIT))
+    assertThatThrownBy(() -> decode(Arrays.copyOf(proto, 12)))
         .hasMessageStartingWith("in: not OTLP traces in protobuf");
-    assertThatThrownBy(() -> OtlpDecoder.decode("in", Arrays.copyOf(gzip(proto), 20), LIMIT))
+    assertThatThrownBy(() -> decode(Arrays.copyOf(gzip(proto), 20)))
         .hasMessageStartingWith("in: can't be decompressed");
-    assertThatThrownBy(() -> OtlpDecoder.decode("in", gzip(new byte[LIMIT.bytes() + 1]), LIMIT))
+    assertThatThrownBy(() -> decode(gzip(new byte[LIMIT.bytes() + 1])))
         .hasMessageContaining("over 1000 bytes");
   }
 
@@ -58,16 +58,19 @@ class OtlpDecoderTest {
     byte[] proto = protobuf("work");
     for (byte[] part : List.of(gzip(proto), Zstd.compress(proto))) {
       byte[] two = ByteBuffer.allocate(2 * part.length).put(part).put(part).array();
-      assertThat(OtlpDecoder.decode("in", two, LIMIT)).hasSize(2);
+      assertThat(decode(two)).hasSize(2);
       for (int length = part.length + 1; length < two.length; length++) {
         byte[] cutOff = Arrays.copyOf(two, length);
-        assertThatThrownBy(() -> OtlpDecoder.decode("in", cutOff, LIMIT))
+        assertThatThrownBy(() -> decode(cutOff))
             .hasMessageStartingWith("in: can't be decompressed");
       }
       two[part.length] = 0;
-      assertThatThrownBy(() -> OtlpDecoder.decode("in", two, LIMIT))
-          .hasMessageStartingWith("in: can't be decompressed");
+      assertThatThrownBy(() -> decode(two)).hasMessageStartingWith("in: can't be decompressed");
     }
+  }
+
+  private static List<OtlpSpan> decode(byte[] input) throws Exception {
+    return OtlpDecoder.decode("in", input, LIMIT, new ImportDoubts());
   }
 
   private static byte[] protobuf(String name) {

@@ -42,7 +42,7 @@ class OtlpImporterTest {
   @Test
   void aResponseLeftWhileTheCallLastedThoughItsServerSpanEndedLater() throws Exception {
     String ok = ",\"attributes\":[{\"key\":\"http.status_code\",\"value\":{\"intValue\":200}}]";
-    String served = span("s1", "c1", "2", 5, 120, "") + "," + span("r1", "x", "2", 90, 110, "");
+    String served = span("s1", "c1", "2", 5, 120, "") + "," + span("r1", "", "2", 90, 110, "");
     ImportResult imported =
         read(export("web", span("c1", "", "3", 1_001, 1_101, ok)) + export("db", served));
     assertThat(links(ShiVizImporterTest.trace(imported)))
@@ -72,9 +72,8 @@ class OtlpImporterTest {
     assertThat(IntStream.rangeClosed(0, 7).mapToLong(state -> open.valueAt(0, state)))
         .containsExactly(0L, 1L, 2L, 2L, 1L, 0L, 1L, 0L);
     assertThat(trace.variables().get("lock.id").valueAt(0, 3)).isEqualTo(9);
-    assertThat(imported.notes())
-        .anyMatch(note -> note.startsWith("1 parents"))
-        .anyMatch(note -> note.startsWith("order assumed"));
+    assertThat(imported.warnings()).anyMatch(text -> text.startsWith("1 spans have a parent that"));
+    assertThat(imported.notes()).anyMatch(note -> note.startsWith("order assumed"));
   }
 
   @Test
@@ -133,7 +132,7 @@ class OtlpImporterTest {
   }
 
   /** A span as the JavaScript SDK reports it. The times are in milliseconds. */
-  private static String rounded(String id, String parent, String kind, long start, double end) {
+  static String rounded(String id, String parent, String kind, long start, double end) {
     return span(id, parent, kind, start * 1_000_000, Math.round(end * 1_000_000), "");
   }
 
@@ -168,12 +167,12 @@ class OtlpImporterTest {
     assertThat(read(twoPods).warnings()).isEmpty();
     assertThat(read(twoPods).notes()).noneMatch(note -> note.contains("service.instance.id"));
 
-    ImportResult merged = read(twoPods.replace("service.instance.id", "k8s.pod.name"));
+    ImportResult merged = read(twoPods.replace("service.instance.id", "service.version"));
     assertThat(merged.warnings())
         .singleElement()
         .asString()
-        .startsWith("web: 2 instances, which differ in k8s.pod.name, are merged");
-    assertThat(merged.notes()).anyMatch(note -> note.contains("service.instance.id"));
+        .startsWith("web: 2 instances, which differ in service.version, are merged")
+        .contains("service.instance.id");
 
     String lists =
         twoPods
@@ -193,7 +192,8 @@ class OtlpImporterTest {
     importer.add("a retry", first);
 
     assertThatThrownBy(() -> importer.add("second", second)).hasMessageContaining("fill the heap");
-    assertThat(importer.finish(List.of()).runs().getFirst().events()).isEqualTo(3);
+    assertThat(importer.finish(ImportOptions.NONE, TimestampUnit.MS).runs().getFirst().events())
+        .isEqualTo(3);
   }
 
   @Test
@@ -266,13 +266,16 @@ class OtlpImporterTest {
         .addSpans(span.setDroppedEventsCount(1));
     var importer = new OtlpImporter();
     importer.add("t.bin", request.build().toByteArray());
-    assertThat(ShiVizImporterTest.trace(importer.finish(List.of())).sealed()).isFalse();
+    assertThat(
+            ShiVizImporterTest.trace(importer.finish(ImportOptions.NONE, TimestampUnit.MS))
+                .sealed())
+        .isFalse();
   }
 
   @Test
   void aSpanWithoutTimesAndSpansUnderASecondKeyAreRefused() {
     String whole = export("web", span("a", "", "1", 1, 2, ""));
-    assertThatThrownBy(() -> read(whole.replace("TimeUnixNano", "_time_unix_nano")))
+    assertThatThrownBy(() -> read(whole.replace("TimeUnixNano", "Time")))
         .hasMessageContaining("has no end");
     assertThatThrownBy(() -> read(whole.replace("]}]}]}", "],\"spans\":[]}]}]}") + whole))
         .hasMessageContaining("Duplicate");
@@ -287,14 +290,17 @@ class OtlpImporterTest {
       String id = "" + city.hashCode();
       importer.add("t.json", export("s" + id, span(id, "", "1", 1, 2, more)).getBytes(ISO_8859_1));
     }
-    Variable city = ShiVizImporterTest.trace(importer.finish(List.of())).variables().get("c");
+    Variable city =
+        ShiVizImporterTest.trace(importer.finish(ImportOptions.NONE, TimestampUnit.MS))
+            .variables()
+            .get("c");
     assertThat(city.valueAt(0, 1)).isNotEqualTo(city.valueAt(1, 1));
   }
 
   @Test
   void aPidWithoutAHostDoesNotTellInstancesApart() throws Exception {
-    String pod = export("web", span("a", "", "1", 1, 2, ""));
-    assertThat(read(pod.replace("service.instance.id", "process.pid")).notes())
+    String pod = export("web", span("a", "", "1", 1, 2, "") + "," + span("b", "", "1", 3, 4, ""));
+    assertThat(read(pod.replace("service.instance.id", "process.pid")).warnings())
         .anyMatch(note -> note.contains("merged into one process"));
   }
 
@@ -333,8 +339,7 @@ class OtlpImporterTest {
   }
 
   /** The times are in milliseconds, by a fine clock. */
-  private static String timed(
-      String id, String parent, String kind, long start, long end, String more) {
+  static String timed(String id, String parent, String kind, long start, long end, String more) {
     return span(id, parent, kind, start * 1_000_000 + 1, end * 1_000_000 + 1, more);
   }
 
@@ -342,7 +347,7 @@ class OtlpImporterTest {
     return ",\"attributes\":[{\"key\":\"" + key + "\",\"value\":{\"intValue\":" + value + "}}]";
   }
 
-  private static List<String> links(Trace trace) {
+  static List<String> links(Trace trace) {
     return IntStream.range(0, trace.messages().count())
         .mapToObj(
             m ->
@@ -358,8 +363,7 @@ class OtlpImporterTest {
         + trace.events().numberOf(event);
   }
 
-  private static String span(
-      String id, String parent, String kind, long start, long end, String more) {
+  static String span(String id, String parent, String kind, long start, long end, String more) {
     return """
     {"traceId":"ab","spanId":"%s","parentSpanId":"%s","name":"work","kind":%s,
      "startTimeUnixNano":"%d","endTimeUnixNano":%d%s}\
@@ -367,7 +371,7 @@ class OtlpImporterTest {
         .formatted(id, parent, kind, start, end, more);
   }
 
-  private static String export(String service, String spans) {
+  static String export(String service, String spans) {
     return """
     {"resourceSpans":[{"resource":{"attributes":[
       {"key":"service.name","value":{"stringValue":"%s"}},
@@ -377,9 +381,9 @@ class OtlpImporterTest {
         .formatted(service, spans);
   }
 
-  private static ImportResult read(String text) throws Exception {
+  static ImportResult read(String text) throws Exception {
     OtlpImporter importer = new OtlpImporter();
     importer.add("t.json", text.getBytes(UTF_8));
-    return importer.finish(List.of());
+    return importer.finish(ImportOptions.NONE, TimestampUnit.MS);
   }
 }

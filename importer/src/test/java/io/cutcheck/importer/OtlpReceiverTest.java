@@ -67,7 +67,8 @@ class OtlpReceiverTest {
       assertThat(web.forceFlush().join(1, MINUTES).isSuccess()).isTrue();
       assertThat(db.forceFlush().join(1, MINUTES).isSuccess()).isTrue();
     }
-    Map<String, String> logs = importer.finish(List.of()).runs().getFirst().logs();
+    Map<String, String> logs =
+        importer.finish(ImportOptions.NONE, TimestampUnit.MS).runs().getFirst().logs();
     assertThat(logs).containsOnlyKeys("db.jsonl", "web.jsonl");
     assertThat(logs.get("db.jsonl"))
         .containsSubsequence(
@@ -93,7 +94,7 @@ class OtlpReceiverTest {
       assertThat(post(receiver, "/v1/traces", "text/plain", good)).isEqualTo(400);
       assertThat(post(receiver, "/traces", "application/json", good)).isEqualTo(404);
     }
-    ImportResult imported = importer.finish(List.of());
+    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
     assertThat(imported.runs().getFirst().events()).isEqualTo(2);
     assertThat(imported.warnings()).anyMatch(text -> text.startsWith("3 exports were refused"));
   }
@@ -190,9 +191,9 @@ class OtlpReceiverTest {
   @CsvSource({
     "/, resourceSpans, resourceSpans",
     "//v1/traces, resourceSpans, resourceSpans",
-    "/v1/traces, resourceSpans, resource_spans",
-    "/v1/traces, scopeSpans, scope_spans",
-    "/v1/traces, \"spans, \"Spans"
+    "/v1/traces, resourceSpans, resourceSpan",
+    "/v1/traces, scopeSpans, scopeSpan",
+    "/v1/traces, \"spans, \"spanList"
   })
   void anExportThatIsNotStoredLeavesTheRunUnsealed(String path, String key, String spelt)
       throws Exception {
@@ -224,7 +225,7 @@ class OtlpReceiverTest {
       socket.connect(new InetSocketAddress("127.0.0.1", receiver.endpoint().getPort()));
       socket.getOutputStream().write("POST /v1/traces HTTP/1.1\r\nHo".getBytes(UTF_8));
     }
-    assertThat(importer.finish(List.of()).warnings())
+    assertThat(importer.finish(ImportOptions.NONE, TimestampUnit.MS).warnings())
         .anyMatch(text -> text.contains("still arriving"));
   }
 
@@ -241,7 +242,8 @@ class OtlpReceiverTest {
         }
       }
     }
-    assertThat(importer.finish(List.of()).runs().getFirst().events()).isEqualTo(2 * exports);
+    assertThat(importer.finish(ImportOptions.NONE, TimestampUnit.MS).runs().getFirst().events())
+        .isEqualTo(2 * exports);
   }
 
   @Test
@@ -258,7 +260,8 @@ class OtlpReceiverTest {
         var socket = new Socket("127.0.0.1", receiver.endpoint().getPort())) {
       socket.getOutputStream().write(all.toString().getBytes(UTF_8));
     }
-    assertThat(importer.finish(List.of()).runs().getFirst().events()).isEqualTo(2 * exports);
+    assertThat(importer.finish(ImportOptions.NONE, TimestampUnit.MS).runs().getFirst().events())
+        .isEqualTo(2 * exports);
   }
 
   @Test
@@ -280,7 +283,7 @@ class OtlpReceiverTest {
       socket.connect(new InetSocketAddress("127.0.0.1", receiver.endpoint().getPort()));
       socket.getOutputStream().write(all.toByteArray());
     }
-    ImportResult imported = importer.finish(List.of());
+    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
     assertThat(imported.runs().getFirst().events() == 2 * exports || !imported.warnings().isEmpty())
         .as("all are kept, or the loss is told")
         .isTrue();
@@ -296,7 +299,7 @@ class OtlpReceiverTest {
   }
 
   private void assertOneSpanIsKeptAndOneExportLost() throws Exception {
-    ImportResult imported = importer.finish(List.of());
+    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
     assertThat(imported.runs().getFirst().events()).isEqualTo(2);
     assertThat(imported.warnings()).anyMatch(text -> text.startsWith("1 exports were refused"));
     assertThat(ShiVizImporterTest.trace(imported).sealed()).isFalse();

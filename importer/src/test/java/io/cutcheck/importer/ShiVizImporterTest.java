@@ -1,5 +1,6 @@
 package io.cutcheck.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -63,7 +66,7 @@ class ShiVizImporterTest {
     assertThat(trace.variables().get("up").type()).isEqualTo(ValueType.BOOLEAN);
     assertThat(trace.strings().get(trace.variables().get("code").valueAt(0, 1))).isEqualTo("007");
     assertThat(trace.strings().get(trace.variables().get("host").valueAt(0, 0))).isEqualTo("[a b]");
-    assertThat(imported.notes()).anyMatch(note -> note.startsWith("app.log:1: skipped"));
+    assertThat(imported.warnings()).anyMatch(text -> text.startsWith("app.log:1: skipped"));
   }
 
   @Test
@@ -184,7 +187,7 @@ class ShiVizImporterTest {
     for (String lost :
         List.of("b {\"b\":2}", "c {\"c\":1, \"b\":1}", "leaveb {\"b\":2}", "[b] {\"b\":2}")) {
       ImportResult imported = read(start + lost + "\nenter\n", ShiVizImporter.GOVECTOR_PATTERN);
-      assertThat(imported.warnings()).singleElement().asString().startsWith("app.log:3:");
+      assertThat(imported.warnings()).first().asString().startsWith("app.log:3:");
       assertThat(trace(imported).sealed()).isFalse();
     }
     for (String text : List.of("got b {\"b\":1}", "put {\"x\":1}", "put x {\"x\":5}")) {
@@ -198,7 +201,7 @@ class ShiVizImporterTest {
   void alsoWhereNoGroupCapturesThatText() throws Exception {
     String log = "b {\"b\":1}\nenter\na {\"a\":1}\nb {\"b\":2}\nenter\n";
     ImportResult imported = read(log, "(?<host>\\S*) (?<clock>{.*})\\n((?<state>enter|leave)$|.*)");
-    assertThat(imported.warnings()).singleElement().asString().startsWith("app.log:3:");
+    assertThat(imported.warnings()).first().asString().startsWith("app.log:3:");
     assertThat(trace(imported).sealed()).isFalse();
   }
 
@@ -244,7 +247,9 @@ class ShiVizImporterTest {
     for (String value : init) {
       values.add(InitialValue.parse(value));
     }
-    return ShiVizImporter.read("app.log", text, pattern, ShiVizImporter.USUAL_DELIMITER, values);
+    ShiVizImporter importer = new ShiVizImporter(Optional.of(pattern), Optional.empty());
+    importer.add("app.log", text.getBytes(UTF_8));
+    return importer.finish(new ImportOptions(values, Set.of()));
   }
 
   static Trace trace(ImportResult imported) throws Exception {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -138,9 +139,13 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
     return Compression.of(path) != null || ("/" + path).endsWith("/" + Manifest.FILE);
   }
 
+  /** Whether the file is, or may have been meant as, a log or a manifest. */
   static boolean matters(String path) {
-    String name = path.substring(path.lastIndexOf('/') + 1);
-    return name.contains(".jsonl") || name.equals(Manifest.FILE);
+    String name = path.substring(path.lastIndexOf('/') + 1).toLowerCase(Locale.ROOT);
+    return name.contains(".jsonl")
+        || name.contains(".ndjson")
+        || name.contains(".ldjson")
+        || name.equals(Manifest.FILE);
   }
 
   static void requireFew(List<Entry> entries) throws RejectedRun {

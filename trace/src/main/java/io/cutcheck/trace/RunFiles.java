@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.TreeMap;
 
 /**
@@ -41,7 +42,7 @@ final class RunFiles implements Closeable {
     try {
       files.sort();
       return files;
-    } catch (RejectedRun | RuntimeException e) {
+    } catch (IOException | RejectedRun | RuntimeException e) {
       files.close();
       throw e;
     }
@@ -57,8 +58,13 @@ final class RunFiles implements Closeable {
     return !name.isEmpty() && name.length() <= 128;
   }
 
-  private void sort() throws RejectedRun {
-    List<Archive.Entry> entries = archive.entries();
+  private void sort() throws IOException, RejectedRun {
+    List<Archive.Entry> entries = new ArrayList<>();
+    for (Archive.Entry entry : archive.entries()) {
+      if (!AppleDouble.is(entry)) {
+        entries.add(entry);
+      }
+    }
     String home = archive.tar() != null ? home(entries) : "";
     for (Archive.Entry entry : entries) {
       String shown = entry.path().substring(entry.path().startsWith(home) ? home.length() : 0);
@@ -163,7 +169,9 @@ final class RunFiles implements Closeable {
     String why =
         file.endsWith("/" + Manifest.FILE) || file.equals(Manifest.FILE)
             ? "a manifest lies beside the logs"
-            : "a log's name ends in .jsonl, .jsonl.zst or .jsonl.gz";
+            : file.toLowerCase(Locale.ROOT).endsWith(Manifest.FILE)
+                ? "a manifest's name is manifest.json, in lower case"
+                : "a log's name ends in .jsonl, .jsonl.zst or .jsonl.gz";
     return "the file " + BadLogException.quote(file) + " is ignored: " + why;
   }
 

@@ -69,12 +69,15 @@ final class TraceAssembler {
         later(piecesByName(parts, part -> part.variables), it -> merger(it).toVariable());
     tasks.run(work);
 
+    var variablesByName = new TreeMap<>(variables);
+    var allWarnings = new ArrayList<>(warnings);
+    allWarnings.addAll(StoredDoubts.of(variablesByName, strings, logs.size()));
     return new Trace(
         processNames,
         events,
         messages,
         sort.result(processNames, lineNumbers),
-        new TreeMap<>(variables),
+        variablesByName,
         new TreeMap<>(fields),
         new TreeMap<>(maps),
         labels,
@@ -82,7 +85,7 @@ final class TraceAssembler {
         strings,
         lineNumbers,
         sealed,
-        warnings);
+        allWarnings);
   }
 
   /** For each name, what the parts have under it, in process order. */

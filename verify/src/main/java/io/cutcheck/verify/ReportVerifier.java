@@ -13,6 +13,7 @@ import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.StoredDoubts;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import io.cutcheck.verify.run.LogAudit;
@@ -147,6 +148,11 @@ public record ReportVerifier(
     }
     if (isOfThisEngine && report.isFinal() && report.warnings().isEmpty() && !trace.sealed()) {
       findings.accept(REPORT, Finding.refused("it lacks the warning that the run is not sealed"));
+    }
+    if (isOfThisEngine
+        && report.isFinal()
+        && !report.warnings().containsAll(StoredDoubts.of(trace))) {
+      findings.accept(REPORT, Finding.refused("it lacks a doubt that is stored with the run"));
     }
     Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, budget));
     Function<Verdict, Finding> checker = it -> verifier.verify(it, report.proofs(), unsetOf(it));

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -160,8 +161,12 @@ final class LogFiles {
   }
 
   private static void readLog(String file, InputStream content, LogReader reader)
-      throws MisreadLogs {
-    try (InputStream in = decompressed(new UnclosedStream(content), file);
+      throws IOException, MisreadLogs {
+    InputStream raw = new UnclosedStream(content);
+    if (isAppleDouble(file, raw)) {
+      return;
+    }
+    try (InputStream in = decompressed(raw, file);
         JsonParser parser = JSON.createParser(new SurrogateUnescaper(in))) {
       reader.startLog(LOG.matcher(file).replaceFirst("$2"));
       while (parser.nextToken() != null) {
@@ -181,6 +186,17 @@ final class LogFiles {
       throw new MisreadLogs(
           file + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
+  }
+
+  /** Whether macOS has written this for another file's extended attributes. */
+  private static boolean isAppleDouble(String file, InputStream content) throws IOException {
+    if (!LOG.matcher(file).replaceFirst("$2").startsWith("._")) {
+      return false;
+    }
+    content.mark(Integer.BYTES);
+    byte[] start = content.readNBytes(Integer.BYTES);
+    content.reset();
+    return HexFormat.of().formatHex(start).equals("00051607");
   }
 
   private static InputStream decompressed(InputStream raw, String file) throws IOException {

@@ -1,0 +1,32 @@
+package io.cutcheck.importer;
+
+import java.util.Locale;
+
+/** The ways in which an imported run may differ from what happened. */
+public enum DoubtKind {
+  /** Events of a traced process are known, or likely, to be lost. */
+  LOST_EVENTS,
+  /** A span names a caller or a link that is not in the input, and may be no part of the test. */
+  ABSENT_CALLERS,
+  GUESSED_ORDER,
+  ODD_TIMES,
+  MERGED_INSTANCES,
+  DIVIDED_RUN,
+  CHANGED_ATTRIBUTES,
+  SKIPPED_INPUT;
+
+  /** Whether a run with this doubt can't be sealed. */
+  boolean lacksEvents() {
+    return this == LOST_EVENTS || this == ABSENT_CALLERS;
+  }
+
+  /** Whether a user who knows the system can rule it out. */
+  public boolean canBeAccepted() {
+    return this != LOST_EVENTS;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

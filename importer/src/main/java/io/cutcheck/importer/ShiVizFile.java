@@ -1,0 +1,135 @@
+package io.cutcheck.importer;
+
+import io.cutcheck.importer.ShiVizParser.LogSection;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One file, read by the settings that apply to it: the user's, or else its own first two lines, as
+ * ShiViz reads them, or else those of the known layout that accounts for all of its text.
+ */
+record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin) {
+  /** Who has said what divides executions. */
+  enum DelimiterOrigin {
+    /** The user, or the file. */
+    STATED,
+    /** The file says that nothing does. */
+    DENIED,
+    NOBODY
+  }
+
+  private static final int MOST_BYTES = 1 << 30;
+
+  /** GoVector's, GoVector's with timestamps, and ShiViz's own default. */
+  private static final List<String> KNOWN_LAYOUTS =
+      List.of(
+          ShiVizImporter.GOVECTOR_PATTERN,
+          "(?<timestamp>\\d+) " + ShiVizImporter.GOVECTOR_PATTERN,
+          "(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})");
+
+  private static final Pattern SETTINGS =
+      Pattern.compile("(?<pattern>.*\\(\\?P?<clock>.*)\\n(?<delimiter>.*)\\n?", Pattern.UNIX_LINES);
+
+  /**
+   * A blank first line asks for ShiViz's default. Only its group shows the next to be a setting.
+   */
+  private static final Pattern DELIMITER_ALONE =
+      Pattern.compile(
+          "(?<pattern>[ \\t]*)\\n(?<delimiter>.*\\(\\?P?<trace>.*)\\n", Pattern.UNIX_LINES);
+
+  static ShiVizFile read(
+      String name,
+      byte[] content,
+      Optional<String> pattern,
+      Optional<String> delimiter,
+      Collection<String> notes)
+      throws ImportException {
+    String text =
+        LosslessText.of(new Decompressor(name, MOST_BYTES).decompress(content))
+            .replace("\r\n", "\n");
+    Matcher settings = SETTINGS.matcher(text);
+    boolean hasSettings = settings.lookingAt() || settings.usePattern(DELIMITER_ALONE).lookingAt();
+    String ownPattern = hasSettings ? settings.group("pattern") : "";
+    List<String> patterns = KNOWN_LAYOUTS;
+    if (pattern.isPresent()) {
+      patterns = List.of(pattern.get());
+    } else if (!ownPattern.isBlank()) {
+      // ShiViz anchors a file's pattern, and TSViz does not.
+      patterns = List.of(anchored(ownPattern), ownPattern.stripTrailing());
+    }
+
+    int start = 0;
+    String ownDelimiter = "";
+    if (hasSettings) {
+      // Where the second line has been forgotten, an event is in its place.
+      int second = settings.start("delimiter");
+      ownDelimiter = settings.group("delimiter").strip();
+      boolean isForgotten =
+          !ownDelimiter.isEmpty() && parser(name, text, patterns.getLast()).hasEventAt(second);
+      start = isForgotten ? second : settings.end();
+      ownDelimiter = isForgotten ? "" : ownDelimiter;
+    }
+    DelimiterOrigin origin =
+        delimiter.isPresent() || !ownDelimiter.isEmpty()
+            ? DelimiterOrigin.STATED
+            : hasSettings ? DelimiterOrigin.DENIED : DelimiterOrigin.NOBODY;
+    String divider =
+        delimiter.orElse(
+            ownDelimiter.isEmpty() ? ShiVizImporter.USUAL_DELIMITER : anchored(ownDelimiter));
+    return new ShiVizFile(bestReading(name, text, start, patterns, divider, notes), origin);
+  }
+
+  /** By the first pattern that skips nothing, or else the one that skips least. */
+  private static List<LogSection> bestReading(
+      String name,
+      String text,
+      int start,
+      List<String> patterns,
+      String delimiter,
+      Collection<String> notes)
+      throws ImportException {
+    JavaScriptPattern divider = new JavaScriptPattern(delimiter);
+    ImportException firstRefusal = null;
+    List<LogSection> best = null;
+    String chosen = null;
+    for (String pattern : patterns) {
+      try {
+        List<LogSection> sections = parser(name, text, pattern).sections(start, divider);
+        if (best == null || flaws(sections) < flaws(best)) {
+          best = sections;
+          chosen = pattern;
+        }
+        if (flaws(best) == 0) {
+          break;
+        }
+      } catch (ImportException refusal) {
+        firstRefusal = firstRefusal == null ? refusal : firstRefusal;
+      }
+    }
+    if (best == null) {
+      throw firstRefusal;
+    }
+    if (patterns.size() > 1) {
+      notes.add("read with the pattern " + chosen);
+    }
+    return best;
+  }
+
+  private static long flaws(List<LogSection> sections) {
+    return sections.stream()
+        .mapToLong(it -> it.skippedLines().size() + (it.cutOff() ? 1 : 0))
+        .sum();
+  }
+
+  private static ShiVizParser parser(String name, String text, String pattern)
+      throws ImportException {
+    return new ShiVizParser(name, text, new JavaScriptPattern(pattern));
+  }
+
+  private static String anchored(String pattern) {
+    return "^(?:" + pattern + ")$";
+  }
+}

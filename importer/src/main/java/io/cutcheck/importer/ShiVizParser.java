@@ -1,0 +1,243 @@
+package io.cutcheck.importer;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cutcheck.importer.VectorClockLog.ClockedEvent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Finds the events in the text of one ShiViz log, and the delimiters between them. */
+final class ShiVizParser {
+  private static final ObjectMapper JSON =
+      new ObjectMapper()
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
+  private static final Pattern LIKE_A_CLOCK =
+      Pattern.compile("\\{\\s*\\\\?\"[^\"\\n]+\"\\s*:\\s*\\d+\\s*(,[^}\\n]*}?|})");
+  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]");
+
+  private static final Pattern COUNT = Pattern.compile("\"([^\"\\\\]+)\\\\?\"\\s*:\\s*(\\d+)");
+
+  private final String file;
+  private final String text;
+  private final JavaScriptPattern pattern;
+  private final int[] lineEnds;
+
+  /**
+   * The events between two delimiters.
+   *
+   * @param title what the delimiter before it says; null if there is none before it
+   * @param skippedLines where text starts that the pattern does not match
+   * @param withClocks the text of each event that has a further clock, by its line
+   * @param cutOff whether the file ends before its last event's text
+   */
+  record LogSection(
+      String file,
+      String title,
+      List<ClockedEvent> events,
+      List<Integer> skippedLines,
+      SortedMap<Integer, String> withClocks,
+      boolean cutOff) {
+    Set<String> hosts() {
+      return events.stream().map(ClockedEvent::host).collect(Collectors.toSet());
+    }
+  }
+
+  ShiVizParser(String file, String text, JavaScriptPattern pattern) throws ImportException {
+    if (!pattern.groupNames().containsAll(List.of("host", "clock"))) {
+      throw new ImportException("the pattern needs the groups (?<host>...) and (?<clock>...)");
+    }
+    this.file = file;
+    this.text = text;
+    this.pattern = pattern;
+    lineEnds = IntStream.range(0, text.length()).filter(at -> text.charAt(at) == '\n').toArray();
+  }
+
+  /** Whether an event starts at this offset. */
+  boolean hasEventAt(int offset) {
+    Matcher event = pattern.matcher(text).region(offset, text.length());
+    return event.lookingAt() && hasClock(event);
+  }
+
+  /** Divides the text from this offset on. A section may have no events. */
+  List<LogSection> sections(int start, JavaScriptPattern delimiter) throws ImportException {
+    List<LogSection> sections = new ArrayList<>();
+    String title = null;
+    int from = start;
+    for (MatchResult found : delimiters(start, delimiter)) {
+      sections.add(section(title, from, found.start()));
+      title = Objects.toString(delimiter.group(found, "trace"), "").strip();
+      from = found.end();
+    }
+    sections.add(section(title, from, text.length()));
+    if (sections.stream().allMatch(section -> section.events().isEmpty())) {
+      throw new ImportException(file + ": the pattern matches nothing");
+    }
+    return sections;
+  }
+
+  /**
+   * An event's text may look like a delimiter. But a pattern of several lines may also run over a
+   * true one, which shows in that the match has no clock, or a host then counts from the start
+   * again.
+   */
+  private List<MatchResult> delimiters(int start, JavaScriptPattern delimiter)
+      throws ImportException {
+    List<MatchResult> delimiters = new ArrayList<>();
+    Set<String> hosts = new HashSet<>();
+    Matcher event = pattern.matcher(text).region(start, text.length());
+    boolean hasEvent = event.find();
+    List<MatchResult> candidates =
+        delimiter
+            .matcher(text)
+            .region(start, text.length())
+            .results()
+            .filter(found -> found.end() > found.start())
+            .toList();
+    for (int at = 0; at < candidates.size(); at++) {
+      MatchResult found = candidates.get(at);
+      int end = at + 1 < candidates.size() ? candidates.get(at + 1).start() : text.length();
+      for (; hasEvent && event.end() <= found.start(); hasEvent = event.find()) {
+        hosts.add(pattern.group(event, "host"));
+      }
+      boolean isInEvent = hasEvent && event.start() < found.end() && hasClock(event);
+      if (isInEvent && event.start() < found.start()) {
+        hosts.add(pattern.group(event, "host"));
+      }
+      if (!isInEvent || beginsAgain(found.end(), end, hosts)) {
+        delimiters.add(found);
+        hosts.clear();
+        if (hasEvent && event.start() < found.end()) {
+          hasEvent = event.region(found.end(), text.length()).find();
+        }
+      }
+    }
+    return delimiters;
+  }
+
+  private boolean hasClock(MatchResult event) {
+    String clock = pattern.group(event, "clock");
+    return clock != null && LIKE_A_CLOCK.matcher(clock).find();
+  }
+
+  private boolean beginsAgain(int start, int end, Set<String> hosts) throws ImportException {
+    Matcher next = pattern.matcher(text).region(start, end);
+    if (!next.find()) {
+      return false;
+    }
+    ClockedEvent event = entry(next);
+    return hosts.contains(event.host()) && event.clock().getOrDefault(event.host(), 0L) <= 1;
+  }
+
+  private LogSection section(String title, int start, int end) throws ImportException {
+    List<ClockedEvent> events = new ArrayList<>();
+    List<Integer> skippedLines = new ArrayList<>();
+    SortedMap<Integer, String> withClocks = new TreeMap<>();
+    boolean cutOff = false;
+    int read = start;
+    for (Matcher match = pattern.matcher(text).region(start, end);
+        match.find();
+        read = match.end()) {
+      skip(read, match.start(), skippedLines);
+      ClockedEvent entry = entry(match);
+      events.add(entry);
+      cutOff = pattern.start(match, "event") == text.length() && text.endsWith("\n");
+      // A group may also capture what lies beyond the match.
+      var rest = new StringJoiner(" ").add(pattern.without(match, "host", "clock"));
+      entry.variables().values().forEach(value -> rest.add(value.toString()));
+      if (LIKE_A_CLOCK.matcher(rest.toString()).find()) {
+        withClocks.merge(entry.line(), rest.toString(), (one, other) -> one + " " + other);
+      }
+    }
+    skip(read, end, skippedLines);
+    return new LogSection(file, title, events, skippedLines, withClocks, cutOff);
+  }
+
+  /**
+   * Whether an event's text has a host's name, and a clock that counts one more event of that host
+   * than there are. Any but a host's last entry would be missed by its count.
+   */
+  static boolean hasSwallowedAnother(String text, VectorClockLog all) {
+    // The name may follow the first writer's text at once, or stand in brackets.
+    List<String> words = List.of(LIKE_A_CLOCK.matcher(text).replaceAll(" ").split("\\s+"));
+    return COUNT
+        .matcher(text)
+        .results()
+        .anyMatch(
+            count ->
+                count.group(2).equals(Integer.toString(all.countOf(count.group(1)) + 1))
+                    && words.stream().anyMatch(word -> word.contains(count.group(1))));
+  }
+
+  /** Real logs have other output between their events, but a skipped clock is a lost event. */
+  private void skip(int start, int end, List<Integer> skippedLines) throws ImportException {
+    Matcher clock = LIKE_A_CLOCK.matcher(text).region(start, end);
+    if (clock.find()) {
+      throw new ImportException(
+          file,
+          lineAt(clock.start()),
+          "the pattern does not match this text, which has a clock: " + clock.group());
+    }
+    Matcher word = WORD.matcher(text).region(start, end);
+    if (word.find()) {
+      skippedLines.add(lineAt(word.start()));
+    }
+  }
+
+  private ClockedEvent entry(MatchResult match) throws ImportException {
+    int line = lineAt(match.start());
+    Map<String, Object> variables = new LinkedHashMap<>();
+    for (String name : pattern.groupNames()) {
+      String value = pattern.group(match, name);
+      if (value != null && !name.equals("host") && !name.equals("clock")) {
+        variables.put(name, new CapturedText(value));
+      }
+    }
+    String host = pattern.group(match, "host");
+    String clock = pattern.group(match, "clock");
+    if (host == null || clock == null) {
+      throw new ImportException(file, line, "the pattern matches here without a host or a clock");
+    }
+    return new ClockedEvent(
+        host, clock(clock, line), file, line, pattern.group(match, "event"), variables);
+  }
+
+  private Map<String, Long> clock(String source, int line) throws ImportException {
+    try {
+      // Some loggers write the clock inside a string, with its quotes escaped.
+      JsonNode json =
+          JSON.readTree(source.startsWith("{\\\"") ? source.replace("\\\"", "\"") : source);
+      if (json.isObject()
+          && json.valueStream().allMatch(count -> count.isInt() && count.asInt() >= 0)) {
+        Map<String, Long> clock = new LinkedHashMap<>();
+        json.forEachEntry((host, count) -> clock.put(host, count.asLong()));
+        return clock;
+      }
+    } catch (JsonProcessingException e) {
+      throw new ImportException(
+          file, line, "the clock " + source + " is not JSON: " + e.getOriginalMessage());
+    }
+    throw new ImportException(file, line, "the clock " + source + " is not an object of counts");
+  }
+
+  private int lineAt(int offset) {
+    int found = Arrays.binarySearch(lineEnds, offset);
+    return found >= 0 ? found + 1 : -found;
+  }
+}

@@ -1,0 +1,129 @@
+package io.cutcheck.importer;
+
+import static io.cutcheck.importer.ShiVizImporterTest.trace;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file's own settings, several files, and GoVector's marks of executions. */
+class ShiVizFilesTest {
+  private static final String TEXT_FIRST = "(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})";
+  private static final String EVENTS = "enter\na {'a':1}\nleave\nb {'b':1}\n";
+  private static final String MARK = " \n=== Execution #Fri Jan  8 10:00:00 UTC 2027  ===\n";
+  private static final String A = "a {'a':1}\nenter\n";
+  private static final String B = "b {'b':1}\nleave\n";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TEXT_FIRST + "\n\n" + EVENTS,
+        "\uFEFF" + TEXT_FIRST + "\r\n\r\nenter\r\na {'a':1} \r\nleave\r\nb {'b':1} \r\n",
+        TEXT_FIRST + "\n" + EVENTS,
+        "\n\n" + EVENTS,
+        EVENTS,
+        "(?<host>\\w) (?<clock>{.*}) (?<event>.*?)\n\na {'a':1} enter\nb {'b':1} leave",
+        "17 a {'a':1}\nenter\n18 b {'b':1}\nleave\n",
+        MARK + A + MARK + B,
+        "16 " + MARK + "17 " + A + "18 " + MARK + "19 " + B,
+        ShiVizImporter.GOVECTOR_PATTERN + "\n\n=== a ===\n" + A + "=== b ===\n" + B
+      })
+  void eachEventGetsItsOwnText(String file) throws Exception {
+    ImportResult imported = read(file);
+    assertThat(labels(imported)).containsExactly("enter leave");
+    assertThat(trace(imported).warnings()).isEmpty();
+  }
+
+  @Test
+  void theSecondLineDividesExecutions() throws Exception {
+    for (String first : List.of(TEXT_FIRST, "")) {
+      ImportResult imported =
+          read(first + "\n# (?<trace>.*)\n# one\n" + EVENTS + "# two\n" + EVENTS);
+      assertThat(imported.runs())
+          .extracting(ImportResult.ImportedRun::name)
+          .containsExactly("one", "two");
+      assertThat(imported.warnings()).isEmpty();
+    }
+  }
+
+  @Test
+  void theUsersPatternWinsAndAnyPackingWillDo() throws Exception {
+    String text = (ShiVizImporter.GOVECTOR_PATTERN + "\n\n" + EVENTS).replace('\'', '"');
+    for (byte[] file : List.of(text.getBytes(UTF_16), Zstd.compress(text.getBytes(UTF_8)))) {
+      ShiVizImporter importer = new ShiVizImporter(Optional.of(TEXT_FIRST), Optional.empty());
+      importer.add("app.log", file);
+      assertThat(labels(importer.finish(ImportOptions.NONE))).containsExactly("enter leave");
+    }
+  }
+
+  @Test
+  void severalFilesAreOneRun() throws Exception {
+    ImportResult imported = read("a {'a':2,'b':1}\nagain\n", B, A);
+    assertThat(labels(imported)).containsExactly("enter again leave");
+    assertThat(imported.runs().getFirst().logs().get("b.jsonl"))
+        .contains("\"source_file\":\"1.log\"");
+    assertThatThrownBy(() -> read(A, A)).hasMessageContainingAll("1.log:1:", "0.log:1");
+    assertThatThrownBy(() -> read(A, "")).hasMessage("1.log: the pattern matches nothing");
+    assertThatThrownBy(() -> read("a {'a':1,'b':1}\nx\n"))
+        .hasMessageContaining("name its file too");
+  }
+
+  @Test
+  void anExecutionIsTheNthOfEveryProcess() throws Exception {
+    String a = MARK + A + MARK + "a {'a':1}\nfirst\n" + MARK + "a {'a':2}\ngoes-on\n";
+    String b = B + MARK + "b {'b':1}\nsecond\n";
+    for (ImportResult imported : List.of(read(a, b), read(a + MARK + b))) {
+      assertThat(labels(imported)).containsExactly("enter leave", "first goes-on second");
+      assertThat(imported.warnings()).isEmpty();
+    }
+    assertThatThrownBy(() -> read(a, B)).hasMessageContaining("\"b\" has fewer");
+  }
+
+  @Test
+  void whatIsSkippedCutOffOrPerhapsDividedStaysWithTheRun() throws Exception {
+    assertThat(trace(read(A + "a second line\n" + B)).warnings())
+        .singleElement()
+        .asString()
+        .contains("skipped-input", "0.log:3");
+    assertThat(trace(read(A + "b {'b':1")).warnings())
+        .singleElement()
+        .asString()
+        .contains("0.log:3");
+    assertThat(trace(read(A + "b {'b':1}\n")).sealed()).isFalse();
+    assertThat(trace(read(A + "b {'b':1}\n\n")).sealed()).as("an empty text").isTrue();
+    assertThat(trace(read("=== a ===\n" + A + "=== b ===\n" + B)).warnings())
+        .singleElement()
+        .asString()
+        .contains("divided-run");
+  }
+
+  @Test
+  void aClockThatNamesAHostTwiceIsRefused() {
+    assertThatThrownBy(() -> read("a {'a':2,'a':1}\nx\n")).hasMessageContaining("Duplicate field");
+  }
+
+  /** Of each run, in the order of its processes. */
+  private static List<String> labels(ImportResult imported) {
+    Pattern label = Pattern.compile("\"label\":\"([^\"]*)");
+    return imported.runs().stream()
+        .map(run -> label.matcher(String.join("", run.logs().values())).results())
+        .map(found -> String.join(" ", found.map(it -> it.group(1)).toList()))
+        .toList();
+  }
+
+  private static ImportResult read(String... files) throws Exception {
+    ShiVizImporter importer = new ShiVizImporter(Optional.empty(), Optional.empty());
+    for (int index = 0; index < files.length; index++) {
+      importer.add(index + ".log", files[index].replace('\'', '"').getBytes(UTF_8));
+    }
+    return importer.finish(ImportOptions.NONE);
+  }
+}
