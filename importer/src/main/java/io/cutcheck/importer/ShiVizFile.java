@@ -82,7 +82,7 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin) {
     return new ShiVizFile(bestReading(name, text, start, patterns, divider, notes), origin);
   }
 
-  /** By the first pattern that skips nothing, or else the one that skips least. */
+  /** By the first of the patterns that fit best. */
   private static List<LogSection> bestReading(
       String name,
       String text,
@@ -98,11 +98,11 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin) {
     for (String pattern : patterns) {
       try {
         List<LogSection> sections = parser(name, text, pattern).sections(start, divider);
-        if (best == null || flaws(sections) < flaws(best)) {
+        if (best == null || misfit(sections) < misfit(best)) {
           best = sections;
           chosen = pattern;
         }
-        if (flaws(best) == 0) {
+        if (misfit(best) == 0) {
           break;
         }
       } catch (ImportException refusal) {
@@ -118,10 +118,20 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin) {
     return best;
   }
 
-  private static long flaws(List<LogSection> sections) {
-    return sections.stream()
-        .mapToLong(it -> it.skippedLines().size() + (it.cutOff() ? 1 : 0))
-        .sum();
+  /**
+   * Ranks a reading; 0 is best. A layout that is off by one line has no text for its first or its
+   * last event. How much is skipped is no evidence, since events may have several lines.
+   */
+  private static int misfit(List<LogSection> sections) {
+    String firstText =
+        sections.stream().flatMap(it -> it.events().stream()).findFirst().orElseThrow().label();
+    if (firstText != null && (firstText.isBlank() || firstText.startsWith("=== "))) {
+      return 3;
+    }
+    if (sections.getLast().cutOff()) {
+      return 2;
+    }
+    return sections.stream().allMatch(it -> it.skippedLines().isEmpty()) ? 0 : 1;
   }
 
   private static ShiVizParser parser(String name, String text, String pattern)

@@ -97,7 +97,10 @@ class ShiVizFilesTest {
         .singleElement()
         .asString()
         .contains("0.log:3");
-    assertThat(trace(read(A + "b {'b':1}\n")).sealed()).isFalse();
+    for (String start : List.of("", "\n", MARK)) {
+      assertThat(trace(read(start + A + "b {'b':1}\n")).sealed()).isFalse();
+    }
+    assertThat(labels(read("a banner\n" + A + B + "more\n"))).containsExactly("enter leave");
     assertThat(trace(read(A + "b {'b':1}\n\n")).sealed()).as("an empty text").isTrue();
     assertThat(trace(read("=== a ===\n" + A + "=== b ===\n" + B)).warnings())
         .singleElement()
