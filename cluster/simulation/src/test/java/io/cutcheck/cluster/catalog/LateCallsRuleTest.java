@@ -103,6 +103,17 @@ class LateCallsRuleTest {
   }
 
   @Test
+  void anUnpinBesideADeletionLeavesNoRunWithoutItsBatch() {
+    client.run(client.upload("r", "b"));
+    client.run(new Pin(client.now(), "r", true));
+    StartOrder deletion = client.order(OrderRow.Kind.DELETE, "b");
+    client.run(new Pin(client.now(), "r", false));
+
+    assertThat(client.run(deletion).orElseThrow().tally().done()).isOne();
+    assertThat(client.stored("r")).isEmpty();
+  }
+
+  @Test
   void askingAndCancellingDoNotUndoEachOther() {
     client.run(client.upload("r", null));
     var cancel = new CancelCheck(client.now(), "r", "s");

@@ -102,7 +102,7 @@ final class OrderStep {
       MemberTable.remove(tx, order.batch(), member.run());
     } else if (run.batches().size() == 1 && run.isPinned()) {
       tally = tally.plusPinned(run.name());
-    } else if (run.batches().size() == 1 && !order.call().isBefore(run.lastSet())) {
+    } else if (run.batches().size() == 1 && !order.call().isBefore(run.setAt())) {
       RunTable.delete(tx, run);
       tally = tally.plus(1, 0, 0);
     } else {
