@@ -16,6 +16,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Isolated
 class ArchiveHistoriesTest {
   private static final int HISTORIES = 40;
+
+  /** The rarest shows in one history of 20, and any change to the simulator reshuffles them. */
+  private static final int MOST_HISTORIES_TO_FIND_A_BUG = 400;
+
   private static final String WRONG_ANSWER = "(?s).*(one history|no read goes back).*";
 
   @Test
@@ -48,7 +52,7 @@ class ArchiveHistoriesTest {
   /** The bug may also fail a history in some other way, which does not count. */
   private static void assertSomeAnswerIsWrong(SimulatedCluster.Scenario scenario) {
     assertThat(
-            LongStream.range(0, HISTORIES)
+            LongStream.range(0, MOST_HISTORIES_TO_FIND_A_BUG)
                 .mapToObj(seed -> catchThrowable(() -> SimulatedCluster.play(seed, scenario)))
                 .anyMatch(failure -> failure != null && failure.getMessage().matches(WRONG_ANSWER)))
         .isTrue();

@@ -128,6 +128,25 @@ class HoldersTest {
   }
 
   @Test
+  void blocksGoOnlyOnceTwoLaterSnapshotsAreNamed() {
+    playMany(
+        1,
+        cluster -> {
+          var nodes = new DiskNodes(cluster, 1, "a");
+          var leader = new ScriptedLeader(nodes.archive("a")).write(3);
+          for (int round = 0; round < 4; round++) {
+            // A restart begins a new segment.
+            leader.archive = nodes.start("a");
+            leader.snapshot().write(2);
+          }
+
+          assertThat(nodes.disks.get("a").files()).as("two segments, two snapshots").hasSize(4);
+          Optional<Snapshot> older = Optional.of(leader.head.snapshots().getLast());
+          assertThat(TestRows.load(leader.archive, older, leader.head)).isEqualTo(leader.rows);
+        });
+  }
+
+  @Test
   void fullDisksRefuseAndHarmNothing() {
     playMany(
         2,
