@@ -22,6 +22,7 @@ final class ClusterClock implements AutoCloseable {
   private int roundsCutOff;
   private volatile boolean due;
   private volatile boolean unreachable;
+  private volatile boolean hasSuccessor;
 
   ClusterClock(LogContext context) {
     this.context = context;
@@ -50,6 +51,7 @@ final class ClusterClock implements AutoCloseable {
         !others.isEmpty() && fresh.values().stream().allMatch(LogCall.ClockReading::cutOff);
     roundsCutOff = cutOff ? roundsCutOff + 1 : 0;
     unreachable = roundsCutOff >= 2;
+    hasSuccessor = fresh.values().stream().anyMatch(LogCall.ClockReading::follows);
   }
 
   boolean isDue() {
@@ -67,6 +69,11 @@ final class ClusterClock implements AutoCloseable {
   /** Whether, twice in a row, every other keeper was silent or found the leader so. */
   boolean isUnreachable() {
     return unreachable;
+  }
+
+  /** Whether another keeper was following when it was last asked the time. */
+  boolean hasSuccessor() {
+    return hasSuccessor;
   }
 
   @Override

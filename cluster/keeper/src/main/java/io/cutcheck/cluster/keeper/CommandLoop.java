@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,8 +59,11 @@ final class CommandLoop implements AutoCloseable {
     snapshots = new Snapshotter(context);
   }
 
-  void run() throws IOException, InterruptedException {
-    while (!session.hasEnded()) {
+  /**
+   * @param givesWay asked between blocks, while another keeper could take over
+   */
+  void run(BooleanSupplier givesWay) throws IOException, InterruptedException {
+    while (!session.hasEnded() && !(clock.hasSuccessor() && givesWay.getAsBoolean())) {
       Pending<LogCall.Proposal, LogCall.Result> first =
           hasWork ? inbox.commands().poll() : inbox.commands().take(LOOK_EVERY);
       try {

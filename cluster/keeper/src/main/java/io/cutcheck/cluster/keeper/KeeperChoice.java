@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -18,9 +19,12 @@ final class KeeperChoice {
   /** Then the first choice is tried again, so that nodes spread out after a keeper's restart. */
   private static final Duration SHUNNED = Duration.ofSeconds(20);
 
+  private static final Duration REFUSALS_BORNE = Duration.ofMillis(800);
+
   private final LogContext context;
   private final BooleanSupplier servesItself;
   private final Map<String, Long> failedAtNanos = new HashMap<>();
+  private final Map<String, Long> refusingSinceNanos = new ConcurrentHashMap<>();
   private final Map<String, Upstream> upstreams = new HashMap<>();
 
   KeeperChoice(LogContext context, BooleanSupplier servesItself) {
@@ -38,11 +42,26 @@ final class KeeperChoice {
     }
   }
 
-  /** One attempt. After a failure the next goes to another keeper. */
+  /** One attempt. */
   <Q, A> A call(LogCall<Q, A> call, Q question) throws IOException, InterruptedException {
-    Upstream keeper = current();
+    return call(current(), call, question);
+  }
+
+  <Q, A> A call(Upstream keeper, LogCall<Q, A> call, Q question)
+      throws IOException, InterruptedException {
     try {
-      return keeper.call(call, question);
+      A answer = keeper.call(call, question);
+      refusingSinceNanos.remove(keeper.node());
+      return answer;
+    } catch (NotServing e) {
+      // At a change of leader all keepers refuse, and the next may be the one that has fallen
+      // silent.
+      long since =
+          refusingSinceNanos.computeIfAbsent(keeper.node(), _ -> context.clock().nanoTime());
+      if (context.clock().hasElapsed(REFUSALS_BORNE, since)) {
+        shun(keeper);
+      }
+      throw e;
     } catch (IOException e) {
       shun(keeper);
       throw e;
@@ -58,8 +77,8 @@ final class KeeperChoice {
         .ifPresent(context.peers()::knock);
   }
 
-  /** A call to it has failed. */
-  synchronized void shun(Upstream keeper) {
+  private synchronized void shun(Upstream keeper) {
+    refusingSinceNanos.remove(keeper.node());
     failedAtNanos.put(keeper.node(), context.clock().nanoTime());
   }
 

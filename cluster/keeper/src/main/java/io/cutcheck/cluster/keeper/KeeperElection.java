@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.common.Clock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -16,6 +17,7 @@ final class KeeperElection {
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration TURN = Duration.ofMillis(150);
+  private static final Duration BETWEEN_HANDOVERS = Duration.ofMinutes(1);
   private static final int TURNS_AFTER_LEADING = 8;
   private static final KeeperRole NO_KEEPER = new KeeperRole.Idle("this node is no keeper");
   private static final KeeperRole NO_LEADER =
@@ -29,6 +31,7 @@ final class KeeperElection {
   private volatile Arbiter.Session session;
   private volatile boolean closed;
   private boolean hasJustLed;
+  private volatile Long gaveWayAtNanos;
 
   KeeperElection(LogContext context, Arbiter arbiter, Continuity continuity) {
     this.context = context;
@@ -110,11 +113,23 @@ final class KeeperElection {
         + (context.peers().leadsEnsemble() ? 1 : 0);
   }
 
+  /** For the same reason, but seldom, since the others may turn out unable to lead. */
+  private boolean givesWay() {
+    Clock clock = context.clock();
+    if (!context.peers().leadsEnsemble()
+        || gaveWayAtNanos != null && !clock.hasElapsed(BETWEEN_HANDOVERS, gaveWayAtNanos)) {
+      return false;
+    }
+    LOG.info("this keeper leads ZooKeeper too, so it lets another lead the catalog");
+    gaveWayAtNanos = clock.nanoTime();
+    return true;
+  }
+
   /** The term has its own thread, so that a disk that hangs can't keep {@code /leader}. */
   private void lead(Arbiter.Session in) throws InterruptedException {
     LOG.info("this keeper leads the catalog");
     hasJustLed = true;
-    var term = new Leader(context, in, continuity, changed);
+    var term = new Leader(context, in, continuity, changed, this::givesWay);
     become(term);
     var over = new CountDownLatch(1);
     context

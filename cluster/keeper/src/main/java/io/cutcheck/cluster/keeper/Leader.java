@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,13 +23,20 @@ final class Leader implements KeeperRole {
   private final Arbiter.Session session;
   private final Continuity continuity;
   private final Pulse changed;
+  private final BooleanSupplier givesWay;
   private final Upstream self;
   private final LeaderInbox inbox;
   private final long electedAtNanos;
   private volatile boolean blank = true;
   private volatile NotServing obstacle = NotServing.forNow("the catalog's leader is starting");
 
-  Leader(LogContext context, Arbiter.Session session, Continuity continuity, Pulse changed) {
+  Leader(
+      LogContext context,
+      Arbiter.Session session,
+      Continuity continuity,
+      Pulse changed,
+      BooleanSupplier givesWay) {
+    this.givesWay = givesWay;
     this.context = context;
     this.session = session;
     this.continuity = continuity;
@@ -116,7 +124,7 @@ final class Leader implements KeeperRole {
   private void serve(ChainWriter chain) throws IOException, InterruptedException {
     try (var loop = new CommandLoop(context, session, chain, inbox)) {
       show(null);
-      loop.run();
+      loop.run(givesWay);
     } catch (Diverged | WentBack evidence) {
       throw evidence;
     } catch (IOException e) {

@@ -33,7 +33,8 @@ final class LeaderEndpoints {
             new LogCall.ClockReading(
                 process,
                 context.clock().nanoTime(),
-                election.role() instanceof Follower follower && follower.isCutOff()));
+                election.role() instanceof Follower follower && follower.isCutOff(),
+                election.role().obstacle() == null));
   }
 
   private Leader serving() throws NotServing, InterruptedException {

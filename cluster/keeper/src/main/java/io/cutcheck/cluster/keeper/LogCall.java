@@ -102,8 +102,9 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   /**
    * @param process tells apart the clocks of a node's processes
    * @param cutOff whether its calls to the leader go unanswered
+   * @param follows whether it has the leader's blocks, and could take over at once
    */
-  record ClockReading(long process, long nanos, boolean cutOff) {}
+  record ClockReading(long process, long nanos, boolean cutOff, boolean follows) {}
 
   /** A file that a node has ready to be fetched. */
   record Offer(String node, long number) {}

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class WatchPoller {
   private static final Duration SHORTEST_POLL = Duration.ofSeconds(1);
   private static final Duration POLL_A_MEMBER = Duration.ofMillis(4);
-  private static final Duration GRACE = Duration.ofMillis(1500);
+  private static final Duration GRACE = Duration.ofSeconds(2);
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(5);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(100);
 
@@ -50,6 +50,7 @@ final class WatchPoller {
   private volatile LogCall.Leadership leadership;
   private volatile NotServing trouble = NotServing.forNow("this node has not yet reached a keeper");
   private volatile long troubleSince;
+  private Upstream answering;
 
   WatchPoller(LogContext context, KeeperChoice keepers, HeardPosition heard) {
     this.context = context;
@@ -122,11 +123,10 @@ final class WatchPoller {
       Upstream keeper = keepers.current();
       try {
         poll(keeper);
-      } catch (NotServing e) {
-        keepers.shun(keeper);
-        throw e;
       } catch (IOException e) {
-        keepers.abandon(keeper);
+        if (!(e instanceof NotServing)) {
+          keepers.abandon(keeper);
+        }
         throw e;
       }
     } catch (IOException e) {
@@ -148,9 +148,9 @@ final class WatchPoller {
       hasNewWatchers = false;
       asked = List.copyOf(watchers);
     }
-    Duration wait =
-        Collections.max(
-            List.of(SHORTEST_POLL, POLL_A_MEMBER.multipliedBy(context.peers().all().size())));
+    boolean waits = trouble == null && keeper == answering;
+    Duration usual = POLL_A_MEMBER.multipliedBy(context.peers().all().size());
+    Duration wait = waits ? Collections.max(List.of(SHORTEST_POLL, usual)) : Duration.ZERO;
     var poll =
         new LogCall.Poll(
             heard.caller(),
@@ -158,13 +158,13 @@ final class WatchPoller {
             asked.stream()
                 .map(watcher -> new WatchedPrefix(watcher.prefix, watcher.since))
                 .toList(),
-            trouble == null ? wait.toMillis() : 0);
+            wait.toMillis());
     var answer = new CompletableFuture<LogCall.News>();
     context.tasks().once("a poll", () -> send(keeper, poll, answer));
     Duration limit = wait.plus(GRACE);
     long start = context.clock().nanoTime();
-    news.await(limit, () -> answer.isDone() || hasNewWatchers && trouble == null);
-    if (!answer.isDone() && hasNewWatchers && trouble == null) {
+    news.await(limit, () -> answer.isDone() || hasNewWatchers && waits);
+    if (!answer.isDone() && hasNewWatchers && waits) {
       var end = new LogCall.Poll(poll.caller(), poll.node(), List.of(), 0);
       context.tasks().once("ending a poll", () -> keeper.call(LogCall.WATCH, end));
     }
@@ -174,13 +174,14 @@ final class WatchPoller {
     if (answer.isCompletedExceptionally()) {
       throw (IOException) answer.exceptionNow();
     }
+    answering = keeper;
     tell(asked, answer.resultNow());
   }
 
   private void send(Upstream keeper, LogCall.Poll poll, CompletableFuture<LogCall.News> answer)
       throws InterruptedException {
     try {
-      answer.complete(keeper.call(LogCall.WATCH, poll));
+      answer.complete(keepers.call(keeper, LogCall.WATCH, poll));
     } catch (IOException e) {
       answer.completeExceptionally(e);
     }

@@ -10,10 +10,12 @@ import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -175,6 +177,49 @@ class LeaderDutiesTest {
             assertThat(log.execute("n3", new Ledger.Append("e" + i, 0)).number()).isEqualTo(i + 2);
             cluster.clock().sleep(Duration.ofSeconds(2));
           }
+        });
+  }
+
+  @Test
+  void aLeaderWhoseMachineComesToLeadZooKeeperHandsOver() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 4, Home.DISKS);
+          String first = log.arbiter.leader().orElseThrow();
+          cluster.zooKeeper().elect(first);
+          for (int i = 0; i < 100; i++) {
+            long start = cluster.clock().nanoTime();
+            log.execute("n3", new Ledger.Append("e" + i, 0));
+            assertThat(cluster.clock().since(start)).isLessThan(Duration.ofSeconds(1));
+          }
+          assertThat(log.arbiter.leader()).isPresent().get().isNotEqualTo(first);
+        });
+  }
+
+  @Test
+  void aSilentKeeperHoldsUpNoNodeForLong() {
+    SimulatedCluster.playMany(
+        30,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 6, Home.DISKS);
+          cluster.clock().sleep(Duration.ofSeconds(2));
+          String silent = log.anyOf(log.keepers());
+          cluster.node(silent).pause();
+          long start = cluster.clock().nanoTime();
+          var calls = new ArrayList<Future<?>>();
+          log.nodes.stream()
+              .filter(node -> !node.equals(silent))
+              .forEach(
+                  node ->
+                      calls.add(
+                          cluster
+                              .clients()
+                              .submit(() -> log.execute(node, new Ledger.Append(node, 0)))));
+          for (Future<?> call : calls) {
+            call.get();
+          }
+          assertThat(cluster.clock().since(start)).isLessThan(Duration.ofSeconds(4));
         });
   }
 
