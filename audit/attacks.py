@@ -2,7 +2,6 @@
 import contextlib
 import functools
 import gzip
-import hashlib
 import json
 import os
 import re
@@ -15,6 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import backups
 from api import Transport
 from corpus import member
 from machine import HTTP_PORT
@@ -158,11 +158,11 @@ def forged_backup(target, _):
     target.send("PUT", "/v1/suites/decoy", b"[q]\nquery = 'possibly any(p.x == 2 for p in procs)'\n")
     target.send("PUT", "/v1/runs/target/checks/decoy")
     yield "the decoy never holds", (saw := _final_status(target, "decoy")) == "never_held", saw
-    head, *records = [line.split(b" ", 1)[1] for line in target.send("GET", "/v1/cluster/backup")[1].splitlines()]
-    ours = [record.replace(b"decoy", b"forged").replace(b"p.x == 2", b"p.x == 1") for record in records if b'"run":"target"' in record]
-    backup = b"".join(hashlib.sha256(record).hexdigest().encode() + b" " + record + b"\n" for record in (head, *ours, b'{"runs":1}'))
-    status = Transport(target.lab.credentials, "admin").send(target.machine.url, "POST", "/admin/rebuild", backup, timeout=600)[0]
-    saw = status, _final_status(target, "forged")
+    backup = backups.edited(target.send("GET", "/v1/cluster/backup")[1], {b"decoy": b"forge", b"p.x == 2": b"p.x == 1"})
+    status = Transport(target.lab.credentials, "admin").send(target.machine.url, "POST", "/admin/rebuild?force=true", backup, timeout=600)[0]
+    target.send("PUT", "/v1/suites/forge", b"[q]\nquery = 'possibly any(p.x == 1 for p in procs)'\n")
+    target.send("PUT", "/v1/runs/target/checks/forge")
+    saw = status, _final_status(target, "forge")
     yield "a forged backup gives no false verdict", saw == (200, "held"), saw
 
 

@@ -131,7 +131,6 @@ class CephLab(Lab):
 
 
 class CephFaults(decks.AllFaults, SecondClusterFaults):
-    sets_aside_promptly = False  # A bucket is swept every ten minutes.
 
     def _await_store(self):
         self.restore("after a fault of the object store")

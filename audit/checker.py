@@ -13,9 +13,6 @@ GAVE_UP, SUBMITS_PATIENCE_SECONDS = 4, 60
 # By docs/operations.md, a node needs this long to hand its work over.
 STOP_SECONDS = 30
 
-# Only the short form excuses a rebuild that forgets a check or query which was added to a stored run just before the loss.
-JUST_BEFORE_SECONDS = 30
-
 # The exit code of a node at its crash point, and how long after that fault the supervisor may notice it.
 HALTED, NOTICE_SECONDS = 137, 10
 
@@ -103,10 +100,7 @@ def a_suite_version_never_changes(history):
         name = call["reply"]["suite"] if added else call.get("suite")
         known = versions.setdefault(name, call) if added else versions.get(name)
         if known and call["status"] in (200, 201, 404) and call.get("text") != known["text"]:
-            # No run uses these versions, so a rebuild need only restore those in the backup that was made just before.
-            loss = history.excuse_between(known["start"], call["end"])
-            if not (loss and known["end"] > loss["start"] - JUST_BEFORE_SECONDS):
-                yield f"{name} was forgotten, or names two texts", call
+            yield f"{name} was forgotten, or names two texts", call
 
 
 def _possible_values(writes, start, end, key, initial):
@@ -137,11 +131,9 @@ def a_bare_name_is_never_swapped(history):
             return {drafts[suite]}
         uses = by_batch[batch, suite] if batch else attempts
         start, end = min(use["start"] for use in uses), (min if batch else max)(map(_done_by, uses))
-        # The first PUT, if repeated, changes nothing. A rebuild may lose a version that no run had used.
+        # The first PUT, if repeated, changes nothing.
         edits = [call for call in definitions[suite,] if call["question"] != "first"]
-        at_risk = any(loss["start"] - JUST_BEFORE_SECONDS < edit["end"] and edit["start"] < loss["end"] and loss["start"] < end
-                      for edit in edits for loss in history.excused_losses)
-        return _possible_values(edits, start, end, "question", "first") | ({"first"} if at_risk else set())
+        return _possible_values(edits, start, end, "question", "first")
 
     for call in history.calls("night_report"):
         attempts = by_run[call["run"],]
@@ -207,7 +199,7 @@ def no_job_is_lost(history):
     for call in history.calls("report", "ask_again"):
         job = call["run"], call.get("suite") or call["query"]
         since = history.asked[job]["end"] if job in history.asked else history.jobs.get(job, FOREVER)
-        if call["status"] == 404 and since < call["start"] and not _may_be_forgotten(history, job, since, call):
+        if call["status"] == 404 and since < call["start"]:
             yield "404 for an acknowledged job", call
         if history.strict and call["status"] == 404 and history.doomed_jobs.get(job, FOREVER) < call["start"] and call["end"] < history.doomed[job[0]]:
             yield "404 for an acknowledged job, before anybody had tried to delete its run", call
@@ -216,13 +208,6 @@ def no_job_is_lost(history):
     for job in [*history.jobs, *history.asked]:
         if job not in finished:
             yield "the job did not finish once all faults had healed", {"job": job}
-
-
-def _may_be_forgotten(history, job, since, call):
-    """Only while a rebuild is read back; the job is then asked for again. An upload's own job is never excused."""
-    loss = history.excuse_between(call["start"], call["start"])
-    came_with_run = any(upload["status"] == 201 and upload["suite"] == job[1] for upload in history.attempts.get(job[0], ()))
-    return loss is not None and not came_with_run and since > loss["start"] - JUST_BEFORE_SECONDS
 
 
 def _reference(sample, question):
@@ -342,8 +327,7 @@ def verdicts_are_final(history):
     for call, run, question, verdict in history.sightings():
         since, status = first.get((run, question), (FOREVER, None))
         if verdict.get("status") in UNFINISHED:
-            # A verdict that had not reached a manifest is computed again while the rebuild is read back.
-            if since < call["start"] and not history.excuse_between(call["start"], call["start"]):
+            if since < call["start"]:
                 yield f"{run} {question} is {verdict['status']} after it was {status}", call
             continue
         _, status = first.setdefault((run, question), (call["end"], verdict.get("status")))
@@ -363,8 +347,7 @@ def _done_by(call):
 @promise
 def only_delete_cancels(history):
     def is_undone(cancel, job, call):
-        resumed = any(_done_by(cancel) < again["start"] and _done_by(again) < call["start"] for again in history.requests[job])
-        return resumed and not history.excuse_between(cancel["start"], call["end"])
+        return any(_done_by(cancel) < again["start"] and _done_by(again) < call["start"] for again in history.requests[job])
 
     for call, run, (suite, name), verdict in history.sightings():
         if verdict.get("status") == "cancelled":
@@ -380,7 +363,7 @@ def delete_stops_what_is_unfinished(history):
 
     def stands(cancel, job, call):
         resumed = any(cancel["start"] < again.get("arrived", _done_by(again)) and again["start"] < call["end"] for again in history.requests[job])
-        return _done_by(cancel) < call["start"] and not resumed and not history.excuse_between(cancel["start"], call["end"])
+        return _done_by(cancel) < call["start"] and not resumed
 
     for call, run, (suite, name), verdict in history.sightings():
         job = run, suite or name
@@ -389,7 +372,7 @@ def delete_stops_what_is_unfinished(history):
     for job, cancels in history.cancels.items():
         asked = min(map(_done_by, history.requests[job]), default=FOREVER)
         for cancel in cancels:
-            if cancel["status"] == 404 and asked < cancel["start"] and not history.excuse_between(asked, cancel["end"]):
+            if cancel["status"] == 404 and asked < cancel["start"]:
                 yield "404 for the DELETE of an acknowledged job", cancel
 
 
@@ -598,9 +581,9 @@ def a_rebuild_restores_the_catalog(history):
         if not loss["noticed"]:
             yield "the cluster did not show that its catalog had lost runs", loss
         if loss["exits"] != [0, 0] or loss["set_aside"] != 0:
-            yield "the rebuild failed, or left runs set aside", loss
-        if 2 * loss["identical"] <= loss["compared"]:
-            yield "most old reports were computed again, and not restored", loss
+            yield "the rebuild failed, or acknowledged runs were set aside", loss
+        if not 0 < loss["identical"] == loss["compared"]:
+            yield "old reports were computed again, and not restored", loss
 
 
 @promise

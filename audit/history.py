@@ -24,7 +24,6 @@ class History:
         self.cancels = collections.defaultdict(list)  # (run, suite or query) -> every DELETE of it
         self.losses = self.calls("catalog_loss")  # Each lasts until the catalog has been rebuilt and read back.
         self.strict = bool(self.calls("strict"))  # As all but the short form are.
-        self.excused_losses = [] if self.strict else self.losses
         for entry in entries:
             self._note(entry)
         if self.strict:
@@ -89,10 +88,6 @@ class History:
     def loss_between(self, start, end):
         """The loss of the catalog, if any, that began or was being repaired at some time between these two."""
         return next((loss for loss in self.losses if loss["start"] < end and start < loss["end"]), None)
-
-    def excuse_between(self, start, end):
-        """The same, if a rebuild may forget what came just before it."""
-        return None if self.strict else self.loss_between(start, end)
 
     def members(self, batch, at):
         return [run for run, since in self.batches[batch].items() if since < at]

@@ -12,7 +12,7 @@ SUITE = Path(__file__).with_name("protocol.toml")
 EARLY_ACKNOWLEDGEMENT = "acknowledged_without_two_synced_copies"
 
 # The planted bug: a write goes on after one confirmation. The other copies are still made, a moment later.
-REPLICATOR = "cluster/previous/store/src/main/java/io/cutcheck/previous/store/Replicator.java"
+REPLICATOR = "cluster/store/src/main/java/io/cutcheck/cluster/store/Replicator.java"
 CORRECT, PLANTED = "if (suffice.test(confirmed)) {", "if (confirmed.size() >= 1) {"
 
 # Its suite needs a search that ends in never_held, which the short audit's runs don't.
@@ -23,46 +23,9 @@ def flags(logs):
     return ["--protocol-log", str(logs)]
 
 
-def mark_catalog_loss(logs):
-    """Notes how many lines each log has now that all nodes have stopped and their catalog is about to be lost."""
-    with open(logs.with_suffix(".losses"), "a") as marks:
-        print(json.dumps({log.name: log.read_bytes().count(b"\n") for log in logs.glob("*.jsonl")}), file=marks)
-
-
 def check(cutcheck, logs):
-    """Checks the logs of nodes that have stopped, prints the verdicts, and returns the names of the queries that did not pass.
-
-    A rebuilt catalog may compute a report again, with other `stats`, and then lawfully remove the first file. So the logs are
-    checked up to each loss of the catalog, and then whole, without the need for any report that an earlier catalog named.
-    """
-    marks = logs.with_suffix(".losses")
-    losses = [json.loads(line) for line in marks.read_text().splitlines()] if marks.exists() else []
+    """Checks the logs of nodes that have stopped, prints the verdicts, and returns the names of the queries that did not pass."""
     _seal(logs)
-    if not losses:
-        return _check(cutcheck, logs)
-    failed = []
-    for number, (previous, until) in enumerate(zip([{}, *losses], [*losses, None])):
-        excerpt = logs.with_name(f"{logs.name}-{number}")
-        excerpt.mkdir(exist_ok=True)
-        for log in logs.glob("*.jsonl"):
-            lines = log.read_text().splitlines(keepends=True)[: until and until.get(log.name, 0)]
-            earlier = previous.get(log.name, 0)
-            if lines:
-                (excerpt / log.name).write_text("".join([*map(_without_needed_report, lines[:earlier]), *lines[earlier:]]))
-        _seal(excerpt)
-        failed += _check(cutcheck, excerpt)
-    return list(dict.fromkeys(failed))
-
-
-def _without_needed_report(line):
-    """A trace becomes needed in the event that acknowledges it, and a report in an event of its own."""
-    event = json.loads(line)
-    if list(event.get("set", ())) == ["needed"]:
-        del event["set"]
-    return json.dumps(event) + "\n"
-
-
-def _check(cutcheck, logs):
     command = [cutcheck, "check", logs, "--suite", SUITE]
     report = json.loads(subprocess.run([*command, "--json"], stdout=subprocess.PIPE).stdout or "{}")
     if "verdicts" not in report:

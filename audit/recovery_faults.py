@@ -7,12 +7,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nights
-import protocol
 from clients import is_settled
 from faults import Faults, stop_at_once
 from history import History
 from lab import PATIENCE_SECONDS
-from machine import CLIENTS_ADDRESS, ZOOKEEPER_PORT, sh
+from machine import ZOOKEEPER_PORT, sh
 from record import now
 
 COMPARED_REPORTS = 20
@@ -31,8 +30,6 @@ def _answered(entry):
 
 
 class RecoveryFaults(Faults):
-    sets_aside_promptly = True
-
     def catalog_lost(self, _):
         """Under load, all nodes are killed and every ZooKeeper server loses its folder."""
         self._lose_catalog(restored_on=None)
@@ -57,30 +54,25 @@ class RecoveryFaults(Faults):
         start = now()
         for server in self.lab.zookeeper_servers():
             shutil.rmtree(server.data / "keeper")
-        protocol.mark_catalog_loss(self.lab.folder / "protocol")
         if restored_on:
             sh("cp -a", restored_on.home / "old/keeper", restored_on.data)
         for machine in self.lab.machines:
-            machine.block([CLIENTS_ADDRESS], "refusing_calls")  # "Keep clients away". They go on calling.
             machine.start()
-        try:
-            self._rebuild(start, restored_on is not None, backup, old_reports)
-        finally:
-            self._heal_network()
+        self._rebuild(start, backup, old_reports)
         self.restore("after the catalog was rebuilt")
 
-    def _rebuild(self, start, is_old, backup, old_reports):
-        noticed = self._notices_old_catalog() if is_old else self._asks_for_rebuild()
+    def _rebuild(self, start, backup, old_reports):
+        noticed = self._asks_for_rebuild()
         exits = [self._command("rebuild")]
         self.lab.await_ready()
         self._read_back_runs()
-        exits.append(self._command("rebuild", "--backup", backup))  # Only a backup must have the suites that no run uses.
+        exits.append(self._command("rebuild", "--backup", backup))  # It must change nothing.
         self._delete_again(self._history())
         for suite in self.clients.corpus.suites:
             _until(_answered, lambda: self.operator.get_suite(self._any_url(), suite))
         identical = sum(self._get(path) == report for path, report in old_reports.items())
         facts = dict(noticed=noticed, exits=exits, identical=identical, compared=len(old_reports))
-        self.lab.record.write(op="catalog_loss", start=start, **facts, set_aside=_until(lambda count: count == 0, self._set_aside), end=now())
+        self.lab.record.write(op="catalog_loss", start=start, **facts, set_aside=self._set_aside(), end=now())
 
     def _any_url(self):
         return self.rng.choice(self.lab.urls)
@@ -106,22 +98,19 @@ class RecoveryFaults(Faults):
         return _until(bool, all_ask)
 
     def _set_aside(self):
-        return self.operator.cluster(self._any_url()).get("reply", {}).get("set_aside")
-
-    def _notices_old_catalog(self):
-        """Clean-up gets to see the files that the catalog doesn't know. New runs are uploaded meanwhile, and must stay too."""
-        self.lab.await_ready()
-        for _ in range(5):
-            self._await_upload()
-        return not self.sets_aside_promptly or bool(_until(bool, self._set_aside))
+        """How many acknowledged runs have a folder among the files that are set aside. An upload that got no answer may leave one."""
+        aside = {path for machine in self.lab.machines for path in set(machine.files()) - set(machine.files_in_use())}
+        tried = self._history().attempts
+        clean = {run for run in self.clients.tars() if all(call["status"] == 201 for call in tried[run])}
+        sizes = {run: set(tars.values()) for run, tars in self.clients.tars().items() if run in clean}
+        return sum(any(run in path.parts and path.stat().st_size in sizes[run] for path in aside) for run in sizes)
 
     def _delete_again(self, history):
-        """The short form excuses a rebuild that forgets deletions. The others repeat only those that were never acknowledged, and look at the rest."""
-        replaced_by_nothing = {call["run"] for call in history.calls("former_delete")} - set(history.stored)
-        gone = set(history.deleted) if history.strict else set()
+        """Repeats only the deletions that were never acknowledged, and looks at the rest."""
+        gone = set(history.deleted)
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda run: _until(_answered, lambda: self.operator.describe(self._any_url(), run)), gone))
-            runs = {*history.doomed, *replaced_by_nothing} - gone
+            runs = set(history.doomed) - gone
             list(pool.map(lambda run: _until(_answered, lambda: self.operator.delete(self._any_url(), run)), runs))
 
     def _read_back_runs(self):

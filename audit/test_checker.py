@@ -126,10 +126,10 @@ SOUND = {
     "zookeeper": dict(op="zookeeper_view", gone=["z"], down=["z"], count=1, metric=1.0),
     "full disk": dict(op="full_disk_refusal", status=503, detail="this node's disk is full"),
     "late query": dict(op="ask", run="r", query="late", status=200, reply=RUNNING, Location="/late"),
-    "forgotten": dict(op="ask_again", run="r", query="late", status=404, closing=False, **PROBLEM),
-    "computed again": dict(READ, op="report", reply=dict(REPORT, verdicts=[RUNNING])),
+    "after loss": dict(op="ask_again", run="r", query="late", status=200, reply=RUNNING, closing=False),
+    "report after loss": dict(READ, op="report", reply=REPORT),
     "read suite": dict(op="get_suite", suite="s", status=200, text="x"),
-    "loss": dict(op="catalog_loss", lasts_from="forgotten", noticed=True, exits=[0, 0], set_aside=0, identical=2, compared=3),
+    "loss": dict(op="catalog_loss", lasts_from="after loss", noticed=True, exits=[0, 0], set_aside=0, identical=3, compared=3),
     "last late query": dict(op="ask_again", run="r", query="late", status=200, reply=CANCELLED, closing=True),
     "cancel late query": dict(op="cancel", run="r", job="late", status=0, lasts_from="last late query"),
     "version": dict(op="add_version", text="x", status=201, reply={"suite": "e@v2"}),
@@ -218,10 +218,9 @@ BREACHES = {
         ("running", dict(status=404)),
         ("last report", dict(reply=dict(REPORT, verdicts=[RUNNING]))),
         ("last ask", dict(status=404)),
-        ("loss", dict(lasts_from="computed again")),
-        ("computed again", dict(status=404)),
+        ("after loss", dict(status=404)),
+        ("report after loss", dict(status=404)),
         ("found again", dict(status=503)),
-        ("late query", dict(start=-9, end=-8)),
         ("cluster", dict(op="check_batch", batch="b", suite="t", status=202)),
         ("cluster", dict(op="check", run="r", suite="t", status=202)),
     ],
@@ -242,8 +241,8 @@ BREACHES = {
     "verdicts_are_final": [
         ("again", saying(status="running")),
         ("again", saying(status="cancelled")),
-        ("loss", dict(lasts_from="read suite")),
-        ("computed again", saying(status="never_held")),
+        ("report after loss", saying(status="running")),
+        ("report after loss", saying(status="never_held")),
         ("again", saying(witness={"cut": {"a": 2, "b": 1}})),
         ("summary", dict(reply=summary("running", ["r"]))),
         ("summary", dict(reply=summary("incomplete", ["r"]))),
@@ -305,7 +304,7 @@ BREACHES = {
     "endless_work_starves_no_upload": [("endless work", dict(undecided=["r"])), ("endless work", dict(running=39))],
     "unwanted_work_ends": [("unwanted work", dict(after=True)), ("unwanted work", dict(before=False))],
     "a_rebuild_restores_the_catalog": [
-        ("loss", change) for change in (dict(noticed=False), dict(exits=[4, 0]), dict(set_aside=1), dict(identical=1), dict(identical=0, compared=0))
+        ("loss", change) for change in (dict(noticed=False), dict(exits=[4, 0]), dict(set_aside=1), dict(identical=2), dict(identical=0, compared=0))
     ],
     "a_lost_zookeeper_server_shows": [("zookeeper", change) for change in (dict(down=[]), dict(count=0), dict(metric=None), dict(gone=[]))],
     "a_drain_ends": [("drain", dict(exits=[4, 0]))],
@@ -358,12 +357,6 @@ BREACHES = {
 }
 
 
-# What only the short form lets a rebuild do, and what would have been right.
-EXCUSED = {
-    "forgotten": ("no_job_is_lost", dict(status=200, reply=RUNNING)),
-    "computed again": ("verdicts_are_final", dict(reply=REPORT)),
-}
-
 # Changes that the short form passes, and the others don't.
 STRICT_BREACHES = {
     "no_node_exits_by_itself": [{"halted": dict(code=4)}, {"halted": dict(machine="m1")}, {"crash point": dict(kind="kill")}],
@@ -380,7 +373,7 @@ def broken_by(changed=None, changes=None):
 
 
 def strictly_broken_with(changes):
-    return broken_with({**{name: right for name, (_, right) in EXCUSED.items()}, **changes}, strict=True)
+    return broken_with(changes, strict=True)
 
 
 def broken_with(changes, strict=False):
@@ -407,8 +400,6 @@ class CheckerTest(unittest.TestCase):
 
     def test_the_long_forms_excuse_less(self):
         self.assertEqual(strictly_broken_with({}), set())
-        for name, (promise, _) in EXCUSED.items():
-            self.assertIn(promise, strictly_broken_with({name: {}}))
         for promise, breaches in STRICT_BREACHES.items():
             for breach in breaches:
                 with self.subTest(promise, breach=breach):

@@ -32,17 +32,12 @@ class ProtocolTest(unittest.TestCase):
     def setUp(self):
         self.logs = copy.deepcopy(HEALTHY)
 
-    def assert_fails(self, *queries, after_loss=None):
-        """`after_loss` are further events of b, once the catalog has been lost."""
+    def assert_fails(self, *queries):
         with tempfile.TemporaryDirectory() as scratch, contextlib.redirect_stdout(io.StringIO()):
             folder = Path(scratch, "protocol")
             folder.mkdir()
             for node, events in self.logs.items():
                 (folder / f"{node}.jsonl").write_text("".join(json.dumps(line) + "\n" for line in [{"init": {}}, *events]))
-            if after_loss is not None:
-                protocol.mark_catalog_loss(folder)
-                with open(folder / "b.jsonl", "a") as log:
-                    log.writelines(json.dumps(line) + "\n" for line in after_loss)
             self.assertEqual(protocol.check(CUTCHECK, folder), list(queries))
 
     def test_a_released_run_may_lose_its_copies(self):
@@ -58,16 +53,13 @@ class ProtocolTest(unittest.TestCase):
         self.logs["b"].append(REMOVAL)
         self.assert_fails("needed_copy_removed")
 
-    def test_a_loss_of_the_catalog_frees_its_reports_and_nothing_else(self):
+    def test_a_needed_report_is_removed(self):
         stored, removal = {"set": {"copy": {"r/2": True}}}, {"set": {"copy": {"r/2": None}}}
         self.logs["b"] += [dict(stored, send=[{"id": "b#2", "to": "a"}])]
         self.logs["a"] += [dict(stored, recv=["b#2"]), {"set": {"needed": {"r/2": "r"}}}]
-        self.assert_fails(after_loss=[removal])
-        self.assert_fails("needed_copy_removed", after_loss=[REMOVAL])
-        changed = {"set": {"verdict": {"q": "never_held"}}}
-        self.assert_fails("two_nodes_gave_different_final_verdicts", "a_node_changed_a_final_verdict", after_loss=[changed])
+        self.assert_fails()
         self.logs["b"].append(removal)
-        self.assert_fails("needed_copy_removed", after_loss=[])
+        self.assert_fails("needed_copy_removed")
 
     def test_a_verdict_changes(self):
         self.logs["b"].append({"set": {"verdict": {"q": "never_held"}}})
