@@ -26,8 +26,7 @@ class Part:
 
     @staticmethod
     def named(name):
-        plain = name.removeprefix("on_new_catalog ")
-        return Part(name, **(COSTS.get(plain) or COSTS.get(plain.split()[0]) or COSTS["unknown"]))
+        return Part(name, **(COSTS.get(name) or COSTS.get(name.split()[0]) or COSTS["unknown"]))
 
     @property
     def log(self):

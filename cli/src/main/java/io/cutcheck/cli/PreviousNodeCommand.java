@@ -31,7 +31,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The node of 2.1, which runs unless {@code CUTCHECK_CATALOG=log} asks for the new one. */
+/** The node of 2.1, which runs only with {@code CUTCHECK_CATALOG=previous}. */
 @Command(
     name = "node",
     description = "Run one node of a cluster, until it is stopped.",
@@ -173,7 +173,7 @@ final class PreviousNodeCommand implements Callable<Integer> {
   @Mixin private LimitOptions limits;
 
   static boolean isChosen() {
-    return !"log".equals(System.getProperty("cutcheck.catalog", System.getenv("CUTCHECK_CATALOG")));
+    return "previous".equals(System.getProperty("cutcheck.catalog", System.getenv("CUTCHECK_CATALOG")));
   }
 
   static long runsIn(Path backup) throws IOException {
