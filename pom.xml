@@ -108,11 +108,6 @@
       </dependency>
       <dependency>
         <groupId>io.cutcheck</groupId>
-        <artifactId>cutcheck-previous-node</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-client</artifactId>
         <version>${project.version}</version>
       </dependency>

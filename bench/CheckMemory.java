@@ -2,7 +2,7 @@ import module java.base;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
-import io.cutcheck.previous.jobs.TraceLoader;
+import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;

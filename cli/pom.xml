@@ -15,10 +15,6 @@
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
-      <artifactId>cutcheck-previous-node</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-node</artifactId>
     </dependency>
     <dependency>

@@ -21,12 +21,6 @@
     <module>coordination</module>
     <module>store</module>
     <module>s3</module>
-    <module>previous/catalog</module>
-    <module>previous/coordination</module>
-    <module>previous/simulation</module>
-    <module>previous/store</module>
-    <module>previous/s3</module>
-    <module>previous/node</module>
     <module>gate</module>
     <module>migration</module>
     <module>jobs</module>
@@ -111,31 +105,6 @@
       <dependency>
         <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-migration</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.cutcheck</groupId>
-        <artifactId>cutcheck-previous-catalog</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.cutcheck</groupId>
-        <artifactId>cutcheck-previous-coordination</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.cutcheck</groupId>
-        <artifactId>cutcheck-previous-simulation</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.cutcheck</groupId>
-        <artifactId>cutcheck-previous-store</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.cutcheck</groupId>
-        <artifactId>cutcheck-previous-s3</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

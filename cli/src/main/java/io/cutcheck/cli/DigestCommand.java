@@ -45,11 +45,7 @@ final class DigestCommand extends ClientCommand {
       refuseUnchecked(about);
       return;
     }
-    if (PreviousGate.isInUse()) {
-      for (String name : suites) {
-        exitWith(PreviousGate.digest(cluster, batch, name, options, out, err()));
-      }
-    } else if (options.failOnNew()) {
+    if (options.failOnNew()) {
       gate(cluster, suites, out);
     } else {
       Reference reference = options.referenceToRead(about.has("line") || about.has("base"));

@@ -67,7 +67,7 @@ public final class Main {
           new CommandGroup(
               "Operate a cluster",
               List.of(
-                  PreviousNodeCommand.isChosen() ? PreviousNodeCommand.class : NodeCommand.class,
+                   NodeCommand.class,
                   ClusterCommand.class,
                   LoadTestCommand.class)),
           new CommandGroup("Set up the shell", List.of(Completion.class)));

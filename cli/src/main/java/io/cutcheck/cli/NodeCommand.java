@@ -213,17 +213,15 @@ final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  /** A node that is a whole cluster, on loopback. */
-  static LoneNode alone(Path data, int port, LimitOptions limits) throws IOException {
+  /** The settings of a node that is a whole cluster, on loopback. */
+  static NodeSettings alone(Path data, int port, LimitOptions limits) throws IOException {
     NodeCommand command = new NodeCommand();
     command.port = port;
     command.copies = 1;
     String keeperPort = "" + FreePorts.freeBlock(KEEPER_PORTS);
     CommandLine.populateCommand(command, "--data=" + data, "--keeper-port", keeperPort);
     command.limits = limits;
-    NodeSettings settings = command.settings();
-    var node = new Node(settings);
-    return new LoneNode(settings.place().url(), node::catchUp, node::close);
+    return command.settings();
   }
 
   private NodeSettings settings() throws IOException {

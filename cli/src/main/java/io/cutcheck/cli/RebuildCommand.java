@@ -62,9 +62,6 @@ final class RebuildCommand implements Callable<Integer> {
           accepted.isPresent()
               ? cluster.acceptBatches(accepted.get())
               : cluster.rebuild(backup, force);
-      if (!report.has("message")) {
-        return PreviousNodeCommand.printRebuild(report, spec.commandLine()).number();
-      }
       spec.commandLine().getOut().println(report.path("message").asText());
       return ExitCode.OK.number();
     } catch (ClusterException e) {

@@ -172,7 +172,7 @@ final class SubmitCommand implements Callable<Integer> {
 
   /** It comes before the uploads, so that a batch is short if they never all happen. */
   private void declare() throws IOException, InterruptedException {
-    if (batch == null || PreviousGate.isInUse()) {
+    if (batch == null) {
       return;
     }
     GateClient.Reference reference = gateOptions.reference();
@@ -337,9 +337,6 @@ final class SubmitCommand implements Callable<Integer> {
         results.addFailure(item.name(), e);
       }
     }
-    if (PreviousGate.isInUse()) {
-      return results.finish(this::judgeAsBefore);
-    }
     var gate = new BatchGate(cluster, batch, spec.commandLine().getErr());
     int code = results.finish(exit -> judge(gate, exit));
     gate.record(ExitCode.numbered(code), out);
@@ -356,17 +353,6 @@ final class SubmitCommand implements Callable<Integer> {
     }
     if (runs.isEmpty() && await) {
       gate.addUnlisted(suite, output.strict(), exit);
-    }
-    return Optional.empty();
-  }
-
-  private Optional<GateAnswer> judgeAsBefore(ExitTally exit)
-      throws IOException, InterruptedException {
-    PrintWriter err = spec.commandLine().getErr();
-    if (gateOptions.failOnNew() && exit.code() != ExitCode.FAILED) {
-      PreviousGate.judge(cluster, batch, suite, gateOptions.since(), output.strict(), exit, err);
-    } else if (runs.isEmpty() && await && exit.code() == ExitCode.OK) {
-      PreviousGate.doubtExpiredRuns(cluster, batch, suite, exit, err);
     }
     return Optional.empty();
   }

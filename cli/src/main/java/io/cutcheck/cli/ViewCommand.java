@@ -2,6 +2,8 @@ package io.cutcheck.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.cluster.Node;
+import io.cutcheck.cluster.NodeSettings;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.FreePorts;
@@ -66,13 +68,11 @@ final class ViewCommand implements Callable<Integer> {
     Path data = Files.createTempDirectory("cutcheck-view");
     try {
       int at = port == 0 ? FreePorts.freeBlock(1) : port;
-      try (LoneNode node =
-          PreviousNodeCommand.isChosen()
-              ? PreviousNodeCommand.alone(data, at, limits)
-              : NodeCommand.alone(data, at, limits)) {
+      NodeSettings settings = NodeCommand.alone(data, at, limits);
+      try (var node = new Node(settings)) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, data)));
-        node.catchUp().run();
-        if (upload(node.url(), named, suite) == 0) {
+        node.catchUp();
+        if (upload(settings.place().url(), named, suite) == 0) {
           return ExitCode.INVALID.number();
         }
         Thread.currentThread().join();
@@ -126,7 +126,7 @@ final class ViewCommand implements Callable<Integer> {
     return stored;
   }
 
-  private static void stop(LoneNode node, Path data) {
+  private static void stop(Node node, Path data) {
     node.close();
     delete(data);
   }

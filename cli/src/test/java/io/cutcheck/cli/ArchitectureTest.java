@@ -40,7 +40,7 @@ class ArchitectureTest {
     }
     modules
         .layer("cluster")
-        .definedBy("io.cutcheck.cluster..", "io.cutcheck.previous..")
+        .definedBy("io.cutcheck.cluster..")
         .whereLayer("trace")
         .mayNotAccessAnyLayer()
         .whereLayer("log")
@@ -91,7 +91,7 @@ class ArchitectureTest {
   void everyVerdictComesThroughTheChecker() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.cutcheck.cluster..", "io.cutcheck.previous..", "io.cutcheck.cli..")
+        .resideInAnyPackage("io.cutcheck.cluster..", "io.cutcheck.cli..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching("io\\.cutcheck\\.detect\\.(Detector|Decision).*")
@@ -123,9 +123,7 @@ class ArchitectureTest {
             "..cluster.catalog..",
             "..cluster.keeper..",
             "..cluster.peer..",
-            "..cluster.store..",
-            "..previous.catalog..",
-            "..previous.store..")
+            "..cluster.store..")
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()
@@ -145,8 +143,7 @@ class ArchitectureTest {
             "..cluster.zookeeper..",
             "..cluster.coordination..",
             "..cluster.keeper..",
-            "..cluster.migration..",
-            "..previous.coordination..")
+            "..cluster.migration..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("org.apache.zookeeper..", "org.apache.curator..")

@@ -16,7 +16,7 @@ class OneVersionTest {
     "examples/junit/pom.xml, <cutcheck.version>%s<",
     "examples/ratis/pom.xml, <cutcheck.version>%s<",
     "python/build_backend.py, VERSION = \"%s\"",
-    "cluster/previous/node/src/main/resources/io/cutcheck/previous/http/openapi.json, \"version\":"
+    "cluster/node/src/main/resources/io/cutcheck/cluster/http/openapi.json, \"version\":"
         + " \"%s\"",
     "README.md, cutcheck-junit:%s",
     "CHANGELOG.md, ## %s"

@@ -68,11 +68,6 @@ record NodeCommandLines(ClusterSpec plan, int zooKeeperServers, int keeperPort) 
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.matches(TUNED))
         .forEach(command::add);
-    // Whoever starts the node again may have another environment.
-    if (System.getProperty("cutcheck.catalog", System.getenv("CUTCHECK_CATALOG"))
-        instanceof String catalog) {
-      command.add("-Dcutcheck.catalog=" + catalog);
-    }
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow"); // Netty, under ZooKeeper's TLS.
     String theirs =

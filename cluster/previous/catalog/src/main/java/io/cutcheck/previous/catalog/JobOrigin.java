@@ -1,8 +1,0 @@
-package io.cutcheck.previous.catalog;
-
-/** Why a job exists, which decides its place in the queue. The most urgent comes first. */
-public enum JobOrigin {
-  AD_HOC,
-  UPLOAD,
-  BACKGROUND
-}

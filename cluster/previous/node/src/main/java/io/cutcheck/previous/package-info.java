@@ -1,2 +1,0 @@
-/** Stores runs on three replicas and checks them, with no master. */
-package io.cutcheck.previous;

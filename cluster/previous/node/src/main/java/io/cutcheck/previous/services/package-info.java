@@ -1,2 +1,0 @@
-/** Puts scheduling, uploads, jobs, searches and reports together for one node. */
-package io.cutcheck.previous.services;
