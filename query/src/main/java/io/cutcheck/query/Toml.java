@@ -24,9 +24,8 @@ final class Toml {
   private Toml() {}
 
   static Table parse(String text) throws SuiteError {
-    try (JsonParser parser =
-        new TomlFactory()
-            .createParser(wholeCharacters(text.startsWith("\uFEFF") ? text.substring(1) : text))) {
+    String older = TomlRespelling.inVersion10(text.startsWith("\uFEFF") ? text.substring(1) : text);
+    try (JsonParser parser = new TomlFactory().createParser(wholeCharacters(older))) {
       parser.nextToken();
       return (Table) value(parser, 0);
     } catch (JacksonException e) {
