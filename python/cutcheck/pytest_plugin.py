@@ -9,8 +9,6 @@ file first. The run is checked when the test function returns, before its fixtur
 The value of each peak becomes a property of the test.
 """
 
-from pathlib import Path
-
 import pytest
 
 from .checking import CheckFailed, check
@@ -48,7 +46,7 @@ def pytest_runtest_call(item):
     for number, marker in enumerate(markers, 1):
         run.close()
         arguments = {"page": run.folder.with_name(f"report-{number}.html"), **marker.kwargs}
-        beside_test = Path(item.fspath).parent / (arguments.get("suite") or "")
+        beside_test = item.path.parent / (arguments.get("suite") or "")
         if beside_test.is_file():
             arguments["suite"] = beside_test
         try:

@@ -37,6 +37,20 @@ def test_a_test_fails_with_its_witness_unless_verdicts_are_as_expected(pytester)
     )
 
 
+def test_a_suite_is_found_without_pytests_legacy_paths(pytester):
+    pytester.makefile(".toml", tokens="[two]\nquery = 'possibly any(p.tokens > 2 for p in procs)'")
+    pytester.makepyfile(
+        """
+        import pytest
+
+        @pytest.mark.cutcheck(suite="tokens.toml")
+        def test_tokens(run_log):
+            run_log.process("a", tokens=2).event(set={"tokens": 1})
+        """
+    )
+    pytester.runpytest_subprocess("-p", "no:legacypath").assert_outcomes(passed=1)
+
+
 def test_a_suite_takes_parameters_and_its_peaks_become_properties(pytester):
     pytester.makefile(
         ".toml",
