@@ -91,10 +91,11 @@ public final class Main {
     PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
     int exit = ExitCode.FAILED.number();
     try {
+      LauncherParent.haltOnceItIsKilled();
       exit = run(out, err, arguments);
     } finally {
       // Also if reporting a failure fails: the JVM's own code for that, 1, would mean a verdict.
-      System.exit(exit);
+      System.exit(LauncherParent.exitCode(exit));
     }
   }
 
