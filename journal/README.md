@@ -19,6 +19,9 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [query-front-end](query-front-end.md) | a parser by hand, and how a query is fitted to a run |
 | | [suites-as-code](suites-as-code.md) | definitions are expanded on tokens, with a source map; warnings of empty passes |
 | | [span-order](span-order.md) | ordering OpenTelemetry spans whose clock is coarse |
+| | [import-doubts](import-doubts.md) | what an importer doubts is stored in the logs, and warns in every check |
+| | [reading-producers](reading-producers.md) | real exports, ShiViz files and tars; what the cookbook had assumed |
+| | [outside-assumptions](outside-assumptions.md) | the JVM's exit codes and options, TOML 1.1, and dependencies |
 | | [logging-libraries](logging-libraries.md) | one write for each event, and tests that run the program |
 | deciding | [planning](planning.md) | go by a query's meaning, not its spelling |
 | | [rules](rules.md) | one table of rules that leave derivations, and one meter |
