@@ -69,7 +69,9 @@ public final class HttpTransport implements Transport {
       }
     }
     int status = connection.getResponseCode();
-    if (!isFrom(peer, connection.getHeaderField(FROM))) {
+    // An error may come before the node has looked at the call, and confirms nothing.
+    String from = connection.getHeaderField(FROM);
+    if (from == null ? status < 300 : !from.equals(nameOf(peer))) {
       connection.disconnect();
       throw new ConnectException(
           "another node may be answering at "
@@ -100,10 +102,5 @@ public final class HttpTransport implements Transport {
 
   public static String sessionOf(Member node) {
     return Long.toHexString(node.incarnation());
-  }
-
-  /** Older versions give no name, and are believed only at an address that no other member has. */
-  private boolean isFrom(Member peer, String name) {
-    return name == null ? peer.rivalAmong(membership.list()).isEmpty() : name.equals(nameOf(peer));
   }
 }
