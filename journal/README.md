@@ -59,6 +59,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [catalog-recovery](catalog-recovery.md) | remove files only on evidence, and rebuild the catalog from manifests |
 | | [scheduling](scheduling.md) | who checks what and when; the cluster against its bars |
 | | [object-store](object-store.md) | runs in a bucket, against replicated disks |
+| | [clean-up](clean-up.md) | files with names of their own, removal rows and the fence, and repair by file |
 | | [simulation](simulation.md) | the cluster's blocking code on virtual threads, in virtual time |
 | | [sharing-a-node](sharing-a-node.md) | classes of work, shares, turns and cancelling |
 | | [waits](waits.md) | why runs waited on real machines, and what each remedy gained and cost |

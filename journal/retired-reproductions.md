@@ -26,3 +26,17 @@ Black-box tests and reproductions that could no longer set their case up on the 
 | `anEditedBackupCannotLendOneSuitesVerdictsToAnother` | it edited lines of text, and merged them into a serving cluster, which a rebuild now leaves alone | `RestoredVerdictsTest` in `cluster/simulation`: no final status of a backup's rows survives |
 
 The tests of `cluster up` before a rebuild and of a replaced keeper moved unchanged.
+
+## Files and buckets
+
+| was | why it can't be set up | now |
+| --- | --- | --- |
+| three tests of `DurabilityTest` found a run's logs at `store/runs/RUN/HASH` | a name only begins with the hash | they find the file by that beginning. Nothing else has changed |
+| `ObjectStoreTest.allNodesMayBeDestroyed…` gave a `--store` to a node that had never been written to, and read the rebuild's count of runs | a blank cluster has no store yet, and a rebuild counts nothing | it stores a suite first, and counts the runs by listing them |
+| `ObjectStoreTest.aSecondClusterIsRefused…` | one message has other words | the same steps |
+| `ObjectStoreTest.aNodeThatCannotReadTheReportsDoesNotDenyAnIssue` wanted 503 for an issue that does not exist, while the bucket was down | fingerprints are rows, so that 404 is known to be true | an issue that does exist gets 503 while the bucket is down and 204 afterwards, and the other 404 |
+| `ObjectStoreTest.aCatalogThatIsBehindItsBucket…` read from the restored catalog | such a cluster stops | reads and deletions get 503 until the rebuild. Then the run that the catalog had lost is there too |
+| `OwnNameTest`'s two cases of nodes that give no name | no older node runs beside 3.0 | such a call is refused, and such an answer is not believed |
+| `RepairTest.aFileThatIsAddedWhileTheReplicasChange…`, `BusyRunTest` | each file has its own replicas | `RepairTest.aBusyRunThatIsUploadedAgainAndAgain…`, which was expected to fail before |
+| `GarbageCollectorTest`, `AbandonedUploadTest`, `ReusedFolderTest`, and the cases of `WrongBucketTest` about clean-up | they reached into fences by shard and manifests | `CleanUpTest`, `StoredFormsTest`, `BucketFaultsTest` |
+| the store's other tests of rebuilding, notes, rosters, the bucket's owner and older nodes | that code is gone | the archive's and the keepers' tests |

@@ -53,16 +53,20 @@ final class ArchiveCheck {
     }
   }
 
+  /** Why a node with this archive can't be of that block's cluster, whatever the archive holds. */
+  static Optional<String> otherMedium(LogArchive archive, LogBlock block) {
+    boolean onDisks = block.home() instanceof BlockHome.Holders;
+    return onDisks == archive instanceof BucketArchive
+        ? Optional.of(
+            "this cluster keeps its runs %s. Give every node the same --store"
+                .formatted(onDisks ? "on its nodes' disks, without a --store" : "in a bucket"))
+        : Optional.empty();
+  }
+
   private Optional<String> mismatch(LogBlock newest) throws IOException {
-    boolean onDisks = newest.home() instanceof BlockHome.Holders;
-    if (!(archive instanceof BucketArchive bucket)) {
-      return onDisks
-          ? Optional.empty()
-          : Optional.of("this cluster keeps its runs in a bucket. Give this node the same --store");
-    }
-    if (onDisks) {
-      return Optional.of(
-          "this cluster keeps its runs on its nodes' disks. Start this node without --store");
+    Optional<String> medium = otherMedium(archive, newest);
+    if (medium.isPresent() || !(archive instanceof BucketArchive bucket)) {
+      return medium;
     }
     return bucket.has(newest)
         ? Optional.empty()

@@ -47,6 +47,9 @@ final class LeaderStart {
   private void start() throws IOException, InterruptedException {
     CatalogReplica replica = context.replica();
     LogBlock head = chain.head().block();
+    if (ArchiveCheck.otherMedium(context.archive(), head).orElse(null) instanceof String why) {
+      throw NotServing.refused(why);
+    }
     if (replica.last() instanceof BlockId own
         && own.cluster() == head.id().cluster()
         && own.position() > head.position()) {

@@ -39,6 +39,11 @@ final class Rebuild {
 
   RebuildResult run(LogCall.Repair repair) throws IOException, InterruptedException {
     HeadValue head = chain.head();
+    if (head.block() != null
+        && ArchiveCheck.otherMedium(context.archive(), head.block()).orElse(null)
+            instanceof String why) {
+      throw new RebuildRefused("nothing was rebuilt: " + why);
+    }
     if (head.block() == null && head.stopped() == null && repair.backup() == null) {
       return new RebuildResult(false, 0, "No node knows of a catalog, so nothing was changed.");
     }
