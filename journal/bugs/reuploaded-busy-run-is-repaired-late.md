@@ -1,6 +1,6 @@
 # A busy run that is also uploaded again and again waits for its third copy
 
-Status: open. It costs time, during which the run has two copies.
+It cost time, during which the run had two copies.
 
 ## How it showed
 
@@ -12,11 +12,11 @@ By reading, and in simulation: each upload changes the record, which makes a mov
 
 ## Fix
 
-None was tried. That check is what makes a move safe.
+Each file now has [its own replicas](../clean-up.md), which no upload or verdict changes.
 
 ## Test
 
-`BusyRunTest.alsoIfItIsUploadedAgainAndAgain`, which is expected to fail.
+`RepairTest.aBusyRunThatIsUploadedAgainAndAgainGetsItsThirdCopiesAsSoonAsAny`, in simulation. It was not tried again on real nodes.
 
 ## Cost
 
