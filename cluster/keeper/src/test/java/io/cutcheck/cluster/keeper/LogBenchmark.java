@@ -1,5 +1,11 @@
 package io.cutcheck.cluster.keeper;
 
+import java.util.ArrayDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.MemoryRows;
+import io.cutcheck.cluster.catalog.Row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.Catalog;
@@ -46,7 +52,8 @@ import java.util.stream.LongStream;
  * and on request sends an {@code Upload} and a {@code Publish} for run after run.
  */
 final class LogBenchmark implements Origin {
-  private static final int RUNS_A_BATCH = 100_000;
+  private static final int RUNS_A_BATCH = 2000;
+  private static final int THREADS = 6;
   private static final String STATUSES = "nnnnhnnnnnnn";
   private static final List<String> REPLICAS = List.of("n2", "n3", "n4");
 
@@ -77,43 +84,50 @@ final class LogBenchmark implements Origin {
                         Duration.ofSeconds(call.number("seconds", 10)))));
   }
 
+  /** Each batch is made by itself, on its own thread, so only the count of all runs is wrong. */
   @Override
   public boolean fill(Target target) throws IOException, InterruptedException {
-    var suite =
-        new StoreSuite(Call.at(0), StoreSuite.Mode.PUT, "s", "text", STATUSES.length(), 1 << 20);
-    target.write(tx -> inBlockOne(tx, suite));
-    target.write(
-        new Join(new NodeRow("n3", 0, URI.create("https://n3"), "", true, FormatLevel.FIRST, true))
-            ::apply);
-    for (long done = 0; done < Long.getLong("runs", 0); done += 200) {
-      long first = done;
-      target.write(
-          tx -> {
-            Runner runner =
-                new Runner() {
-                  @Override
-                  public <R> R run(Command<R> command) {
-                    return inBlockOne(tx, command);
-                  }
-                };
-            for (long run = first; run < first + 200; run++) {
-              try {
-                oneRun(runner, "old-" + run / RUNS_A_BATCH, 0);
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            }
-          });
-      Thread.yield();
+    long batches = Math.max(1, Long.getLong("runs", 0) / RUNS_A_BATCH);
+    var making = new ArrayDeque<Future<List<Row>>>();
+    try (var threads = Executors.newFixedThreadPool(THREADS)) {
+      for (long next = 1; next <= batches || !making.isEmpty(); next++) {
+        long batch = next;
+        if (batch <= batches) {
+          making.add(threads.submit(() -> rowsOf(batch)));
+        }
+        if (making.size() >= THREADS || batch >= batches) {
+          List<Row> rows = making.remove().get();
+          target.write(tx -> rows.forEach(row -> tx.write(row.key(), row.value())));
+          Thread.yield();
+        }
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(e);
     }
     return true;
   }
 
-  private static <R> R inBlockOne(Transaction tx, Command<R> command) {
-    var first = new Transaction(tx, 1);
-    R answer = command.apply(first);
-    first.changes().forEach(row -> tx.write(row.key(), row.value()));
-    return answer;
+  /** The position keeps the batches' ids apart. */
+  private static List<Row> rowsOf(long batch) throws IOException {
+    var first = new Transaction(new MemoryRows(), 1);
+    new StoreSuite(Call.at(0), StoreSuite.Mode.PUT, "s", "text", STATUSES.length(), 1 << 20).apply(first);
+    new Join(new NodeRow("n3", 0, URI.create("https://n3"), "", true, FormatLevel.FIRST, true)).apply(first);
+    var rows = new MemoryRows();
+    rows.apply(first.changes());
+    Runner runner =
+        new Runner() {
+          @Override
+          public <R> R run(Command<R> command) {
+            var tx = new Transaction(rows, batch + 1);
+            R answer = command.apply(tx);
+            rows.apply(tx.changes());
+            return answer;
+          }
+        };
+    for (int run = 0; run < RUNS_A_BATCH; run++) {
+      oneRun(runner, "old-" + batch, batch);
+    }
+    return rows.scan(Key.EMPTY, Key.EMPTY.end(), Integer.MAX_VALUE);
   }
 
   @Override
