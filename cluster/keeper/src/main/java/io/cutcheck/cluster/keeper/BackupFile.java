@@ -18,6 +18,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -25,6 +26,9 @@ import java.util.concurrent.atomic.AtomicReference;
 /** A backup is a snapshot without tokens and hooks, which are secrets and must not come back. */
 public final class BackupFile {
   private static final List<String> SECRET_TABLES = List.of("token", "hook", "outbox");
+
+  /** That of a blank cluster's backup. Zero would mean none. */
+  private static final long NO_CLUSTER = 1;
 
   private BackupFile() {}
 
@@ -57,7 +61,7 @@ public final class BackupFile {
       throws IOException, InterruptedException {
     return SnapshotFile.write(
         file,
-        view.at(),
+        Objects.requireNonNullElse(view.at(), BlockId.origin(NO_CLUSTER)),
         HistoryTable.level(view.rows()),
         out -> RowCodec.writeAll(view.rows(), BackupFile::belongs, out));
   }

@@ -156,6 +156,9 @@ final class CommandLoop implements AutoCloseable {
     var failure = NotServing.forNow("the catalog can't store changes: " + why.getMessage());
     inbox.commands().fail(failure);
     executed.forEach(one -> one.command().answer().completeExceptionally(failure));
+    if (inbox.rebuilds().hasAny()) {
+      throw why; // The next leader fails to start, and so takes the request.
+    }
     requireFit();
     session.prove();
     List<String> others = context.otherKeepers();

@@ -131,12 +131,8 @@ final class KeeperEndpoints {
 
   private LogCall.Offer backUp(LogCall.Caller caller) throws IOException, InterruptedException {
     admit(caller);
-    if (barrier() == null) {
-      throw NotServing.refused("the cluster is blank, so there is nothing to back up");
-    }
-    return context
-        .offers()
-        .offer(out -> context.replica().read(view -> BackupFile.write(view, out)));
+    Sighting at = barrier();
+    return context.offers().offer(out -> view(at, view -> BackupFile.write(view, out)));
   }
 
   private LogCall.Repaired rebuild(LogCall.Repair repair) throws IOException, InterruptedException {

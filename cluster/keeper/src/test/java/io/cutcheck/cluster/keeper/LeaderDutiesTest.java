@@ -3,6 +3,8 @@ package io.cutcheck.cluster.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
 import io.cutcheck.cluster.simulation.MemoryBucket;
@@ -10,14 +12,17 @@ import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +53,54 @@ class LeaderDutiesTest {
           long before = log.read("n0", STATE).clock();
           cluster.clock().sleep(Duration.ofSeconds(100));
           assertThat(log.read("n0", STATE).clock() - before).isBetween(94_000L, 106_000L);
+        });
+  }
+
+  /** A monotonic clock that can be made to leap. */
+  private record LeapingClock(Clock real, AtomicLong aheadNanos) implements Clock {
+    @Override
+    public long nanoTime() {
+      return real.nanoTime() + aheadNanos.get();
+    }
+
+    @Override
+    public Instant now() {
+      return real.now();
+    }
+
+    @Override
+    public void sleep(Duration time) throws InterruptedException {
+      real.sleep(time);
+    }
+
+    @Override
+    public <T> T await(Duration limit, TimedWait<T> wait) throws InterruptedException {
+      return real.await(limit, wait);
+    }
+  }
+
+  @Test
+  void oneKeepersClockThatLeapsAgesNothing() {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          var log = new SimulatedLog(cluster, 3, Home.DISKS, Set.of());
+          var ahead = new TreeMap<String, AtomicLong>();
+          log.tasksOf =
+              node -> {
+                var clock =
+                    new LeapingClock(
+                        cluster.clock(), ahead.computeIfAbsent(node.id(), _ -> new AtomicLong()));
+                return new BackgroundTasks(clock, node.threads(), cluster.random());
+              };
+          log.startAll();
+          log.execute("n0", new Ledger.Append("first", 0));
+          for (AtomicLong clock : ahead.values()) {
+            cluster.clock().sleep(Duration.ofSeconds(20));
+            clock.set(Duration.ofDays(30).toNanos());
+          }
+          cluster.clock().sleep(Duration.ofSeconds(20));
+          assertThat(log.read("n0", STATE).clock()).isBetween(60_000L, 81_000L);
         });
   }
 

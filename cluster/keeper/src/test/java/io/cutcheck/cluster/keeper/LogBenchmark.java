@@ -1,15 +1,12 @@
 package io.cutcheck.cluster.keeper;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import io.cutcheck.cluster.catalog.Key;
-import io.cutcheck.cluster.catalog.MemoryRows;
-import io.cutcheck.cluster.catalog.Row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.MemoryRows;
+import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.Findings;
@@ -32,16 +29,18 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.security.Credentials;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -110,8 +109,10 @@ final class LogBenchmark implements Origin {
   /** The position keeps the batches' ids apart. */
   private static List<Row> rowsOf(long batch) throws IOException {
     var first = new Transaction(new MemoryRows(), 1);
-    new StoreSuite(Call.at(0), StoreSuite.Mode.PUT, "s", "text", STATUSES.length(), 1 << 20).apply(first);
-    new Join(new NodeRow("n3", 0, URI.create("https://n3"), "", true, FormatLevel.FIRST, true)).apply(first);
+    new StoreSuite(Call.at(0), StoreSuite.Mode.PUT, "s", "text", STATUSES.length(), 1 << 20)
+        .apply(first);
+    new Join(new NodeRow("n3", 0, URI.create("https://n3"), "", true, FormatLevel.FIRST, true))
+        .apply(first);
     var rows = new MemoryRows();
     rows.apply(first.changes());
     Runner runner =

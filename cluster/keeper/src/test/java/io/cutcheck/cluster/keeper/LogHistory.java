@@ -218,7 +218,25 @@ final class LogHistory implements SimulatedCluster.Scenario {
       log.start(leader);
     }
     log.sleepUpTo(Duration.ofSeconds(10));
-    assertThat(log.rebuild(log.anyOf(log.nodes), false, Optional.empty()).changed()).isTrue();
+    if (cluster.random().nextBoolean()) {
+      assertThat(log.rebuild(log.anyOf(log.nodes), false, Optional.empty()).changed()).isTrue();
+    } else {
+      interruptRebuild();
+    }
+  }
+
+  /** The leader dies at some step of it. The operator repeats the command. */
+  private void interruptRebuild() throws IOException, InterruptedException {
+    log.await("there is a leader", () -> log.arbiter.leader().isPresent());
+    String leader = log.arbiter.leader().orElseThrow();
+    cluster.clients().once("a rebuild", () -> log.rebuild(leader, false, Optional.empty()));
+    cluster.clock().sleep(Duration.ofSeconds(log.home == Home.DISKS ? 0 : 20));
+    log.sleepUpTo(Duration.ofMillis(600));
+    note("the rebuild is cut short");
+    kill(leader);
+    log.start(leader);
+    log.sleepUpTo(Duration.ofSeconds(10));
+    log.rebuild(log.anyOf(log.nodes), false, Optional.empty());
   }
 
   private void loseDisk(String node, Backup old) throws IOException, InterruptedException {
@@ -230,8 +248,12 @@ final class LogHistory implements SimulatedCluster.Scenario {
     } else {
       log.setDisk(node, old.disks().getOrDefault(node, log.blankDisk()));
     }
+    for (int faults = cluster.random().nextInt(3); faults > 0; faults--) {
+      log.sleepUpTo(Duration.ofSeconds(3));
+      disturb();
+    }
     log.sleepUpTo(Duration.ofSeconds(10));
-    log.start(node);
+    heal();
     log.sleepUpTo(Duration.ofSeconds(3));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -147,6 +148,20 @@ class RebuildTest {
         });
   }
 
+  @Test
+  void aBlankClusterIsBackedUpWithoutBeingFounded() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var log = new SimulatedLog(cluster, 4, Home.DISKS, Set.of());
+          log.startAll();
+          var bytes = new ByteArrayOutputStream();
+          cluster.node("n3").call(() -> backUp(log.service("n3"), bytes));
+          assertThat(BackupFile.verify(new ByteArrayInputStream(bytes.toByteArray()))).isZero();
+          assertThat(log.arbiter.head()).isEqualTo(Arbiter.Versioned.ABSENT);
+        });
+  }
+
   private static Void backUp(CatalogService service, OutputStream out) throws IOException {
     service.backup(out);
     return null;
@@ -161,8 +176,6 @@ class RebuildTest {
           log.bucket.objects().clear();
           assertThatThrownBy(() -> append(log, "unanswered")).isInstanceOf(Unavailable.class);
           assertThat(names(log, "n1")).containsExactly("a", "b");
-          log.arbiter.endSessions();
-          log.cluster.clock().sleep(Duration.ofSeconds(3));
           assertThatThrownBy(() -> log.rebuild("n1", false, NO_BACKUP))
               .isInstanceOf(RebuildRefused.class)
               .hasMessageContainingAll("no archive is left", "the rows that");

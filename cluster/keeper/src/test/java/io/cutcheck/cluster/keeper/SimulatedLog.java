@@ -9,6 +9,7 @@ import io.cutcheck.cluster.archive.LogArchive;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -56,6 +58,7 @@ final class SimulatedLog {
   final Set<String> withoutBucket = new HashSet<>();
   Origin origin = Origin.NONE;
   Consumer<String> afterStart = _ -> {};
+  Function<SimulatedNode, BackgroundTasks> tasksOf = SimulatedNode::tasks;
   boolean bySeats;
   double latePuts;
 
@@ -134,7 +137,8 @@ final class SimulatedLog {
     var around =
         new CatalogService.Surroundings(
             arbiter.of(node), disk.rows(), archive, bySeats, SimulatedNode.SESSION_TIMEOUT);
-    services.put(id, new CatalogService(disk.folder(), node.peers(), node.tasks(), origin, around));
+    services.put(
+        id, new CatalogService(disk.folder(), node.peers(), tasksOf.apply(node), origin, around));
     node.serve(services.get(id).endpoints());
     afterStart.accept(id);
   }

@@ -33,6 +33,8 @@ final class ServerTuning {
           Map.entry("DigestAuthenticationProvider.superDigest", Reconfiguration.SUPERUSER_DIGEST),
           // A server that was away for a minute catches up without a snapshot.
           Map.entry("commitLogCount", "20000"),
+          // The tree is small and the catalog's blocks are large. A start reads all logs through.
+          Map.entry("snapSizeLimitInKb", "65536"),
           Map.entry("preAllocSize", "4096"),
           Map.entry("tcpKeepAlive", "true"),
           Map.entry("electionPortBindRetry", "0"),
