@@ -54,7 +54,6 @@ public final class EmbeddedServer implements AutoCloseable {
       Thread.ofPlatform().name("zookeeper-announcer").daemon().unstarted(this::announce);
   private final long started = System.nanoTime();
   private volatile Supplier<ServerStatus> status = () -> null;
-  private volatile Optional<BoundedDatabase> database = Optional.empty();
   private volatile boolean retired;
   private volatile boolean everRetired;
   private volatile Runnable onRoleChange = () -> {};
@@ -115,16 +114,6 @@ public final class EmbeddedServer implements AutoCloseable {
 
   public boolean isLeader() {
     return status().filter(s -> s.phase() == Phase.LEADING).isPresent();
-  }
-
-  /** About how much of the heap its znodes take, or 0 while it is not running. */
-  public long heapBytes() {
-    return database.map(BoundedDatabase::heapBytes).orElse(0L);
-  }
-
-  /** The data of these znodes and all their descendants. A name of {@code *} stands for any. */
-  public long dataBytesUnder(String pattern) {
-    return database.map(running -> running.dataBytesUnder(pattern)).orElse(0L);
   }
 
   private Optional<ServerStatus> status() {
@@ -310,13 +299,11 @@ public final class EmbeddedServer implements AutoCloseable {
     Thread comparing =
         Thread.ofPlatform().name("zookeeper-trees").daemon().unstarted(() -> compare(peer, disk));
     try {
-      database = Optional.of(disk.database());
       peer.start();
       comparing.start();
       status = peer::status;
       watchDespiteFullHeap(peer, disk);
     } finally {
-      database = Optional.empty();
       comparing.interrupt();
       ServerStatus last = disk.status(Phase.WAITING);
       status = () -> last;

@@ -3,34 +3,22 @@ package io.cutcheck.cluster.zookeeper;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.apache.jute.Record;
-import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.ZooDefs;
-import org.apache.zookeeper.ZooDefs.OpCode;
-import org.apache.zookeeper.proto.CreateRequest;
-import org.apache.zookeeper.server.Request;
-import org.apache.zookeeper.server.RequestRecord;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.txn.CreateSessionTxn;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends all sessions where the tree may not be the one that their clients had. A node holds its disk
- * against the catalog before it answers in a new session, and not after each election.
+ * Ends all sessions where the tree may not be the one that their clients had. A keeper asks the
+ * archive what follows the head only in a new session, and not after each election.
  */
 final class SessionEnder {
-  /** In the catalog, which calls for a survey of the bucket when it finds this. */
-  static final String GAVE_WAY = "/cutcheck/gave-way";
-
   private static final Logger LOG = LoggerFactory.getLogger(SessionEnder.class);
   private static final Duration POLL = Duration.ofMillis(10);
   private static final int POLLS = 500;
@@ -70,7 +58,7 @@ final class SessionEnder {
               current =
                   ask.apply(server)
                       .or(() -> ask.apply(server))
-                      .filter(SessionEnder::passesForCurrent)
+                      .filter(ServerStatus::current)
                       .filter(other -> other.position() <= end && !other.contradicts(leader))
                       .isPresent();
             } finally {
@@ -95,11 +83,6 @@ final class SessionEnder {
     return ensemble.hasMajorityIn(sure);
   }
 
-  /** An earlier version does not say, and its elections must not end sessions either. */
-  private static boolean passesForCurrent(ServerStatus status) {
-    return status.current() || status.history() == null && !status.blank();
-  }
-
   /** For a leader that takes no requests yet: no client gets one of these sessions back. */
   void refuseRenewal() {
     if (!sessions.isEmpty()) {
@@ -122,29 +105,9 @@ final class SessionEnder {
       return false;
     }
     peer.setZooKeeperServer(null);
-    leaveWord(server);
     boolean ended = new SessionEnder(server).endAndWait();
     peer.closeAllConnections();
     return ended && new SessionEnder(server).endAndWait();
-  }
-
-  /**
-   * Both trees have the same count of the bucket, so that can't show the loss. The leader takes
-   * this server's requests in order, so the znode comes before the sessions' ends.
-   */
-  private static void leaveWord(ZooKeeperServer server) throws InterruptedException {
-    int timeout = server.getMaxSessionTimeout();
-    long session = server.getSessionTracker().createSession(timeout); // It is left to expire.
-    int flags = CreateMode.PERSISTENT.toFlag();
-    var word = new CreateRequest(GAVE_WAY, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, flags);
-    server.submitRequest(request(session, 0, OpCode.createSession, new CreateSessionTxn(timeout)));
-    server.submitRequest(request(session, 1, OpCode.create, word));
-    // Or with no session to end, the server would stop before it has sent them.
-    await(server, () -> server.getZKDatabase().getSessionWithTimeOuts().containsKey(session));
-  }
-
-  private static Request request(long session, int number, int type, Record body) {
-    return new Request(null, session, number, type, RequestRecord.fromRecord(body), List.of());
   }
 
   private boolean endAndWait() throws InterruptedException {
