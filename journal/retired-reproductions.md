@@ -40,3 +40,17 @@ The tests of `cluster up` before a rebuild and of a replaced keeper moved unchan
 | `RepairTest.aFileThatIsAddedWhileTheReplicasChange…`, `BusyRunTest` | each file has its own replicas | `RepairTest.aBusyRunThatIsUploadedAgainAndAgain…`, which was expected to fail before |
 | `GarbageCollectorTest`, `AbandonedUploadTest`, `ReusedFolderTest`, and the cases of `WrongBucketTest` about clean-up | they reached into fences by shard and manifests | `CleanUpTest`, `StoredFormsTest`, `BucketFaultsTest` |
 | the store's other tests of rebuilding, notes, rosters, the bucket's owner and older nodes | that code is gone | the archive's and the keepers' tests |
+## The gate
+
+| was | why it can't be set up | now |
+| --- | --- | --- |
+| in `BatchGateTest`, `IssuesTest` and `PageCallsTest`, an earlier batch excused a failure by existing | only a recorded night does | the gates have `--line main`, and the earlier batches are gated. In `BatchGateTest` each batch declares one run, so that none is short by accident. The expected codes are the same, but for the next five rows |
+| `BatchGateTest.norIfTonightIsDeletedAndSentAgain` and `anotherRunsUploadDoesNotGiveAnOlderBatchTonightsFailure`: a gated batch was deleted and sent again, and had to fail again; asking the older batch then made the failure old | a deletion changes no night, so what its gate had reported stays reported. A later check changes no night either | the first deletes a batch that was not gated, and the second repeats its gate. `LinesTest.deletingABatchChangesNoNight` and `aDoubtThatWasCountedEndsOnceTheRunIsAskedByName` have the rest |
+| `BatchGateTest.aCleanNightCountsThoughTheBatchThatCheckedItsRunsIsDeleted`, `andItsFailuresStayListed`, `failuresInDoubtDoNotMakeAReturnLookRare`: a batch took over checks that only another had asked for | a batch has only its own checks. Such runs are unchecked in it, which gives 3 | the batch asks for them itself. The last is `runsThatARetryHasCheckedCountForANightOnceItAsksThem`, and first sees them unchecked. A night that is gated without them has only the rate of its other runs |
+| `BatchGateTest.aSuiteThatOneRunOfManyWasAskedIsInTheDigestAndHasIssues`, `aRunThatWasCheckedAgainstSeveralVersionsHasTheIssuesOfAllAndCountsOnce`, `norIfTheEarlierNightHasNoRecordOfWhatItWasAsked`: a check of one run counted for its batch | the same | the first two ask through the batch, and the third expects that the batch does not list that suite |
+| `NightlyHabitsTest.aNightIsNotPassedByAskingAgainOnceItsFailureHasExpired` expected 3 | the expired run keeps its statuses | it expects 1 |
+| `PageCallsTest.aHurriedDigestStillCountsEveryFailure` expected one ungrouped failure at first | no digest reads a report | it expects none. `GateRuleTest.aFailureWithoutAFingerprintNeverPasses` has the case that an upgrade leaves |
+| `IssuesTest.aMuteSurvivesACatalogThatGoesBackInTime` waited for the node to serve by itself, and read `shared-records` | a catalog that has gone back stops | every call must get 503 until `cluster rebuild`, which must exit with 0 and bring the mute back |
+| the races' judge of gates took every earlier batch for a baseline | as the first row | only gated ones, and it expects 3 of a short night. Four first nights in five are gated. The large night's second suite is asked by an upload to the batch |
+| `new-bug-blamed-on-common-issue`, and `IssueTrackerTest` | they call 2.1's `IssueTracker` | `NightComparisonTest`, where the first is `aBugIsNotPutDownToAnIssueThatNearlyEveryRunHas` with the same 150 runs of 20,000. The cases about expired nights, pinned remains and failures in doubt are gone, since a record does not expire; `pinned-run-excuses-a-return` still runs |
+| the node's `BatchHistoryTest`, `BatchSuitesTest`, `SharedRunHistoriesTest`, `ManyVersionsTest`, `DigestCacheTest`, `ExpiredFailuresTest`, `UnreadableReportTest` and `BatchRejectionsTest` | they test the inference, its caches, or the reading of reports, which are deleted | `GateRuleTest`, `LinesTest`, and `BatchGateTest` for rejections |

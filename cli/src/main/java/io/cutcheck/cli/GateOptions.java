@@ -41,11 +41,6 @@ final class GateOptions {
     return failOnNew;
   }
 
-  /** Null if it is not given. */
-  String since() {
-    return since;
-  }
-
   /** Whether an option does. */
   boolean namesALine() {
     return line != null || base != null;

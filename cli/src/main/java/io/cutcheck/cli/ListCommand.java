@@ -64,7 +64,8 @@ final class ListCommand {
             batch.path("name").asText(),
             batch.path("created").asText(),
             TextFormat.count(batch.path("runs").asInt(), "run"),
-            batch.path("rejected").asInt() + " rejected");
+            batch.path("rejected").asInt() + " rejected",
+            batch.has("short") ? "short of " + batch.at("/short/expected").asInt() : "");
       }
     }
   }

@@ -249,7 +249,9 @@ final class SubmitCommand implements Callable<Integer> {
     if (!tags.tags().isEmpty() && runs.isEmpty()) {
       throw new UsageError("cutcheck: --tag needs runs to upload");
     }
-    if (gateOptions.failOnNew() ? !await || batch == null : gateOptions.since() != null) {
+    if (gateOptions.failOnNew()
+        ? !await || batch == null
+        : gateOptions.reference().since() != null) {
       throw new UsageError("cutcheck: --since needs --fail-on-new, which needs --batch and --wait");
     }
     if (batch == null && (declaredRuns != null || gateOptions.namesALine())) {

@@ -135,6 +135,7 @@ class BatchGateTest {
         submit(suite, "partly-1", others.toArray());
       }
     }
+    report("partly-1", "partly-2");
     assertThat(digest("partly-3", GATE).exit()).isOne();
   }
 
@@ -167,6 +168,7 @@ class BatchGateTest {
         submit(more, batch, failing.toArray());
       }
     }
+    report(name + "-1", name + "-2");
     assertThat(digest(name + "-3", GATE).exit()).isEqualTo("reworded".equals(how) ? 1 : 0);
   }
 
@@ -221,7 +223,7 @@ class BatchGateTest {
   @Test
   void aBatchWithRejectedRunsNeverPasses() throws Exception {
     Path suite = suite("gate", "x");
-    submit(suite, "gate-1", run("gate-a", "x"));
+    submit(suite, "gate-1", run("gate-a", "x"), GATE);
     Path broken = run("gate-b");
     Files.writeString(broken.resolve("a.jsonl"), "{\"recv\":[\"never-sent\"]}\n");
     submit(suite, "gate-2", broken);
@@ -229,7 +231,7 @@ class BatchGateTest {
     Ran nothing = submit(suite, "gate-2");
     assertThat(nothing.exit()).isEqualTo(2);
     assertThat(nothing.out()).contains("gate-b", "unmatched_receive");
-    assertThat(digest("gate-2", "--suite=gate").out())
+    assertThat(digest("gate-2", "--suite=gate", "--line=main").out())
         .contains("1 ongoing")
         .doesNotContain("No trouble");
 
@@ -315,9 +317,8 @@ class BatchGateTest {
     }
     assertThat(submit(suite("many", "x"), "many-1", runs.toArray()).exit()).isZero();
     submit(suite("few", "y"), "many-1", runs.get(1));
-    // As an older node leaves it too: nothing but the run's own check.
     api.put("/v1/suites/single", Files.readString(suite("single", "z"))).is(201);
-    api.put("/v1/runs/many-103/checks/single", "").is(202);
+    api.put("/v1/runs/many-103?batch=many-1&suite=single", packed((Path) runs.get(3))).is(200);
     api.get("/v1/runs/many-103/checks/single?wait=60").is(200);
 
     assertThat(suitesOf("many-1")).containsExactly("many", "few", "single");
@@ -329,7 +330,7 @@ class BatchGateTest {
   @Test
   void aRunThatTwoNightsShareDoesNotMakeTonightsFailureOld() throws Exception {
     Path shared = run("shared-a", "y");
-    submit(suite("shared", "x"), "shared-1", shared, run("shared-b", "x"));
+    submit(suite("shared", "x"), "shared-1", shared, run("shared-b", "x"), GATE);
 
     Ran tonight = submit(suite("shared", "x", "y"), "shared-2", shared, run("shared-c", "x"), GATE);
 
@@ -348,7 +349,7 @@ class BatchGateTest {
     api.put("/v1/runs/bare-a/checks/bare", "").is(202);
 
     assertThat(submit(suite("bare", "x", "y"), "bare-2", shared, GATE).exit()).isOne();
-    assertThat(suitesOf("bare-1")).containsExactlyInAnyOrder("bare", "other");
+    assertThat(suitesOf("bare-1")).as("only what it has asked for itself").containsExactly("other");
   }
 
   @Test
@@ -356,7 +357,7 @@ class BatchGateTest {
     Path shared = run("part-a", "y");
     Path suite = suite("part", "y");
     submit(suite("rest", "z"), "part-1", shared);
-    submit(suite, "part-1", run("part-b"));
+    submit(suite, "part-1", run("part-b"), GATE);
 
     assertThat(submit(suite, "part-2", shared, GATE).exit()).isOne();
   }
@@ -366,14 +367,10 @@ class BatchGateTest {
     Path shared = run("resent-a", "y");
     Path suite = suite("resent", "y");
     submit(suite("former", "z"), "resent-1", shared);
-    assertThat(submit(suite, "resent-2", shared, GATE).exit()).isOne();
+    assertThat(submit(suite, "resent-2", shared).exit()).isOne();
     api.persist("DELETE", "/v1/batches/resent-2", new byte[0]).is(200);
 
     assertThat(submit(suite, "resent-2", shared, GATE).exit()).isOne();
-
-    // Once the earlier night is asked that too, the failure is old.
-    api.put("/v1/batches/resent-1/checks/resent", "").is(202);
-    assertThat(submit(suite, "resent-2", shared, GATE).exit()).isZero();
   }
 
   @Test
@@ -431,12 +428,15 @@ class BatchGateTest {
     for (int i = 10; i < 20; i++) {
       nights.ask("fail" + i, "wed");
     }
-    assertThat(nights.delete("staging").gate("wed")).isOne();
+    nights.delete("staging");
+    api.put("/v1/batches/staged-tue/checks/staged", "").is(202);
+    report("staged-mon", "staged-tue");
+    assertThat(nights.gate("wed")).isOne();
   }
 
   @Test
   void andItsFailuresStayListed() throws Exception {
-    new Nights("listed").ask("fail", "staging").add("fail", "tue").delete("staging");
+    new Nights("listed").ask("fail", "staging").ask("fail", "tue").delete("staging");
     assertThat(failing("listed")).containsExactly("y");
 
     var nights = new Nights("second").ask("pass", "tue").ask("fail", "later");
@@ -451,11 +451,9 @@ class BatchGateTest {
     var shared = new Nights("late").add("fail", "mon").ask("fail", "tue");
     var joined = new Nights("later").add("pass", "mon").ask("fail", "tue").add("fail", "mon");
     for (Nights nights : List.of(shared, joined)) {
-      assertThat(nights.ask("pass2", "mon").gate("tue")).as(nights.name()).isOne();
-      assertThat(nights.delete("tue").ask("fail", "tue").gate("tue")).as(nights.name()).isOne();
-
-      api.put("/v1/batches/%s-mon/checks/%1$s".formatted(nights.name()), "").is(202);
-      assertThat(nights.gate("tue")).as(nights.name()).isZero();
+      nights.ask("pass2", "mon").gate("mon");
+      assertThat(nights.gate("tue")).as(nights.name()).isOne();
+      assertThat(nights.ask("pass3", "mon").gate("tue")).as(nights.name()).isOne();
     }
   }
 
@@ -471,6 +469,7 @@ class BatchGateTest {
   @Test
   void aRunThatEveryNightAsksIsOngoingWhileNightsOverlapAndAreDeleted() throws Exception {
     var nights = new Nights("seed").ask("fail", "1").ask("pass", "2");
+    assertThat(nights.gate("1")).isOne();
     assertThat(nights.ask("fail", "3").ask("fail", "2").gate("3")).isZero();
     for (int night = 4; night < 7; night++) {
       // As with a second suite, the run joins before the night binds this one.
@@ -609,7 +608,7 @@ class BatchGateTest {
           "{\"init\":{\"x\":true,\"zone\":\"b\"}}\n{\"set\":{\"zone\":\"%s\"}}\n{\"end\":1}"
               .formatted(run == runs.getLast() ? "a" : "c"));
     }
-    submit(suite, "slip-1", runs.get(0));
+    submit(suite, "slip-1", runs.get(0), GATE);
     assertThat(submit(suite, "slip-2", runs.get(2), GATE, "--strict").exit()).isZero();
     submit(suite, "slip-2", runs.get(1));
 
@@ -765,6 +764,42 @@ class BatchGateTest {
   }
 
   @Test
+  void aHarnessThatDiesBeforeItsFirstUploadLeavesAShortBatch() throws Exception {
+    api.put("/v1/batches/dead", "{\"runs\": 5, \"line\": \"main\"}").is(201);
+    api.put("/v1/batches/dead", "{\"runs\": 5}").is(200);
+    api.put("/v1/batches/dead", "{\"line\": \"other\"}").is(409);
+    api.put("/v1/batches/dead", "{\"base\": \"main\"}").is(409);
+    for (String wrong :
+        List.of(
+            "",
+            "[]",
+            "{\"run\":5}",
+            "{\"runs\":0}",
+            "{\"runs\":\"5\"}",
+            "{\"runs\":1.5}",
+            "{\"line\":\"a b\"}",
+            "{\"line\":\"a\",\"base\":\"a\"}")) {
+      api.put("/v1/batches/unmade", wrong).is(400);
+    }
+    api.get("/v1/batches/unmade").is(404);
+    api.put("/v1/batches/dead/checks/none/night", "{}").is(400);
+
+    assertThat(digest("dead", GATE).exit()).isEqualTo(3);
+  }
+
+  @Test
+  void aRunsOwnCheckShowsInTheSummaryAndPassesNoBatch() throws Exception {
+    new Nights("own").add("pass", "mon");
+    api.put("/v1/runs/own-pass/checks/own", "").is(202);
+    api.get("/v1/runs/own-pass/checks/own?wait=60").is(200);
+    String check = "/v1/batches/own-mon/checks/own";
+
+    assertThat(api.get(check).json().at("/queries/0/counts/never_held").asInt()).isOne();
+    assertThat(api.get(check + "/results").json().at("/gate/exit").asInt()).isEqualTo(3);
+    assertThat(digest("own-mon", "--suite=own", GATE).exit()).isEqualTo(3);
+  }
+
+  @Test
   void alsoIfSubmitIsGivenThatName() throws IOException {
     Path suite = suite("spaced", "x");
     submit(suite, "spaced-1", run("spaced-a"));
@@ -841,7 +876,7 @@ class BatchGateTest {
     submit(suite("several", "x", "y"), "several-1");
     var last = BodyPublishers.ofFile(suite("several", "z"));
     api.send("POST", "/v1/suites/several/versions", last).is(201);
-    api.put("/v1/runs/several-a/checks/several", "").is(202);
+    api.put("/v1/batches/several-1/checks/several@v2", "").is(202);
     api.get("/v1/runs/several-a/checks/several@v2?wait=60").is(200);
 
     assertThat(failing("several")).containsExactlyInAnyOrder("x", "y", "z");
@@ -857,6 +892,7 @@ class BatchGateTest {
     Files.writeString(suite, "[x]\nquery = 'possibly any(p.w for p in procs)'\n");
     assertThat(submit(suite, "worded-1").exit()).isOne();
     assertThat(failing("worded")).containsExactly("x");
+    report("worded-1");
 
     assertThat(submit(suite("worded", "x"), "worded-2", run("worded-b", "x"), GATE).exit()).isOne();
   }
@@ -872,6 +908,7 @@ class BatchGateTest {
       assertThat(submit(Files.writeString(suite, lower), "tried-1").exit()).isOne();
     }
     Files.writeString(suite, real + "description = 'the same'\n");
+    report("tried-1");
     submit(suite, "tried-2", run("tried-2", "x"));
     assertThat(digest("tried-2", GATE).exit()).isOne();
 
@@ -894,12 +931,13 @@ class BatchGateTest {
       api.put("/v1/runs/apart-a/checks/apart", "");
       submit(suite, "apart-1", "--param=cap=1");
     }
+    report(name + "-1");
     assertThat(submit(suite, name + "-2", counting(name + "-c", 500), GATE).exit()).isOne();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {9, 4})
-  void failuresInDoubtDoNotMakeAReturnLookRare(int doubted) throws Exception {
+  void runsThatARetryHasCheckedCountForANightOnceItAsksThem(int doubted) throws Exception {
     String name = "diluted" + doubted;
     Path suite = suite(name, "x");
     for (int i = 0; i < 10; i++) {
@@ -919,6 +957,9 @@ class BatchGateTest {
       }
       submit(suite, name + "-" + night, runs.toArray());
     }
+    assertThat(digest(name + "-1").out()).contains("**unchecked** in " + doubted + " runs");
+    submit(suite, name + "-1");
+    report(name + "-1", name + "-2");
     assertThat(digest(name + "-3", GATE).exit()).isOne();
   }
 
@@ -935,6 +976,7 @@ class BatchGateTest {
       }
       api.send("DELETE", "/v1/batches/smoke-" + night, BodyPublishers.noBody()).is(200);
     }
+    report("smoked-1");
     assertThat(digest("smoked-2", GATE, "--suite=smoked").exit()).isZero();
     assertThat(digest("smoked-2", GATE, "--suite=smoked2").exit()).isZero();
   }
@@ -955,9 +997,11 @@ class BatchGateTest {
   @Test
   void aDoubtThatWasCountedEndsOnceTheRunIsAskedByName() throws Exception {
     var nights = new Nights("named").ask("pass", "mon").ask("fail", "scratch").add("fail", "mon");
-    assertThat(nights.delete("scratch").ask("fail", "tue").gate("tue")).isOne();
+    nights.delete("scratch").gate("mon");
+    assertThat(nights.ask("fail", "tue").gate("tue")).isOne();
 
-    assertThat(nights.ask("fail", "mon").gate("tue")).isZero();
+    nights.ask("fail", "mon").gate("mon");
+    assertThat(nights.gate("tue")).isZero();
   }
 
   private static Path counting(String name, int upTo) throws IOException {
@@ -1077,8 +1121,24 @@ class BatchGateTest {
   }
 
   private static Ran ask(Stream<Object> words, Object... more) {
-    Stream<Object> all = Stream.concat(words, Stream.of(more));
-    return cutcheck(Stream.concat(all, Stream.of("--server", cluster.servers())).toArray());
+    var all = new ArrayList<>(Stream.concat(words, Stream.of(more)).toList());
+    all.addAll(List.of("--server", cluster.servers()));
+    if (all.contains(GATE)) {
+      all.add("--line=main");
+      // No batch here is short, unless its test says so.
+      Object batch = all.get(all.contains("--batch") ? all.indexOf("--batch") + 1 : 1);
+      if (!api.persist("/v1/batches/" + batch).text().contains("declared_runs")) {
+        api.persist("PUT", "/v1/batches/" + batch, "{\"runs\": 1}".getBytes(UTF_8));
+      }
+    }
+    return cutcheck(all.toArray());
+  }
+
+  /** Makes nights of these batches, with all the versions that they were asked. */
+  private static void report(String... batches) {
+    for (String batch : batches) {
+      assertThat(digest(batch, GATE).exit()).isLessThan(4);
+    }
   }
 
   private static List<String> suitesOf(String batch) throws Exception {

@@ -97,16 +97,11 @@ class IssuesTest {
       Files.move(node.data().resolve("keeper"), folder.resolve("lost"));
       Files.move(old.resolve("keeper"), node.data().resolve("keeper"));
       node.start();
-      cluster.awaitReady(0);
-      // The node puts it back before it serves.
-      assertThat(api.get(issue).is(200).json().path("muted").asBoolean()).isTrue();
-      api.put("/v1/suites/later", "[q]\nquery = 'possibly true'\n").is(201);
-      Path copy = node.data().resolve("store/shared-records");
-      Eventually.holds(
-          "the old catalog to be copied", () -> Files.readString(copy).contains("later"));
+      // It never answers from a state that lacks the mute.
+      Eventually.holds("advice", () -> api.get(issue).is(503).text().contains("cluster rebuild"));
 
-      cutcheck("cluster", "rebuild", "--server", cluster.servers());
-      assertThat(api.get(issue).json().path("note").asText()).isEqualTo("known");
+      assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
+      assertThat(api.persist(issue).json().path("note").asText()).isEqualTo("known");
     }
   }
 
@@ -132,7 +127,8 @@ class IssuesTest {
         "--batch",
         batch,
         "--wait",
-        "--fail-on-new");
+        "--fail-on-new",
+        "--line=main");
   }
 
   private static String idOf(Api api, String question) {

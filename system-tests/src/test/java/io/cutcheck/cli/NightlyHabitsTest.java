@@ -243,7 +243,8 @@ class NightlyHabitsTest {
       Eventually.holds("the failure to expire", () -> api.get("/v1/runs/bad").status() == 404);
 
       Ran again = Ran.cutcheck(ask);
-      assertThat(again.exit()).as(again.err()).isEqualTo(3);
+      // It keeps its statuses in the batch.
+      assertThat(again.exit()).as(again.err()).isOne();
       assertThat(again.err()).contains("have expired");
     }
   }

@@ -90,7 +90,7 @@ class PageCallsTest {
     Api other = new Api(cluster.url(1));
     JsonNode hurried = other.get(path + "?wait=0").is(200).json();
     assertThat(hurried.get("failed").asInt()).isEqualTo(1);
-    assertThat(hurried.get("ungrouped").asInt()).isEqualTo(1);
+    assertThat(hurried.get("ungrouped").asInt()).isZero();
     assertThat(other.get(path).json().at("/queries/0/groups/0/key").asText())
         .isEqualTo("grant changing holds_lease");
     assertThat(other.get(path + "?wait=0").json().get("ungrouped").asInt()).isZero();
@@ -139,7 +139,8 @@ class PageCallsTest {
                 "--suite=" + suite,
                 "--batch=" + batch,
                 "--wait",
-                "--fail-on-new"));
+                "--fail-on-new",
+                "--line=main"));
     for (int at = 0; at < states.length; at++) {
       Path run = Files.createDirectory(folder.resolve(batch + (at == 0 ? "" : at)));
       Files.writeString(run.resolve("a.jsonl"), "{\"set\":" + states[at] + "}\n{\"end\":1}\n");

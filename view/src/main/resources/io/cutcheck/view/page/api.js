@@ -28,14 +28,7 @@ export const setToken = (token) => sessionStorage.setItem('token', token.replace
 
 export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 
-/** Where the catalog is now. Older nodes don't tell. */
-async function positionNow(signal) {
-  try {
-    return (await (await request('GET', '/v1/cluster/position', { signal })).json()).position;
-  } catch (error) {
-    if (error.status !== 404) throw error;
-  }
-}
+const positionNow = async (signal) => (await (await request('GET', '/v1/cluster/position', { signal })).json()).position;
 
 /** The response. A refusal is thrown as an Error with the problem document's keys. */
 export async function request(method, url, { body, signal } = {}) {

@@ -100,7 +100,7 @@ async function suitePanel(batch, suite, signal) {
   let last;
 
   async function update() {
-    const digest = await load(`${url}/digest?recent=true&limit=${names}`, { key: 'digest', signal });
+    const digest = await load(`${url}/digest?limit=${names}`, { key: 'digest', signal });
     const expand = !saved && names === FEW_NAMES && (({ currentTarget }) => {
       names = MANY_NAMES;
       last = null;

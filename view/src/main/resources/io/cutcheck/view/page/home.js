@@ -55,7 +55,7 @@ const batchTable = (batches, counted) => (batches.length
     [html('a.name', { href: link('batches', batch.name) }, batch.name),
       (batch.line || batch.base) && html('span.quiet', batch.line ? ` on ${batch.line}` : ` against ${batch.base}`)],
     new Date(batch.created).toLocaleString([], { dateStyle: 'medium', timeStyle: 'short' }),
-    number(batch.runs + (batch.expired ?? 0) + batch.rejected), cell(batch, counted.get(batch.name), at),
+    number(batch.runs + batch.expired + batch.rejected), cell(batch, counted.get(batch.name), at),
   ]))
   : html('p.card', 'None yet. Make one with ', html('code', 'cutcheck submit RUN… --server URL --suite FILE --batch NAME')));
 

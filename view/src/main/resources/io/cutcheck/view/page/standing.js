@@ -6,7 +6,7 @@ import { badge, severity } from 'page/status.js';
 const KINDS = { excused: 'warned', short: 'incomplete' };
 
 /** Of a digest, or of a batch's results. */
-export const kindOfBatch = ({ gate, failed }) => (gate ? KINDS[gate.state] ?? gate.state : failed ? 'failed' : 'unchecked');
+export const kindOfBatch = ({ gate }) => KINDS[gate.state] ?? gate.state;
 
 export const worstOf = (all, kindOf) => all.toSorted((a, b) => severity(kindOf(a)) - severity(kindOf(b)))[0];
 
@@ -18,7 +18,7 @@ const WORDS = {
   incomplete: 'undecided', invalid: 'rejected or invalid', failed: 'fails', error: 'cutcheck failed',
 };
 
-export const gateBadge = (results) => results.gate && badge(kindOfBatch(results),
+export const gateBadge = (results) => badge(kindOfBatch(results),
   results.gate.news ? `${plural(results.gate.news, 'issue')} new or back` : WORDS[results.gate.state]);
 
 export const shortBadge = (lack) => lack && badge('incomplete', `short: ${number(lack.runs)} of ${number(lack.expected)}`);

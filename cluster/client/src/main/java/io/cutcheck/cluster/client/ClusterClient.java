@@ -216,43 +216,6 @@ public final class ClusterClient implements AutoCloseable {
     return suites.valueStream().map(JsonNode::asText).toList();
   }
 
-  /**
-   * The batch's digest, asked for again for as long as that groups more of its failures.
-   *
-   * @param since the one batch to compare with, or null for all earlier ones
-   */
-  public JsonNode groupedDigest(String batch, String suite, String since)
-      throws IOException, InterruptedException {
-    String path = batchPath(batch, suite) + "/digest" + new QueryString().add("since", since);
-    int before = Integer.MAX_VALUE;
-    while (true) {
-      JsonNode digest = get(path);
-      int ungrouped = digest.path("ungrouped").asInt();
-      if (ungrouped == 0 || ungrouped >= before) {
-        return digest;
-      }
-      before = ungrouped;
-    }
-  }
-
-  /** Whether any run of the batch has a warning, or any of their verdicts. */
-  public boolean hasWarnings(String batch, String suite) throws IOException, InterruptedException {
-    JsonNode summary = get(batchPath(batch, suite) + "?limit=1");
-    return !summary.path("warned").isEmpty()
-        || summary.path("queries").valueStream().anyMatch(it -> it.path("warnings").asInt() > 0);
-  }
-
-  /** What failed in the batch, as Markdown. {@code since} is as for {@link #groupedDigest}. */
-  public String digest(String batch, String suite, String since)
-      throws IOException, InterruptedException {
-    var response =
-        servers.send(
-            "GET",
-            batchPath(batch, suite) + "/digest.md" + new QueryString().add("since", since),
-            noBody());
-    return new String(body(response), UTF_8);
-  }
-
   public void delete(String run) throws IOException, InterruptedException {
     json(servers.send("DELETE", runPath(run), noBody()));
   }

@@ -1,0 +1,1 @@
+# Only a record excuses a failure
