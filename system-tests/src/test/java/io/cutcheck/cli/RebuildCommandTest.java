@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -30,7 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The steps of docs/recovery.md, on real nodes. */
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("long")
-@EnabledIfEnvironmentVariable(named = "CUTCHECK_CATALOG", matches = "log")
 class RebuildCommandTest {
   private static final byte[] NOTHING = new byte[0];
   private static final String SUITE = "[q]\nquery = 'possibly any(p.x for p in procs)'\n";
