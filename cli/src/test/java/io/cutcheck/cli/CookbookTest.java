@@ -191,6 +191,16 @@ class CookbookTest {
     assertThat(check(logs, recipe("never_answered").question).isUnexpected()).isTrue();
   }
 
+  @Test
+  void theTimeInDoubtIsNotCountedFromBeforeTheFirstEvent() throws Exception {
+    String log =
+        "{'init':{'txn':{'t':'prepared'}}}\n"
+            + "{'ts':5000}\n"
+            + "{'ts':5001,'set':{'txn':{'t':'committed'}}}";
+    assertThat(check(logs("bank-a", log), recipe("in_doubt_too_long").question).isUnexpected())
+        .isFalse();
+  }
+
   /** Processes and their logs in turn, with single quotes for double ones. */
   private static Map<String, String> logs(String... namesAndTexts) {
     Map<String, String> logs = new TreeMap<>();

@@ -47,9 +47,8 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin) {
       Optional<String> delimiter,
       Collection<String> notes)
       throws ImportException {
-    String text =
-        LosslessText.of(new Decompressor(name, MOST_BYTES).decompress(content))
-            .replace("\r\n", "\n");
+    String raw = LosslessText.of(new Decompressor(name, MOST_BYTES).decompress(content));
+    String text = raw.contains("\n") ? raw.replace("\r\n", "\n") : raw.replace('\r', '\n');
     Matcher settings = SETTINGS.matcher(text);
     boolean hasSettings = settings.lookingAt() || settings.usePattern(DELIMITER_ALONE).lookingAt();
     String ownPattern = hasSettings ? settings.group("pattern") : "";
@@ -110,7 +109,10 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin) {
       }
     }
     if (best == null) {
-      throw firstRefusal;
+      throw patterns.equals(KNOWN_LAYOUTS) && !text.isBlank()
+          ? new ImportException(
+              firstRefusal.getMessage() + "; no known layout fits, so give --pattern")
+          : firstRefusal;
     }
     if (patterns.size() > 1) {
       notes.add("read with the pattern " + chosen);

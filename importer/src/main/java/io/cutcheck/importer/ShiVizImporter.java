@@ -11,7 +11,7 @@ import java.util.Set;
 
 /** Imports the vector-clock logs that ShiViz reads and GoVector writes. */
 public final class ShiVizImporter {
-  static final String GOVECTOR_PATTERN = "(?<host>\\S*) (?<clock>{.*})\\n(?<event>.*)";
+  static final String GOVECTOR_PATTERN = "(?<host>\\S*) (?<clock>{.*}) *\\n(?<event>.*)";
 
   /** With timestamps, GoVector writes one on the line before. */
   static final String USUAL_DELIMITER = "^(\\d+  \\n)?=== (?<trace>.*) === *$";

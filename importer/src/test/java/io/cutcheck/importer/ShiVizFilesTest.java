@@ -33,6 +33,7 @@ class ShiVizFilesTest {
         "(?<host>\\w) (?<clock>{.*}) (?<event>.*?)\n\na {'a':1} enter\nb {'b':1} leave",
         "17 a {'a':1}\nenter\n18 b {'b':1}\nleave\n",
         MARK + A + MARK + B,
+        "a {'a':1} \renter\rb {'b':1}\rleave\r",
         "16 " + MARK + "17 " + A + "18 " + MARK + "19 " + B,
         ShiVizImporter.GOVECTOR_PATTERN + "\n\n=== a ===\n" + A + "=== b ===\n" + B
       })

@@ -584,6 +584,20 @@ class BatchGateTest {
   }
 
   @Test
+  void anImportsDoubtReachesTheCluster() throws IOException {
+    Path log = Files.writeString(folder.resolve("doubted.log"), "a {\"a\":1} false\npanic\n");
+    Path run = folder.resolve("doubted");
+    String pattern = "(?<host>a) (?<clock>{.*}) (?<x>.*)";
+    cutcheck("import", "shiviz", log, "--pattern", pattern, "--init", "x=false", "--out", run);
+
+    Ran strict = submit(suite("doubted", "x"), "doubted-1", run, "--strict");
+    assertThat(strict.out()).contains("doubt (skipped-input)");
+    assertThat(strict.exit()).isEqualTo(2);
+    assertThat(submit(suite("doubted", "x"), "doubted-1", GATE, "--strict").exit()).isEqualTo(2);
+    assertThat(submit(suite("doubted", "x"), "doubted-1", run).exit()).isZero();
+  }
+
+  @Test
   void aStrictGateOnNewFailuresHeedsTheWarningsOfTheWholeBatch() throws IOException {
     Path suite = suite("strict", "x");
     Path warned = run("strict-a");
