@@ -58,7 +58,6 @@ final class DrainCommand implements Callable<Integer> {
 
   private ExitCode await(ClusterClient cluster) throws IOException, InterruptedException {
     PrintWriter err = spec.commandLine().getErr();
-    List<String> shownAway = List.of();
     for (int shown = -1; ; Thread.sleep(POLL)) {
       JsonNode status = cluster.get("/v1/cluster/drain");
       List<String> draining = status.path("nodes").propertyStream().map(Map.Entry::getKey).toList();
@@ -71,15 +70,6 @@ final class DrainCommand implements Callable<Integer> {
         return ExitCode.OK;
       }
       int copies = status.path("nodes").valueStream().mapToInt(JsonNode::asInt).sum();
-      List<String> away = status.path("away").valueStream().map(JsonNode::asText).toList();
-      if (!away.isEmpty() && !away.equals(shownAway)) {
-        err.println(
-            "cutcheck: "
-                + String.join(", ", away)
-                + " are down, and may have the only copies of some runs. Start them. If they are"
-                + " gone for good, drain them again");
-      }
-      shownAway = away;
       if (copies != shown) {
         shown = copies;
         err.println("cutcheck: " + copies + " copies are left to move");

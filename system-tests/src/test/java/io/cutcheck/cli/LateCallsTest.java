@@ -331,6 +331,7 @@ class LateCallsTest {
     cases.addAll(checks(prefix));
     cases.addAll(suites(prefix));
     cases.addAll(issues(prefix));
+    cases.addAll(gate(prefix));
     String node = cluster.api(PAUSED).persist("/v1/cluster").json().at("/nodes/3/id").asText();
     Call drain = put(DRAIN, "{\"nodes\": [\"%s\"]}".formatted(node));
     cases.add(new Case("PUT " + DRAIN, drain, delete(DRAIN), DRAIN));
@@ -536,6 +537,31 @@ class LateCallsTest {
       }
     }
     return cases;
+  }
+
+  /** A night of a batch that has been deleted since would excuse the other batch's failure. */
+  private static List<Case> gate(String prefix) {
+    String line = prefix + "-line";
+    put("/v1/suites/" + line, ONE).make();
+    for (String batch : List.of(line + "-gone", line + "-next")) {
+      put("/v1/batches/" + batch, "{\"line\": \"%s\", \"runs\": 1}".formatted(line)).make();
+      stored(batch, "suite=%s&batch=%s".formatted(line, batch));
+      get(at(batch) + "/checks/" + line + "?wait=100").make();
+    }
+    String gone = "/v1/batches/" + line + "-gone";
+    JsonNode night = get(gone + "/checks/" + line + "/gate").make().get("night");
+    String size = "/v1/batches/" + prefix + "-size";
+    String declared = "/v1/batches/" + prefix + "-declared";
+    String route = "PUT /v1/batches/{batch}";
+    return List.of(
+        new Case(route, put(size, "{\"runs\": 1}"), put(size, "{\"runs\": 2}"), size),
+        new Case(route, put(declared, "{\"runs\": 1}"), delete(declared), declared),
+        new Case(
+            route + "/checks/{suite}/night",
+            put(gone + "/checks/" + line + "/night", night.toString()),
+            delete(gone),
+            "/v1/batches/" + line + "-next/checks/" + line + "/gate",
+            false));
   }
 
   /** Leaves out which nodes have a run or its job, which changes by itself. */

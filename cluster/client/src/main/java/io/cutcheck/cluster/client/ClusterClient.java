@@ -133,7 +133,7 @@ public final class ClusterClient implements AutoCloseable {
     return json(response);
   }
 
-  /** Null from a node of an older version. */
+  /** Null unless the call has succeeded. */
   private static String sha256(HttpResponse<?> response) {
     return response.headers().firstValue("Cutcheck-Run-Sha256").orElse(null);
   }

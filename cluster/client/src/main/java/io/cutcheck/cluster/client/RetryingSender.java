@@ -19,7 +19,6 @@ import java.nio.file.StandardOpenOption;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -42,7 +41,6 @@ final class RetryingSender implements AutoCloseable {
   private static final Duration LONGEST_CALL = Duration.ofMinutes(30);
 
   private static final String POSITION = "/v1/cluster/position";
-  private static final Set<Integer> BUSY = Set.of(408, 429, 502, 503, 504);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final List<ServerHealth> servers;
@@ -163,7 +161,7 @@ final class RetryingSender implements AutoCloseable {
 
   /**
    * A call that writes says at which position of the catalog it is sent. If it is held back on its
-   * way, and given up, it then undoes nothing that is done meanwhile. Older nodes tell no position.
+   * way, and given up, it then undoes nothing that is done meanwhile.
    */
   private HttpResponse<byte[]> attempt(
       ServerHealth server,
@@ -177,13 +175,10 @@ final class RetryingSender implements AutoCloseable {
     if (!method.equals("GET") && path.startsWith("/v1/")) {
       HttpResponse<byte[]> position =
           exchange(server, allowedSilence, request(server, POSITION), BodyHandlers.ofByteArray());
-      if (BUSY.contains(position.statusCode())) {
+      if (position.statusCode() != 200) {
         return position;
       }
-      if (position.statusCode() == 200
-          && JSON.readTree(position.body()).path("position").textValue() instanceof String at) {
-        request.header("Cutcheck-Sent-At", at);
-      }
+      request.header("Cutcheck-Sent-At", JSON.readTree(position.body()).path("position").asText());
     }
     return exchange(server, allowedSilence, request, reader);
   }

@@ -91,12 +91,13 @@ class RetryingSenderTest {
   }
 
   @Test
-  void aNodeThatTellsNoPositionIsWrittenToAllTheSame() throws Exception {
+  void aServerThatTellsNoPositionIsNotWrittenTo() throws Exception {
     URI server = answering(200);
     servers.getFirst().createContext("/v1/runs", call -> answer(call, 201));
     try (var sender = new RetryingSender(List.of(server), null, null, PATIENT)) {
-      assertThat(sender.send("PUT", "/v1/runs/r", ofString("")).statusCode()).isEqualTo(201);
+      assertThat(sender.send("PUT", "/v1/runs/r", ofString("")).statusCode()).isEqualTo(404);
     }
+    assertThat(received).isEmpty();
   }
 
   @Test
