@@ -8,6 +8,8 @@ Black-box tests and reproductions that could no longer set their case up on the 
 | --- | --- | --- |
 | `FullCatalogTest.uploadsAreRefusedBeforeTheHeapIsFullAndDeletingMakesRoom` | it waited for the 503 that kept ZooKeeper's tree within the heap. The rows are on disk, and that bound is gone | `aCatalogThatIsLargerThanTheHeapStillServes`: the same heap of 96 MB takes all 800 uploads that were the old test's upper limit, and 105 MB of suites. The old checks follow: the verdict, the listing, the deletion, no `OutOfMemoryError`. `SuiteNamesTest` has the bound on suites' texts |
 | `BatchGateTest.andOfOneThatReachesNoRoute` | it was expected to fail, and counted as skipped | `andOfOneWhoseNameCannotBeDecoded` must pass, with its name and seven more |
+| three cases of `SpreadSearchTest` | they look for `run,suite` in the nodes' logs, which now name the exact version | the same, with `@v1` |
+| `RetryingSenderTest.aNodeThatTellsNoPositionIsWrittenToAllTheSame` | it stood for nodes before 2.1 | `aServerThatTellsNoPositionIsNotWrittenTo` |
 | `copies-share-one-machine`, `zones-not-kept`, `one-nodes-flags-rule-the-cluster`, `late-cancel-undoes-drain`, `passing-read-error-disowns-all-copies` | they count copies by file names of exactly 64 characters, and a name now goes on with its stamp. So they find none: four don't set up, and the third reports "one copy" | the same scripts, with `len(file.name) >= 64` in `lib/storage.py` and `file.name[:64]` in the last. All five keep their promise |
 | `last-copy-waits-behind-repair` | it waits for the log line "may lack files", which is gone | the same script, waiting for "joined as": no run has one copy after 2 s, where 30 s are allowed |
 | `read-mixes-two-runs` | it delays ZooKeeper's request for the check, after that for the run. Both now come from one query, and a check's id has its run's | `ReportReaderTest.aRunIsNotMixedWithTheCheckOfItsSuccessor` replaces the run during a read |

@@ -148,7 +148,7 @@ class SpreadSearchTest {
   @EnumSource
   void theOwnerFailsAndItsLastCheckpointIsResumed(Fault fault) throws Exception {
     String run = "haystack-" + fault;
-    String saved = run + ",haystack has saved a search at (\\d+) steps";
+    String saved = run + ",haystack@v1 has saved a search at (\\d+) steps";
     haystack.start(run);
     Eventually.holds("helpers", () -> progress(run, haystack).matches(".* on [2-4] nodes.*"));
     long shown =
@@ -167,7 +167,7 @@ class SpreadSearchTest {
     long lastSaved = numbers(cluster.node(owner), saved).getLast();
     haystack.assertSameAsLocal(run);
     assertThat(lastSaved).isGreaterThanOrEqualTo(shown);
-    assertThat(numbersInLogs(run + ",haystack resumes a search at (\\d+) steps"))
+    assertThat(numbersInLogs(run + ",haystack@v1 resumes a search at (\\d+) steps"))
         .isNotEmpty()
         .allSatisfy(steps -> assertThat(steps).isGreaterThanOrEqualTo(lastSaved));
     fault.heal(cluster.node(owner));
@@ -200,10 +200,10 @@ class SpreadSearchTest {
       limited.start("budgets");
       limited.assertSameAsLocal("budgets");
     }
-    assertThat(numbersInLogs("budgets,m1000 resumes a search at (\\d+) steps"))
+    assertThat(numbersInLogs("budgets,m1000@v1 resumes a search at (\\d+) steps"))
         .singleElement()
         .satisfies(steps -> assertThat(steps).isBetween(500_000_000L, 600_000_000L));
-    assertThat(numbersInLogs("budgets,m300 resumes a search at (\\d+) steps")).isEmpty();
+    assertThat(numbersInLogs("budgets,m300@v1 resumes a search at (\\d+) steps")).isEmpty();
   }
 
   @Test
