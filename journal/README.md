@@ -52,6 +52,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | the cluster | [one-history](one-history.md) | a catalog that is replayed and never merged: the decision, the rows and the commands |
 | | [calls-on-the-log](calls-on-the-log.md) | a call is one command or one query; dating calls back; lost logs |
 | | [archive](archive.md) | the durable copy of the catalog's blocks, on three disks or in a bucket |
+| | [migration](migration.md) | the upgrade to 3.0 reads only a sound catalog, and is tested on what old versions really wrote |
 | | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
 | | [old-disks](old-disks.md) | a ZooKeeper server never trusts its own disk |
 | | [recipes](recipes.md) | each recipe for recovery, carried out under load |

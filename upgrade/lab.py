@@ -70,8 +70,8 @@ def has_history(commit: str) -> bool:
 
 
 def launcher_of(commit: str) -> Path:
-    """Checks the commit out once, into CUTCHECK_OLD_VERSIONS or else the build folder."""
-    folder = Path(os.environ.get("CUTCHECK_OLD_VERSIONS", REPOSITORY / "target/old-versions")) / commit
+    """Checks the commit out once, into CUTCHECK_OLD_VERSIONS or else the user's cache."""
+    folder = Path(os.environ.get("CUTCHECK_OLD_VERSIONS", Path.home() / ".cache/cutcheck/old-versions")) / commit
     folder.mkdir(parents=True, exist_ok=True)
     with open(folder.with_suffix(".lock"), "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)

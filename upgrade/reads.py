@@ -22,7 +22,7 @@ def read_settled(lab: Lab, path: str) -> dict[str, Any]:
 
 def is_open(answer: Any) -> bool:
     if isinstance(answer, dict):
-        return answer.get("status") == "running" or bool(answer.get("unread")) or any(map(is_open, answer.values()))
+        return answer.get("status") == "running" or bool(answer.get("ungrouped")) or any(map(is_open, answer.values()))
     return isinstance(answer, list) and any(map(is_open, answer))
 
 

@@ -168,6 +168,8 @@ class Recorder:
         self.suites.append("flaky")
         for number, (x, y) in enumerate([(20, 0), (70, 0), (21, -3)]):
             self.upload(f"wednesday-{number}", logs(x, y), "wednesday", "flaky")
+        for suite in "nightly", "other":
+            read_settled(self.lab, f"/v1/suites/{suite}/issues")  # An issue is stored when it is first shown.
         ids = [issue["id"] for issue in read_settled(self.lab, "/v1/suites/flaky/issues")["body"]["issues"]]
         self.do("PUT", f"/v1/suites/flaky/issues/{ids[0]}/mute", {"note": "PAY-412"})
         self.do("PUT", f"/v1/suites/flaky/issues/{ids[1]}/mute", {"note": "undone"})
@@ -178,7 +180,7 @@ class Recorder:
         """Ends with the kill. A search is under way then, and from 2.1 on so is the deletion of a batch."""
         with tempfile.TemporaryDirectory() as scratch:
             hot = Path(scratch) / "hot.tar"
-            subprocess.run([launcher_of("d6bdd11"), "generate", "--shape=hot", "--cuts=30000000", "--processes=8", "--events=200", f"--out={hot}"], check=True)
+            subprocess.run([launcher_of("d6bdd11"), "generate", "--shape=hot", "--cuts=6000000", "--processes=8", "--events=200", f"--out={hot}"], check=True)
             with tarfile.open(hot) as run:
                 suite = next(run.extractfile(it) for it in run if it.name.endswith("suite.toml"))
                 residue = suite.read().split(b"% 101 == ")[1].split(b"'")[0] if suite else b""
@@ -194,7 +196,7 @@ class Recorder:
             self.do("DELETE", "/v1/runs/cancelled/checks/slow")
             self.do("DELETE", self.ask("cancelled", {"query": f"possibly sum(p.x for p in procs) % 101 == {residue.decode()}"}, 0))
         self.do("PUT", "/v1/runs/unfinished?suite=slow&batch=searches", content)
-        time.sleep(2 if self.has("5939ae0c") else 0.3)  # The others check this run sooner.
+        time.sleep(1.5 if self.has("5939ae0c") else 0)  # Long enough for a checkpoint. The others check this run sooner.
         assert b'"running"' in self.lab.call("GET", "/v1/runs/unfinished/checks/slow")[1]
         if self.has("5939ae0c"):
             threading.Thread(target=self.lab.send, args=("DELETE", "/v1/batches/doomed", None, 0), daemon=True).start()

@@ -19,7 +19,9 @@ public final class FreePorts {
    */
   private static final int FIRST = 10_000;
 
-  private static final int END = 32_768;
+  /** The clusters that were recorded for the upgrade's tests have fixed ports above this. */
+  private static final int END = 23_000;
+
   private static final int NEIGHBOURHOOD = 2_000;
   private static final int ATTEMPTS = 200;
 

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.migration;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.DamagedRows;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Bucket;
@@ -11,6 +12,7 @@ import io.cutcheck.cluster.keeper.Origin;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -96,9 +98,15 @@ public final class Migration implements Origin {
           LOG.info("upgrading the catalog of an older version");
           try {
             new TreeImport(catalog, target).run(lock.catalogId().orElseThrow());
-          } catch (UpgradeRefused refused) {
+          } catch (UncheckedIOException | DamagedRows notTheTreesFault) {
+            throw notTheTreesFault;
+          } catch (RuntimeException damage) {
+            LOG.warn("the old catalog can't be read", damage);
             lock.unlock();
-            throw preconditions.remember(refused);
+            throw preconditions.remember(
+                damage instanceof UpgradeRefused refused
+                    ? refused
+                    : UpgradeRefused.unsound("reading it ended in " + damage));
           }
           CrashPoint.UPGRADE_IMPORTED.reach();
           return true;
@@ -152,26 +160,32 @@ public final class Migration implements Origin {
         "the end of the upgrade",
         () -> {
           UpgradeRow upgrade = catalog.readRecent(new UpgradeRow.Read());
-          if (upgrade.ended()
-              || !peers.coordinators().stream()
-                  .limit(1)
-                  .anyMatch(node -> peers.isSelf(node.id()))) {
-            return upgrade.ended();
+          var lock = new TreeLock(trees.current());
+          // Old folders of the keepers may bring the tree back at any later time.
+          boolean hasTree =
+              lock.catalogId().filter(upgrade.catalogs()::contains).isPresent()
+                  && !lock.isCleared();
+          if (upgrade.ended() && !hasTree || !isFirstCoordinator()) {
+            return upgrade.ended() && !hasTree;
           }
           CrashPoint.UPGRADE_CONFIRMED.reach();
           boolean grouped = Fingerprints.fill(catalog, reports);
-          var lock = new TreeLock(trees.current());
-          if (lock.catalogId().filter(upgrade.catalogs()::contains).isPresent()) {
-            lock.seal();
+          if (grouped && !upgrade.ended()) {
+            new BatchService(catalog, suites, tasks.clock()).issues().rateOldMutes();
+            catalog.execute(new UpgradeRow.End());
+          }
+          if (hasTree) {
             lock.clear();
           }
           if (grouped) {
-            new BatchService(catalog, suites, tasks.clock()).issues().rateOldMutes();
-            catalog.execute(new UpgradeRow.End());
             LOG.info("the upgrade is complete");
           }
           return grouped;
         });
+  }
+
+  private boolean isFirstCoordinator() {
+    return peers.coordinators().stream().limit(1).anyMatch(node -> peers.isSelf(node.id()));
   }
 
   private void until(String name, OldTree.Work<Boolean> isDone) {

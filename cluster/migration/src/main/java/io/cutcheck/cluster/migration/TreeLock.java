@@ -19,6 +19,7 @@ import org.apache.zookeeper.data.Id;
  */
 record TreeLock(OldTree tree) {
   private static final String ID = "/id";
+  private static final String MEMBERS = "/members";
 
   /** Old programs quote the first word in their error. */
   private static final String SEAL = "this_cluster_was_upgraded_to_version_3 ";
@@ -75,8 +76,9 @@ record TreeLock(OldTree tree) {
 
   /** Frees ZooKeeper's heap. The seal stays, and so does the locked list of members. */
   void clear() {
-    signIn();
-    Set<String> kept = Set.of(ID, "/members");
+    seal();
+    setAcl(MEMBERS, LOCKED);
+    Set<String> kept = Set.of(ID, MEMBERS);
     tree.walk(
         _ -> {},
         path ->
@@ -88,6 +90,10 @@ record TreeLock(OldTree tree) {
                   }
                   return null;
                 }));
+  }
+
+  boolean isCleared() {
+    return isSealed() && tree.paths("").allMatch(Set.of(ID, MEMBERS)::contains);
   }
 
   private void signIn() {

@@ -24,7 +24,7 @@ record UpgradeRow(List<String> catalogs, boolean ended) {
     }
   }
 
-  /** All fingerprints are in, and the old tree is gone. */
+  /** All fingerprints are in, and the mutes have their rates. */
   public record End() implements Command<Void> {
     @Override
     public Void apply(Transaction tx) {

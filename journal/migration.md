@@ -1,0 +1,54 @@
+# The upgrade to 3.0
+
+## The problem
+
+3.0 keeps its catalog as [one log](one-history.md). Users have catalogs of 1.0, 2.0 and 2.1, and of `0a21eca` between the first two: a tree in ZooKeeper, and beside it
+manifests and notes that may know more. 2.1 spent about 12,000 lines on merging those, and on running beside older nodes. The upgrade has to open all of it, and bring none of that along.
+
+## What was chosen
+
+**Refuse, and don't merge.** `Soundness` holds each manifest, note and shared record against the tree, and names the first thing that the tree lacks. The cure is the old version's
+own rebuild. So the check has two duties: to notice every loss, and to pass once that rebuild has run. The tests carry out the cure for each version that has one.
+
+**The upgrade is the keeper's founding.** The leader of a cluster without blocks asks `Migration` for its first rows. That gives an election, a disk for the rows and a retry for nothing.
+
+**The tree stays whole until block 1.** So there is no progress to record and nothing to resume: after any crash the next leader begins again. The only state is in the tree's `/id`:
+open, locked or sealed. Before the seal a refusal unlocks the tree; after it the checks are skipped, since the manifests have been moved away.
+
+| to keep old programs out | result |
+| --- | --- |
+| raise the fences, delete `/barrier` and `/clock` (on paper) | a paused node's `create /suites/x` needs none of them |
+| ACLs on every znode | chosen. The embedded servers had `skipACL`, for the sake of reconfiguration, which now signs in as superuser |
+| ACLs alone | an old program brings its own server, which skips them. So `/id` is also a word that is no JSON, and each old version quotes it as it fails |
+| share `/cutcheck/members` with old nodes (on paper) | they would give the new node jobs and copies, and a stray one would later be a member. 3.0 has `/cutcheck-log` |
+| name another owner in the bucket's `catalog` | 2.0 and 2.1 would advise a rebuild, which takes the bucket over. An object that fails its checksum stops that too |
+| spoil only that object | `0a21eca`'s rebuild writes over it unread. It does read `shared-records` first, so that is spoilt too |
+
+On a disk, `manifests` becomes a file where the later three need a folder. 1.0 takes the folder `catalog-before-3.0` for another catalog's mark, and can't delete it.
+
+**Whose check is it?** No old version stored which batch had asked for a shared run's check; 2.1 inferred it in 400 lines. The import takes the batch's bindings, and the batch that the run
+had last joined when the check was made. A batch without bindings, from before 2.0, also gets the other suites of its runs. A check that is left out shows as unchecked, which never passes.
+
+## Fixtures, or old commits in CI
+
+| | needs history | before each test | shows |
+| --- | --- | --- | --- |
+| build and drive the old commit | yes | 25 s to build and 60 to 95 s to drive, on two cores | a new state each time |
+| committed folders | no | 0.1 s | the same state; 0.8 MB for all seven |
+
+The fixtures won, and `upgrade/record.py` makes them. It ends with `kill -9` during a search and, for 2.1, during the deletion of a batch. Then it starts the same old version on a copy, and saves
+what up to 576 reads answer. So the old version itself says what finishing that work means. Only the tests that need a running old program build one.
+The price is fixed ports, since the ZooKeeper servers' addresses are part of the data.
+
+`upgrade/differences.py` lists each answer that is meant to differ, with the reason.
+
+## What it costs
+
+Not yet measured.
+
+## What failed, and wrong guesses
+
+- The first fixtures never showed the issues of one suite before the kill, so none was stored, and its ids depended on who sorted them.
+- `FreePorts` gave another test a port of a fixture, twice. It now stays below them.
+- I expected an old rebuild to be refused in an upgraded bucket. `0a21eca` answers 200 with a list of problems, changes nothing there, and stays not ready.
+- A node of `0a21eca` that has a bucket and no ZooKeeper server leaves only `lock` and `tmp`, which `DataFolder` can't tell from a user's files. 2.1 refused those too. The docs say to empty `tmp`.

@@ -1,0 +1,57 @@
+"""Holds an answer against the one that the old version gave. The new one may have more keys."""
+
+import re
+from collections.abc import Iterator
+from typing import Any
+
+from lab import Fixture
+
+ALL = ""
+BEFORE_2_1 = "d6bdd11|0a21eca|54240ace"
+
+# The versions, the path, and the place in the answer, of each difference that is meant.
+MEANT = [
+    # The check was open at the stop, so another engine has finished it.
+    (ALL, r"/runs/unfinished/checks/slow$", r"/engine$|/stats/|/reason/"),
+    (BEFORE_2_1, r"/runs/cancelled/checks/slow$", r"/engine$"),
+    (BEFORE_2_1, r"/batches/searches/checks/slow/digest$", r"/groups/0/key$"),
+    # These two batches share a run. A check that only the other has asked for no longer counts.
+    (ALL, r"/batches/(tuesday/checks/(other|nightly@v1)|monday/checks/nightly@v2)", r"/body/"),
+    (BEFORE_2_1, r"/batches/(monday|tuesday)$", r"/suites"),
+    # Its expired run is one of its runs for every suite, and not only in one digest.
+    ("5939ae0c", r"/batches/aged/checks/", r"/body/(runs|unchecked|doubtful|notices)"),
+    # Only a line's nights make a failure old, and there are none yet.
+    (ALL, r"/digest$", r"/body/since$|/body/issues$|/nights"),
+    (ALL, r"/tuesday/checks/nightly.*/digest$", r"/body/issues/"),
+    (ALL, r"/issues$", r"/alarming$"),
+    # The order of a merged issue's symptoms is not promised.
+    (ALL, r"/flaky/(issues|digest)$", r"/symptoms/[0-9]/(question|key|run)$"),
+    # 2.0 counted one version of a suite for each night, and could choose another batch's.
+    ("54240ace", r"/suites/(nightly|other).*/issues$", r"/(runs|symptoms|nights|last_seen|state)\b"),
+    # Mended rejections and warnings were counted too. The batch's own list is compared.
+    (ALL, r"/batches$", r"/rejected$"),
+    # Keys that are gone, and an empty list of nodes that could go.
+    (ALL, ALL, r"/rejected/[0-9]/clock$|/body/away$"),
+    ("0a21eca", r"/digest$", r"/(before|stopped|change)$"),
+    ("(0a21eca|54240ace)-bucket", r"/drain$", r"/may_go$"),
+    # Calls and parameters that came later.
+    ("d6bdd11", r"/results$|/versions$|/drain$|/runs\?(pinned|tag|batch)=", ALL),
+    ("d6bdd11|0a21eca", r"/issues$", ALL),
+]
+
+
+def differences(fixture: Fixture, path: str, old: Any, new: Any) -> Iterator[str]:
+    for place, was, now in unequal("", old, new):
+        if not any(all(map(re.search, meant, (str(fixture), path, place))) for meant in MEANT):
+            yield f"{path} {place}: was {str(was)[:150]}, is {str(now)[:150]}"
+
+
+def unequal(place: str, old: Any, new: Any) -> Iterator[tuple[str, Any, Any]]:
+    if isinstance(old, dict) and isinstance(new, dict) and old.get("status") == new.get("status"):
+        for key, value in old.items():
+            yield from unequal(f"{place}/{key}", value, new.get(key))
+    elif isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
+        for index, (was, now) in enumerate(zip(old, new)):
+            yield from unequal(f"{place}/{index}", was, now)
+    elif old != new:
+        yield place, old, new
