@@ -3,7 +3,7 @@
 ## The problem
 
 3.0 keeps its catalog as [one log](one-history.md). Users have catalogs of 1.0, 2.0 and 2.1, and of `0a21eca` between the first two: a tree in ZooKeeper, and beside it
-manifests and notes that may know more. 2.1 spent about 12,000 lines on merging those, and on running beside older nodes. The upgrade has to open all of it, and bring none of that along.
+manifests and notes that may know more. Much of 2.1 was for merging those, and for running beside older nodes. The upgrade has to open all of it, and bring none of that along.
 
 ## What was chosen
 
@@ -19,14 +19,14 @@ open, locked or sealed. Before the seal a refusal unlocks the tree; after it the
 | --- | --- |
 | raise the fences, delete `/barrier` and `/clock` (on paper) | a paused node's `create /suites/x` needs none of them |
 | ACLs on every znode | chosen. The embedded servers had `skipACL`, for the sake of reconfiguration, which now signs in as superuser |
-| ACLs alone | an old program brings its own server, which skips them. So `/id` is also a word that is no JSON, and each old version quotes it as it fails |
+| ACLs alone | an old program brings its own server, which skips them. So `/id` is also a word that is no JSON, on which it fails |
 | share `/cutcheck/members` with old nodes (on paper) | they would give the new node jobs and copies, and a stray one would later be a member. 3.0 has `/cutcheck-log` |
 | name another owner in the bucket's `catalog` | 2.0 and 2.1 would advise a rebuild, which takes the bucket over. An object that fails its checksum stops that too |
 | spoil only that object | `0a21eca`'s rebuild writes over it unread. It does read `shared-records` first, so that is spoilt too |
 
 On a disk, `manifests` becomes a file where the later three need a folder. 1.0 takes the folder `catalog-before-3.0` for another catalog's mark, and can't delete it.
 
-**Whose check is it?** No old version stored which batch had asked for a shared run's check; 2.1 inferred it in 400 lines. The import takes the batch's bindings, and the batch that the run
+**Whose check is it?** No old version stored which batch had asked for a shared run's check; 2.1 inferred it at each read. The import takes the batch's bindings, and the batch that the run
 had last joined when the check was made. A batch without bindings, from before 2.0, also gets the other suites of its runs. A check that is left out shows as unchecked, which never passes.
 
 ## Fixtures, or old commits in CI
