@@ -53,7 +53,11 @@ final class BackupCommand implements Callable<Integer> {
   /** Reads a backup through, and fails unless it is whole. */
   static long runsIn(Path backup) throws IOException, InterruptedException {
     if (BackupFile.isOfOlderVersion(backup)) {
-      throw new UsageError("cutcheck: " + backup + " is a backup of a version before 3.0; restore it with that version, and then upgrade");
+      throw new UsageError(
+          "cutcheck: "
+              + backup
+              + " is a backup of a version before 3.0; restore it with that version, and then"
+              + " upgrade");
     }
     try (InputStream in = new BufferedInputStream(Files.newInputStream(backup))) {
       return BackupFile.verify(in);

@@ -1,8 +1,5 @@
 package io.cutcheck.cluster.catalog;
 
-import io.cutcheck.cluster.catalog.CatalogCodec;
-import io.cutcheck.cluster.catalog.Key;
-import io.cutcheck.cluster.catalog.Table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
