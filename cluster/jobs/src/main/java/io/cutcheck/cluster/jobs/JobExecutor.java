@@ -38,9 +38,6 @@ public final class JobExecutor {
   private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
   private static final int CLAIM_TRIES = 3;
 
-  /** In MiB of trace. From here on a command is cheap beside the check. */
-  private static final int LEAST_COST_TO_COUNT_FIRST = 20;
-
   private static final BiFunction<FileRow, String, String> STAYS = (_, owner) -> owner;
 
   /** What a node is doing about one of its jobs. */
@@ -124,8 +121,7 @@ public final class JobExecutor {
   }
 
   /**
-   * Counts the attempt first: a job that takes the node down has no chance to do so after. But a
-   * small upload's first attempt is counted only if it lasts, so that most runs cost no command.
+   * Counts the attempt first: a job that takes the node down has no chance to do so after.
    *
    * @return empty if the claim has changed since the record was read
    */
@@ -133,28 +129,10 @@ public final class JobExecutor {
       throws IOException {
     var attempt =
         new JobAttempt(job, record, publisher.stored(record.check()), suite, permit, clock);
-    if (job.assists()) {
-      return Optional.of(attempt);
-    }
-    if (job.isFreshUpload() && job.cost() < LEAST_COST_TO_COUNT_FIRST) {
-      tasks.once("counting an attempt", () -> countIfItLasts(attempt, record));
-      return Optional.of(attempt);
-    }
-    return count(record) ? Optional.of(attempt) : Optional.empty();
-  }
-
-  private void countIfItLasts(JobAttempt attempt, JobRecord record)
-      throws Unavailable, InterruptedException {
-    clock.sleep(PAUSE);
-    if (running.get(attempt.id()) == attempt) {
-      count(record);
-    }
-  }
-
-  private boolean count(JobRecord job) throws Unavailable {
-    return !catalog
-        .execute(ChangeClaims.of(job.check(), RetryPolicy.started(job.claim())))
-        .isEmpty();
+    var count = ChangeClaims.of(record.check(), RetryPolicy.started(record.claim()));
+    return job.assists() || !catalog.execute(count).isEmpty()
+        ? Optional.of(attempt)
+        : Optional.empty();
   }
 
   /** Takes back an attempt that has only been counted. */

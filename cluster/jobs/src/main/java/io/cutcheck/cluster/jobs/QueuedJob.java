@@ -87,11 +87,6 @@ final class QueuedJob {
     return Optional.ofNullable(kept);
   }
 
-  /** Whether this node has just read the run, and no attempt has begun since. */
-  boolean isFreshUpload() {
-    return uploaded != null;
-  }
-
   /**
    * Whether another node has the job, and this one only shares the work, since it has the trace.
    */

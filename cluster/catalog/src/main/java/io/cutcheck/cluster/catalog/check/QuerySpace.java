@@ -13,8 +13,10 @@ final class QuerySpace {
   private static final int SHORT_BYTES = 1 << 10;
   private static final int MOST_LONG_BYTES_A_RUN = 2 << 20;
 
-  /** What a check takes besides its question. */
-  private static final int ROW_BYTES = 512;
+  /** What a check takes besides its question, with the rows of its report's file. */
+  private static final int ROW_BYTES = 1 << 10;
+
+  private static final int LEAST_COUNTED_BYTES = 256;
 
   private static final Counter BYTES = new Counter("query-bytes");
   private static final Counter COUNT_BY_RUN = new Counter("query-count");
@@ -28,7 +30,7 @@ final class QuerySpace {
   static void add(Transaction tx, CheckRow check, long sign) {
     if (check.question() != null) {
       int bytes = bytes(check.question());
-      BYTES.add(tx, sign * (bytes + ROW_BYTES));
+      BYTES.add(tx, sign * (counted(bytes) + ROW_BYTES));
       COUNT_BY_RUN.add(tx, sign, check.id().runId());
       LONG_BYTES_BY_RUN.add(tx, bytes > SHORT_BYTES ? sign * bytes : 0, check.id().runId());
     }
@@ -50,6 +52,15 @@ final class QuerySpace {
                   .formatted(isLong ? "long " : "")
               + " use a suite, or raise the nodes' --query-space");
     }
+  }
+
+  /** Rounded up to a power of four, as the limit is documented. */
+  private static int counted(int bytes) {
+    int size = LEAST_COUNTED_BYTES;
+    while (size < bytes) {
+      size *= 4;
+    }
+    return size;
   }
 
   private static int bytes(String question) {
