@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck-cluster</artifactId>
-    <version>2.1</version>
+    <version>3.0</version>
   </parent>
   <artifactId>cutcheck-simulation</artifactId>
   <description>For tests: a cluster in one thread, with virtual time and seeded faults.</description>
