@@ -25,6 +25,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [logging-libraries](logging-libraries.md) | one write for each event, and tests that run the program |
 | deciding | [planning](planning.md) | go by a query's meaning, not its spelling |
 | | [rules](rules.md) | one table of rules that leave derivations, and one meter |
+| | [graphs](graphs.md) | edges as intervals, two rankings before any search, and registers by levels |
 | | [several-sums](several-sums.md) | cutting planes over flows, and where to split |
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last; and why the join has replaced both |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |

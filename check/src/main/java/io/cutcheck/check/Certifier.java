@@ -11,6 +11,7 @@ import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -41,6 +42,9 @@ record Certifier(Trace trace, Verifier verifier) {
             question,
             withSchedule(verdict.outcome(), decision),
             decision.derivation().map(Proof::of).orElse(Proof.UNAIDED),
+            decision instanceof Decision.Held held && question.query().predicate().hasTabularForm()
+                ? held.tuple()
+                : List.of(),
             meter);
     Finding finding = certificate.finding();
     if (finding.isRefused()) {

@@ -2,6 +2,7 @@ package io.cutcheck.check;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.SkewAwareDetector;
+import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Fit;
@@ -121,7 +122,11 @@ public final class Checker {
       QueryError error = fit.error().get();
       return Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
     } else if (question.query().modality().isPeak()) {
-      return new PeakMeasurement(this, detector, certifier, question, fit, options).verdict();
+      Verdict peak =
+          new PeakMeasurement(this, detector, certifier, question, fit, options).verdict();
+      return explained ? withReplay(peak, question, options) : peak;
+    } else if (question.query().judgesSchedules()) {
+      return new WholeQueryVerdict(detector, certifier, question, fit, options).verdict();
     }
     Budget budget =
         new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
@@ -131,11 +136,34 @@ public final class Checker {
     Verdict verdict = publish(question, decision, warnings(fit, decision), budget, options);
     if (explained && verdict.status() == Status.HELD && decision instanceof Decision.Held held) {
       long start = nanoTime.getAsLong();
-      return explainer(question, held.tuple(), options.safePoint())
-          .complete(verdict, question, certifier)
+      return withReplay(
+              explainer(question, held.tuple(), options.safePoint())
+                  .complete(verdict, question, certifier),
+              question,
+              options)
           .withStats(Map.of("reason_millis", millisSince(start)));
     }
     return verdict;
+  }
+
+  /** With proofs, the witness of a {@code possibly} or a peak gets a schedule that passes it. */
+  private Verdict withReplay(Verdict verdict, Question question, CheckOptions options) {
+    Outcome.Witness witness = verdict.outcome().anyWitness().orElse(null);
+    if (witness == null
+        || !options.proofs()
+        || question.query().modality() == Modality.DEFINITELY) {
+      return verdict;
+    }
+    Outcome.NamedSchedule schedule =
+        CutSchedules.through(detector.traceUnder(question.skew()), witness.cut());
+    verifier
+        .replayFault(
+            schedule, witness.cut(), question.skew(), Meter.of(Long.MAX_VALUE, options.safePoint()))
+        .ifPresent(
+            fault -> {
+              throw new Unconfirmed(question, "replay", fault);
+            });
+    return verdict.withOutcome(verdict.outcome().withReplay(Optional.of(schedule)));
   }
 
   /** Has the engine settle what fitting left in doubt, with the work that any budget allows. */
@@ -184,7 +212,9 @@ public final class Checker {
       throw fit.error().get();
     }
     List<String> warnings = new ArrayList<>(fit.warnings());
-    if (fit.query().modality() == Modality.DEFINITELY && isTrueAtEmptyCut(question, safePoint)) {
+    if (fit.query().modality() == Modality.DEFINITELY
+        && !fit.query().judgesSchedules()
+        && isTrueAtEmptyCut(question, safePoint)) {
       warnings.add(TRUE_AT_EMPTY_CUT);
     }
     if (!fit.query().modality().isPeak()) {
@@ -234,11 +264,7 @@ public final class Checker {
     try {
       outcome = confirmed(question, decision, meter, options);
     } catch (OutOfSteps | CheckerLimitReached _) {
-      long more = Math.max(Budget.DEFAULT_STEPS, 4 * Math.min(budget.steps(), Long.MAX_VALUE / 4));
-      String coverage =
-          "a witness was found, but the budget ran out before the checker had confirmed it";
-      return Verdict.of(
-          question, new Outcome.Incomplete(decision.method(), coverage, more), warnings);
+      return Verdict.of(question, unconfirmedWitness(decision.method(), budget), warnings);
     }
     Verdict verdict =
         certifier.complete(
@@ -246,6 +272,14 @@ public final class Checker {
     return options.proofs() && decision instanceof Decision.Held held && !held.tuple().isEmpty()
         ? verdict.withDetail(Verifier.BINDINGS, new Bindings(held.tuple()))
         : verdict;
+  }
+
+  static Outcome unconfirmedWitness(String method, Budget budget) {
+    long more = Math.max(Budget.DEFAULT_STEPS, 4 * Math.min(budget.steps(), Long.MAX_VALUE / 4));
+    return new Outcome.Incomplete(
+        method,
+        "a witness was found, but the budget ran out before the checker had confirmed it",
+        more);
   }
 
   private Outcome confirmed(

@@ -66,6 +66,11 @@ final class DecidingFacts {
     this.descriptions = new EventDescriptions(trace);
   }
 
+  /** For the same cut. */
+  DecidingFacts emptyCopy() {
+    return new DecidingFacts(trace, cut);
+  }
+
   ProcessState current(int process) {
     return new ProcessState(process, cut[process], true);
   }

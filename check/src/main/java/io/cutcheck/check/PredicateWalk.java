@@ -5,6 +5,7 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.limits.CheckerLimitReached;
@@ -12,6 +13,7 @@ import io.cutcheck.verify.witness.CutEvaluator;
 import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +42,8 @@ final class PredicateWalk {
   private final ReadRecorder reads;
   private final Optional<TippingEvent> tipping;
   private final List<String> sentences = new ArrayList<>();
+  private final Trace trace;
+  private PathStory path;
   private boolean hasCompared;
   private Predicate<CutEvaluator> imbalance;
   private int visits;
@@ -65,6 +69,7 @@ final class PredicateWalk {
       Optional<TippingEvent> tipping) {
     this.reads = new ReadRecorder(trace, evaluator, facts);
     this.tipping = tipping;
+    this.trace = trace;
     this.query = query;
     this.evaluator = evaluator;
     this.facts = facts;
@@ -112,7 +117,37 @@ final class PredicateWalk {
       }
       case Expr.Comparison comparison -> visitComparison(comparison, scope, known);
       case Expr.Aggregate aggregate -> visitAggregate(aggregate, scope, Lean.HIGH);
+      case Tabular.Graph graph -> visitGraph(graph, scope);
       default -> expr.children().forEach(child -> visit(child, scope, NOT_KNOWN));
+    }
+  }
+
+  /** The first path that was met. */
+  Optional<PathStory> path() {
+    return Optional.ofNullable(path);
+  }
+
+  private void visitGraph(Tabular.Graph graph, List<BoundMember> scope) {
+    graph.ends().ifPresent(ends -> visit(ends, scope, TRUE));
+    if (aggregates++ >= MOST_AGGREGATES) {
+      return;
+    }
+    List<CutEvaluator.PathEdge> edges = evaluator.pathOf(graph, scope);
+    List<Optional<Integer>> births = new ArrayList<>();
+    for (CutEvaluator.PathEdge edge :
+        edges.subList(0, Math.min(edges.size(), PathStory.MOST_EDGES))) {
+      DecidingFacts own = facts.emptyCopy();
+      new PredicateWalk(trace, query, evaluator, own, Optional.empty())
+          .visitMember(edge.generator(), scope, edge.names(), TRUE);
+      births.add(own.events().stream().max(Comparator.comparingInt(event -> trace.ranks()[event])));
+      visitMember(edge.generator(), scope, edge.names(), TRUE);
+    }
+    Optional<PathStory> story =
+        Optional.of(new PathStory(graph, edges, births)).filter(_ -> !edges.isEmpty());
+    path = path == null ? story.orElse(null) : path;
+    if (sentences.size() < MOST_SENTENCES) {
+      sentences.add(
+          story.map(it -> it.inWords(trace)).orElse(query.quote(graph.span()) + " is false."));
     }
   }
 

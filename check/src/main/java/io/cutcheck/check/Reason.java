@@ -1,6 +1,7 @@
 package io.cutcheck.check;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.JsonForm.Inline;
 import io.cutcheck.query.JsonReader;
@@ -30,6 +31,8 @@ import java.util.OptionalInt;
  * @param values the deciding variables and map entries
  * @param messages the deciding messages
  * @param leadUp other events on the way to the failure, in causal order
+ * @param path the nodes of the path that makes a {@code cycle} or a {@code reaches} true, both ends
+ *     included
  */
 public record Reason(
     String key,
@@ -38,7 +41,8 @@ public record Reason(
     List<Binding> bindings,
     List<Value> values,
     List<Message> messages,
-    List<DescribedEvent> leadUp)
+    List<DescribedEvent> leadUp,
+    Optional<List<GraphNode>> path)
     implements Json {
   /** The key of a verdict's details under which its reason lies. */
   public static final String DETAIL = "reason";
@@ -104,6 +108,18 @@ public record Reason(
     values = List.copyOf(values);
     messages = List.copyOf(messages);
     leadUp = List.copyOf(leadUp);
+  }
+
+  /** A reason that no graph is part of. */
+  public Reason(
+      String key,
+      List<String> sentences,
+      Optional<DescribedEvent> culprit,
+      List<Binding> bindings,
+      List<Value> values,
+      List<Message> messages,
+      List<DescribedEvent> leadUp) {
+    this(key, sentences, culprit, bindings, values, messages, leadUp, Optional.empty());
   }
 
   /** The question must fit the run, and its predicate be true at the cut. */

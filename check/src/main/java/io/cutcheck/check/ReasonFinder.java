@@ -33,6 +33,7 @@ final class ReasonFinder {
   private final Comparator<Integer> inOrder;
   private final Optional<TippingEvent> tipping;
   private final List<String> details;
+  private final Optional<PathStory> path;
 
   /** For a total that is off at the end, an event without which it is right. */
   private final Optional<TippingEvent> unbalancing;
@@ -57,6 +58,7 @@ final class ReasonFinder {
                 && Arrays.equals(cut, trace.events().fullCut());
     var walk = new PredicateWalk(trace, query, evaluator, facts, last.filter(_ -> !aboutTheEnd));
     details = walk.sentences();
+    path = walk.path();
     unbalancing =
         walk.imbalance()
             .filter(_ -> aboutTheEnd)
@@ -154,7 +156,9 @@ final class ReasonFinder {
         .map(trace.messages()::receiveEvent)
         .forEach(leadUp::remove);
     return new Reason(
-        culprit.map(it -> it.key() + after).orElse("no event in particular"),
+        path.map(it -> it.key(descriptions))
+            .or(() -> culprit.map(it -> it.key() + after))
+            .orElse("no event in particular"),
         sentences,
         culprit.map(it -> described(it.event())),
         facts.bindings(),
@@ -163,7 +167,8 @@ final class ReasonFinder {
         leadUp.stream()
             .skip(Math.max(0, leadUp.size() - MOST_LEAD_UP))
             .map(this::described)
-            .toList());
+            .toList(),
+        path.map(PathStory::nodes));
   }
 
   private DescribedEvent described(int event) {

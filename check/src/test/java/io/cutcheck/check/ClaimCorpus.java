@@ -75,6 +75,7 @@ final class ClaimCorpus {
     addLedger(random.nextInt(3, 8), 30, 3);
     addLedger(wide, 120, 5);
     addGenerated(Recipe.of(seed, wide, 600).shaped(seed % 2 == 0 ? Shape.SHARDED : Shape.PAYMENTS));
+    misses.claims.addAll(GraphForgeries.of(seed, this::withLessOrder));
     return misses.claims;
   }
 

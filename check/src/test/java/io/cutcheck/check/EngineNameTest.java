@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
+import io.cutcheck.testkit.RandomGraphQueries;
+import io.cutcheck.testkit.RandomGraphRuns;
 import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRuns;
@@ -25,9 +27,12 @@ import org.junit.jupiter.api.Test;
  */
 class EngineNameTest {
   /** Add a line for a new name. Change one only if the corpus itself has changed. */
-  private static final Map<String, Long> CHECKSUMS = Map.of("2.1", 3519590737L);
+  private static final Map<String, Long> CHECKSUMS = Map.of("2.1", 3519590737L, "3.0", 3519590737L);
 
-  private static final Map<String, Long> CHECKSUMS_OF_SEARCHES = Map.of("2.1", 2055267270L);
+  private static final Map<String, Long> CHECKSUMS_OF_SEARCHES =
+      Map.of("2.1", 2055267270L, "3.0", 2055267270L);
+
+  private static final Map<String, Long> CHECKSUMS_OF_GRAPHS = Map.of("3.0", 538395972L);
 
   private static final int RUNS = 150;
   private static final int QUESTIONS_A_RUN = 8;
@@ -48,6 +53,16 @@ class EngineNameTest {
     assertThat(checksum.getValue())
         .as("verdicts have changed, which needs a new Report.ENGINE")
         .isEqualTo(CHECKSUMS.get(Report.ENGINE));
+  }
+
+  @Test
+  void soAreThoseOfTheFormsWithGenerators() {
+    for (long seed = 0; seed < RUNS / 3; seed++) {
+      add(RandomGraphRuns.small(seed).trace(), new RandomGraphQueries(seed)::next);
+    }
+    assertThat(checksum.getValue())
+        .as("verdicts have changed, which needs a new Report.ENGINE")
+        .isEqualTo(CHECKSUMS_OF_GRAPHS.get(Report.ENGINE));
   }
 
   /** The small runs above never spend a budget. */

@@ -115,7 +115,7 @@ class PeakTest {
       value = {
         "\"value\":70; \"value\":71",
         "\"value\":70; \"value\":69",
-        "70,\"witness\":{\"cut\":{\"a\":1,\"b\":1}}; 40,\"witness\":{\"cut\":{\"a\":1,\"b\":0}}",
+        "70,\"witness\":{\"cut\":{\"a\":1,\"b\":1}; 40,\"witness\":{\"cut\":{\"a\":1,\"b\":0}",
         "{\"a\":1,\"b\":1}; {\"a\":2,\"b\":1}",
         "highest; lowest",
         "highest sum(p.z for p in procs); possibly sum(p.z for p in procs) > 3",

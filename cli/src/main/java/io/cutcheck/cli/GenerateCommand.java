@@ -51,8 +51,10 @@ final class GenerateCommand implements Callable<Integer> {
       names = "--shape",
       description =
           "payments (the default); sharded, with timed leases and transactions in maps; the"
-              + " extremes lopsided, chain, silent and flood; or hot, which"
-              + " has 90%% of its cuts in one region and needs a search.")
+              + " extremes lopsided, chain, silent and flood; or hot, which has 90%% of its cuts in"
+              + " one region and needs a search. Or a service: the lock services ordered,"
+              + " unacknowledged, wait_die, footman, unordered and pigeons; the stores primary,"
+              + " quorum and clients_only; or transactions.")
   private Shape shape = Shape.PAYMENTS;
 
   @Option(
@@ -64,8 +66,16 @@ final class GenerateCommand implements Callable<Integer> {
   // Gains a test that a search misses no cut (not measured). Off because a search may then stop
   // early, so it no longer times the whole space. Turn it on to test coverage. See
   // journal/planted-truth.md.
-  @Option(names = "--needle", description = "Make a hot run's queries hold, at one cut.")
+  @Option(
+      names = "--needle",
+      description = "Make a hot run's queries hold, at one cut; or plant a bug in a service.")
   private boolean needle;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "K",
+      description = "How many keys a service has. Default: 10000.")
+  private Integer keys;
 
   @Option(
       names = "--broken",
@@ -81,8 +91,11 @@ final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (shape != Shape.HOT && (needle || cuts != null)) {
-      throw new UsageError("--cuts and --needle go with --shape hot");
+    if (shape != Shape.HOT && (needle && !shape.isService() || cuts != null)) {
+      throw new UsageError("--cuts and --needle go with --shape hot; --needle also with a service");
+    }
+    if (keys != null && !shape.isService()) {
+      throw new UsageError("--keys goes with a service, such as --shape primary");
     }
     boolean asTar = out.toString().endsWith(".tar");
     if (!asTar) {
@@ -110,6 +123,7 @@ final class GenerateCommand implements Callable<Integer> {
         compress == null ? usual.compress() : compress,
         cuts == null ? usual.cuts() : cuts,
         needle,
+        keys == null ? usual.keys() : keys,
         Optional.ofNullable(damage));
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.check.AvoidableBinding;
 import io.cutcheck.check.Reason;
 import io.cutcheck.check.diagnosis.Diagnosis;
 import io.cutcheck.query.Outcome;
@@ -58,10 +59,29 @@ final class VerdictText {
         List<String> lines = new ArrayList<>(List.of(query));
         Reason.in(verdict)
             .ifPresent(reason -> lines.addAll(ReasonText.of(reason, held.witness(), excerpts)));
-        lines.add("witness: " + cut(held.witness()));
+        held.anyWitness()
+            .ifPresent(
+                it ->
+                    lines.add(
+                        "witness: "
+                            + it.key()
+                                .map(key -> "the key " + key.inWords())
+                                .orElseGet(() -> cut(it))));
         yield lines;
       }
       case Outcome.Measured peak -> List.of(query, "witness: " + cut(peak.witness()));
+      case Outcome.NeverHeld never when never.method().equals("registers") ->
+          List.of(query, "Each key is linearizable in every schedule.");
+      case Outcome.Avoidable it when it.method().equals("registers") ->
+          List.of(query, "Each key is linearizable in some schedule.");
+      case Outcome.Avoidable _
+          when AvoidableBinding.in(verdict).orElse(null) instanceof AvoidableBinding binding ->
+          List.of(
+              query,
+              "For "
+                  + binding.inWords()
+                  + ", some schedule never passes a cut where this is true; --json --proofs gives"
+                  + " it.");
       case Outcome.NeverHeld never ->
           List.of(query, "False at every consistent cut: " + never.coverage());
       case Outcome.Avoidable _ ->

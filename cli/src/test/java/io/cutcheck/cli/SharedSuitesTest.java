@@ -20,7 +20,11 @@ class SharedSuitesTest {
   @CsvSource({
     "raft.toml, examples/raft, 0 questions",
     "two-phase-commit.toml, examples/bank, 0 questions",
-    "money.toml, suites/fixtures/transfer, 1 question"
+    "money.toml, suites/fixtures/transfer, 1 question",
+    "deadlock.toml, suites/fixtures/locks-in-order, 0 questions",
+    "deadlock-detector.toml, suites/fixtures/victim-of-a-real-cycle, 0 questions",
+    "isolation.toml, suites/fixtures/txns-in-turn, 0 questions",
+    "register.toml, suites/fixtures/register-one-server, 0 questions"
   })
   void passesOnAHealthyRunAndFailsOnItsFixtures(String name, String healthy, String peaks) {
     Path suite = SUITES.resolve(name);

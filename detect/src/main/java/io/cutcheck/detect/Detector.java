@@ -1,5 +1,10 @@
 package io.cutcheck.detect;
 
+import io.cutcheck.detect.graph.EachBindingSolver;
+import io.cutcheck.detect.graph.GraphContext;
+import io.cutcheck.detect.graph.GraphSolver;
+import io.cutcheck.detect.graph.RegisterSolver;
+import io.cutcheck.detect.graph.WholeQueryAnswer;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
@@ -9,9 +14,11 @@ import io.cutcheck.detect.plan.RuleEntry;
 import io.cutcheck.detect.rules.RuleTable;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Search;
+import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.trace.Trace;
@@ -38,6 +45,7 @@ public final class Detector {
   private final Trace trace;
   private final RunIndexes indexes;
   private final Planner planner;
+  private final EventOrder order;
 
   public Detector(Trace trace) {
     this(trace, RuleTable.RULES);
@@ -50,7 +58,8 @@ public final class Detector {
   private Detector(Trace trace, RunIndexes indexes, List<RuleEntry<?>> rules) {
     this.trace = trace;
     this.indexes = indexes;
-    this.planner = new Planner(EventOrder.of(trace), indexes, rules);
+    this.order = EventOrder.of(trace);
+    this.planner = new Planner(order, indexes, rules);
   }
 
   /** A detector for the same run with the ticks of a skew, which shares this one's indexes. */
@@ -64,6 +73,29 @@ public final class Detector {
   }
 
   public Decision decide(Query query, Budget budget, Workers workers) {
+    return query.predicate().hasTabularForm()
+        ? GraphSolver.decide(query, contextOf(budget, workers.spill()))
+        : byRules(query, budget, workers);
+  }
+
+  /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
+  WholeQueryAnswer judge(Query query, Budget budget, Spill spill) {
+    return query.predicate() instanceof Tabular.NotLinearizable form
+        ? RegisterSolver.decide(query, form, contextOf(budget, spill))
+        : EachBindingSolver.decide(query, contextOf(budget, spill));
+  }
+
+  /** Another machine would know only the whole question, so the searches of its parts stay here. */
+  private GraphContext contextOf(Budget budget, Spill spill) {
+    return new GraphContext(
+        order,
+        indexes,
+        planner,
+        budget,
+        part -> byRules(part, budget, Workers.inline().spillingTo(spill)));
+  }
+
+  private Decision byRules(Query query, Budget budget, Workers workers) {
     Plan plan = planner.plan(query, budget.planning());
     String method = describe(plan, RuleEntry::name, "+");
     return switch (plan.conclusion()) {
@@ -111,6 +143,19 @@ public final class Detector {
    * The tree of the rules that were applied, with their costs. The rules are run; a search is not.
    */
   public List<String> explain(Query query, SafePoint safePoint) {
+    if (query.predicate().hasTabularForm()) {
+      return switch (query.predicate()) {
+        case Tabular.NotLinearizable _ -> List.of(RegisterSolver.summary());
+        case Tabular.ForEach _ -> List.of(EachBindingSolver.summary());
+        case Tabular.Graph it when it.standsAlone() && query.modality() == Modality.POSSIBLY ->
+            List.of(GraphSolver.summary());
+        default ->
+            List.of(
+                GraphSolver.summary(),
+                "search: if that and the usual rules leave it open, it visits the cuts one by one,"
+                    + " and may end as incomplete");
+      };
+    }
     Budget budget = new Budget(trace, Budget.DEFAULT_STEPS, safePoint);
     Plan plan = planner.plan(query, budget.planning());
     List<String> lines = new ArrayList<>();
@@ -118,9 +163,9 @@ public final class Detector {
     if (plan.conclusion() instanceof Conclusion.TooLarge) {
       lines.add("can't be decided: " + whyTooLarge(budget));
     } else if (plan.conclusion()
-        instanceof Conclusion.Open(EventOrder order, _, String obstacle, _)) {
+        instanceof Conclusion.Open(EventOrder slice, _, String obstacle, _)) {
       int events = trace.events().first(trace.processNames().size()); // without a skew's ticks
-      long open = IntStream.range(0, events).filter(order::isOpen).count();
+      long open = IntStream.range(0, events).filter(slice::isOpen).count();
       lines.add("search: no fast method applies, because " + obstacle);
       lines.add(
           String.format(

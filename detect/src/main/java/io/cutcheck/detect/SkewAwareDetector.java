@@ -1,10 +1,12 @@
 package io.cutcheck.detect;
 
+import io.cutcheck.detect.graph.WholeQueryAnswer;
+import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.search.Budget;
+import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Query;
-import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
@@ -36,6 +38,11 @@ public final class SkewAwareDetector {
       return unbounded.decide(query, budget, workers);
     }
     return withoutTicks(under(skew).decide(query, budget, workers));
+  }
+
+  /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
+  public WholeQueryAnswer judge(Query query, ClockSkew skew, Budget budget, Spill spill) {
+    return (ordersEvents(skew) ? under(skew) : unbounded).judge(query, budget, spill);
   }
 
   public List<String> explain(Query query, ClockSkew skew, SafePoint safePoint) {
@@ -76,19 +83,9 @@ public final class SkewAwareDetector {
       case Decision.Avoidable avoidable ->
           new Decision.Avoidable(
               avoidable.method(),
-              () -> withoutTicks(avoidable.schedule().get()),
+              () -> CutSchedules.withoutTicks(avoidable.schedule().get(), processes),
               avoidable.derivation());
       default -> decision;
     };
-  }
-
-  private Schedule withoutTicks(Schedule schedule) {
-    Schedule.Builder real = new Schedule.Builder();
-    for (int turn = 0; turn < schedule.turns(); turn++) {
-      if (schedule.process(turn) < trace.processNames().size()) {
-        real.run(schedule.process(turn), schedule.length(turn));
-      }
-    }
-    return real.build();
   }
 }

@@ -2,6 +2,7 @@ package io.cutcheck.generate;
 
 import io.cutcheck.generate.log.LogWriter;
 import io.cutcheck.generate.payments.PaymentCluster;
+import io.cutcheck.generate.services.Services;
 import io.cutcheck.generate.sharded.ShardedCluster;
 import java.util.List;
 import java.util.OptionalLong;
@@ -26,6 +27,10 @@ public final class Generator {
       HotRegionRun region = new HotRegionRun(logs, recipe, random);
       queries = region.write();
       cuts = OptionalLong.of(region.cuts());
+    } else if (recipe.shape().isService()) {
+      queries =
+          Services.simulate(
+              logs, recipe.shape(), recipe.events(), recipe.keys(), recipe.needle(), random);
     } else if (recipe.shape() == Shape.SHARDED) {
       queries = ShardedCluster.simulate(logs, recipe.events(), random);
     } else {

@@ -17,10 +17,35 @@ public enum Shape {
   /**
    * Shards with timed leases, and transactions kept in maps; queries about keys, history and time.
    */
-  SHARDED;
+  SHARDED,
+  /** A lock service whose clients take keys in order. This and all that follow are services. */
+  ORDERED,
+  /** The same, with transactions as the holders, and releases that get no answer. */
+  UNACKNOWLEDGED,
+  /** Keys in any order, but only an older transaction waits for a younger one. */
+  WAIT_DIE,
+  /** Dining philosophers, whom a footman keeps from deadlock. */
+  FOOTMAN,
+  /** Keys in any order, so that deadlocks are common. */
+  UNORDERED,
+  /** A cycle that only the pigeonhole principle rules out. */
+  PIGEONS,
+  /** A store with one server for each key. */
+  PRIMARY,
+  /** A store that reads and writes majorities of three replicas. */
+  QUORUM,
+  /** A correct store, of which only the clients have logs. */
+  CLIENTS_ONLY,
+  /** Serializable transactions, which log the versions that they read and wrote. */
+  TRANSACTIONS;
+
+  /** Whether it is a lock service or a store, with questions about cycles or linearizability. */
+  public boolean isService() {
+    return compareTo(ORDERED) >= 0;
+  }
 
   public int leastProcesses() {
-    return this == SHARDED ? 5 : 2;
+    return this == SHARDED || isService() && this != PIGEONS ? 5 : 2;
   }
 
   public int leastEvents() {

@@ -219,4 +219,18 @@ class GeneratorTest {
     run.logs().forEach((file, bytes) -> texts.put(file, new String(bytes, UTF_8)));
     return texts;
   }
+
+  @ParameterizedTest
+  @EnumSource(from = "ORDERED")
+  void servicesHaveTheirTruthToo(Shape shape) throws Exception {
+    Set<Boolean> truths = new HashSet<>();
+    for (int seed = 0; seed < 12; seed++) {
+      Recipe tiny =
+          shape == Shape.PIGEONS ? Recipe.of(seed, 3, 6 + seed) : Recipe.of(seed, 5, 20 + 3 * seed);
+      agreeWithBruteForce(tiny.service(shape, 2, seed % 4 > 0))
+          .queries()
+          .forEach(query -> truths.add(query.held()));
+    }
+    assertThat(truths).contains(false);
+  }
 }

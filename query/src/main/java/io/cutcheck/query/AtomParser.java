@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Parses what operators combine: literals, variables, map entries, calls and aggregates. */
 final class AtomParser {
@@ -26,12 +28,18 @@ final class AtomParser {
   private final OperatorParser operators;
   private final ReferenceParser references;
   private final DomainParser domains;
+  private final TabularParser tabular;
 
   AtomParser(TokenCursor tokens, OperatorParser operators, ReferenceParser references) {
     this.tokens = tokens;
     this.operators = operators;
     this.references = references;
     this.domains = new DomainParser(tokens, references);
+    this.tabular = new TabularParser(tokens, operators, this);
+  }
+
+  TabularParser tabular() {
+    return tabular;
   }
 
   Expr atom() {
@@ -73,7 +81,7 @@ final class AtomParser {
       throw tokens.unexpected("a value");
     }
     if (tokens.peek(1).is("(")) {
-      return call();
+      return TabularParser.NAMES.contains(token.text()) ? tabular.call() : call();
     }
     tokens.next();
     if (!references.isKey(token.text())) {
@@ -93,7 +101,11 @@ final class AtomParser {
       throw function.error("this is a domain; it follows \"in\", as in any(p.x for p in procs)");
     }
     if (!FUNCTIONS.contains(name)) {
-      throw function.error("no function " + Json.quote(name) + SpellingHint.among(name, FUNCTIONS));
+      throw function.error(
+          "no function "
+              + Json.quote(name)
+              + SpellingHint.among(
+                  name, Stream.concat(FUNCTIONS.stream(), TabularParser.NAMES.stream()).toList()));
     }
     references.requireVisible(function);
     String constant = name.toUpperCase(Locale.ROOT);
@@ -144,12 +156,9 @@ final class AtomParser {
       // It may be a list with a "for" in it.
       return new Expr.IntegerLiteral(1, tokens.since(start));
     }
-    int bracket = tokens.position();
-    while (tokens.forInside(bracket) == TokenCursor.NONE && tokens.wrapsBracket(bracket)) {
-      bracket++;
-    }
-    if (tokens.forInside(bracket) != TokenCursor.NONE) {
-      return aggregate(fold, start, bracket);
+    int bracket = tokens.generatorAt(tokens.position());
+    if (bracket != TokenCursor.NONE) {
+      return aggregate(fold, start, start + 1, bracket, operators::expression);
     }
     List<Expr> operands = new ArrayList<>();
     if (fold == Fold.MIN || fold == Fold.MAX) {
@@ -166,20 +175,24 @@ final class AtomParser {
     return new Expr.Extreme(fold == Fold.MAX, List.copyOf(operands), tokens.since(start));
   }
 
-  /** The clauses are read first, although they are written later: they say what the names mean. */
-  private Expr aggregate(Fold fold, int start, int bracket) {
+  /**
+   * The clauses are read first, although they are written later: they say what the names mean.
+   * Spare brackets open from {@code outermost} up to {@code bracket}.
+   */
+  Expr.Aggregate aggregate(
+      Fold fold, int start, int outermost, int bracket, Supplier<Expr> bodyRule) {
     tokens.moveTo(tokens.forInside(bracket));
     List<Clause> clauses = clauses();
     int afterClauses = tokens.position();
     tokens.moveTo(bracket + 1);
-    Expr body = operators.expression();
+    Expr body = bodyRule.get();
     tokens.expect("for");
     clauses.forEach(_ -> references.leave());
     tokens.moveTo(afterClauses);
     if (!tokens.accept("]")) {
       tokens.expect(")");
     }
-    for (int outer = start + 1; outer < bracket; outer++) {
+    for (int outer = outermost; outer < bracket; outer++) {
       tokens.accept(",");
       tokens.next();
     }
@@ -187,7 +200,7 @@ final class AtomParser {
   }
 
   /** Leaves the names of the clauses in scope. */
-  private List<Clause> clauses() {
+  List<Clause> clauses() {
     List<Clause> clauses = new ArrayList<>();
     Set<String> bound = new HashSet<>();
     while (tokens.accept("for")) {

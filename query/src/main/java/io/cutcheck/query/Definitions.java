@@ -57,12 +57,29 @@ record Definitions(
         throw SuiteError.at("define", e, title);
       }
       try {
-        TokenCursor body = new TokenCursor(Lexer.split(text));
+        TokenCursor body = bracketedIfGenerator(Lexer.split(text));
         requireOneExpression(body);
         return new Definition(title, names.removeFirst(), List.copyOf(names), isCall, text, body);
       } catch (QueryError e) {
         throw SuiteError.at("the definition of " + title, e, text);
       }
+    }
+
+    /** A bare generator gets brackets that have no text, since each use adds real ones. */
+    private static TokenCursor bracketedIfGenerator(List<Token> tokens) {
+      TokenCursor plain = new TokenCursor(tokens);
+      int at = 0;
+      while (at < plain.end() && !plain.at(at).is("for")) {
+        at = plain.closerAt(at) + 1;
+      }
+      if (at == plain.end()) {
+        return plain;
+      }
+      List<Token> bracketed = new ArrayList<>(tokens);
+      int start = tokens.getFirst().span().start();
+      bracketed.add(plain.end(), new Token(Kind.SYMBOL, ")", tokens.getLast().span()));
+      bracketed.addFirst(new Token(Kind.SYMBOL, "(", new Span(start, start)));
+      return new TokenCursor(bracketed);
     }
 
     /**
@@ -82,7 +99,7 @@ record Definitions(
             && !(operand || opens || mayBeEmpty || token.is("-") || token.is("not"))) {
           throw body.unexpected("a value");
         }
-        if (afterOperand && (operand || depth == 0 && (token.is(",") || token.is("for")))) {
+        if (afterOperand && (operand || depth == 0 && token.is(","))) {
           throw body.unexpected("an operator");
         }
         if (token.kind() == Kind.END) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -78,12 +79,23 @@ final class Expander {
   /** The spellings of the names that the aggregates around the end of the text bind. */
   private final Set<String> spellings = new HashSet<>();
 
+  /** The names of tabular forms that no parameter or definition hides. */
+  private List<String> visible;
+
   private int nesting;
   private int uses;
 
   private Expander(Definitions definitions, boolean deep) {
     this.definitions = definitions;
     this.deep = deep;
+    this.visible =
+        TabularParser.NAMES.stream()
+            .filter(
+                it ->
+                    definitions == null
+                        || !definitions.parameters().containsKey(it)
+                            && !definitions.definitions().containsKey(it))
+            .toList();
   }
 
   /** The text of a query once it is expanded, and the way back. */
@@ -98,7 +110,7 @@ final class Expander {
     if (!definitions.isEmpty()) {
       TokenCursor tokens = new TokenCursor(Lexer.split(query));
       Queries.modality(tokens);
-      expander.write(new Stretch(tokens, 0, tokens.end(), frame, null));
+      expander.writeQuery(new Stretch(tokens, 0, tokens.end(), frame, null));
     }
     return expander.used.isEmpty()
         ? new Expansion(query, new SourceMap(frame, definitions, List.of(), 0, Set.of()))
@@ -112,10 +124,23 @@ final class Expander {
    * single token or a single bracket, and all else stays.
    */
   static boolean mayExpandTo(String query, String expanded) {
+    // The suite may have hidden any of these names, or left it its own meaning.
+    List<String> names = TabularParser.NAMES.stream().filter(query::contains).toList();
+    return IntStream.range(0, 1 << names.size())
+        .anyMatch(
+            subset ->
+                mayExpandTo(
+                    query,
+                    expanded,
+                    names.stream().filter(it -> (subset >> names.indexOf(it) & 1) == 0).toList()));
+  }
+
+  private static boolean mayExpandTo(String query, String expanded, List<String> visible) {
     Expander expander = new Expander(null, false);
+    expander.visible = visible;
     TokenCursor written = new TokenCursor(Lexer.split(query));
     Frame frame = new Frame(query, new Span(0, query.length()), null, null, null);
-    expander.write(new Stretch(written, 0, written.end(), frame, null));
+    expander.writeQuery(new Stretch(written, 0, written.end(), frame, null));
     TokenCursor actual = new TokenCursor(Lexer.split(expanded));
     int at = 0;
     for (Token token : Lexer.split(expander.text.toString())) {
@@ -160,6 +185,17 @@ final class Expander {
     return new Body(expander.text.toString(), source, arguments);
   }
 
+  /** All that follows the colon sees the names of a leading {@code for}. */
+  private void writeQuery(Stretch query) {
+    if (!query.tokens.at(0).is("for")) {
+      write(query);
+      return;
+    }
+    int colon = next(query.part(0, query.to + 1, null), 0, ":", ":");
+    Scope bound = writeClauses(query.part(0, colon + 1, null), 0, new HashMap<>());
+    writeAfterGap(query.part(colon, query.to, bound));
+  }
+
   private void write(Stretch stretch) {
     if (++nesting > MOST_NESTING) {
       throw error(stretch, stretch.from, Queries.TOO_DEEP);
@@ -189,6 +225,7 @@ final class Expander {
     Place use = stretch.place(at, at);
     if (called && ReferenceParser.NEVER_HIDDEN.contains(name)
         || bound == null && BUILT_IN.contains(name)
+        || called && visible.contains(name) && (bound == null || bound.argument == null)
         || bound != null && bound.argument == null && isNeverHiddenDomain(stretch.tokens, at)) {
       append(name, use);
     } else if (bound != null && bound.argument == null) {
@@ -236,6 +273,7 @@ final class Expander {
   private String unknown(String name, boolean called) {
     List<String> known = new ArrayList<>(definitions.definitions().keySet());
     known.addAll(called ? AtomParser.FUNCTIONS : definitions.parameters().keySet());
+    known.addAll(called ? visible : List.of());
     return (called
             ? "no function or definition " + Json.quote(name)
             : Json.quote(name) + " is not bound by any \"for\", and is no parameter or definition")
@@ -304,8 +342,15 @@ final class Expander {
     }
     copy(bracket, bracket.from);
     writeAfterGap(bracket.part(bracket.from + 1, firstClause, whole));
+    writeClauses(bracket, firstClause, own);
+    spellings.removeAll(own.values());
+    writeAfterGap(new Stretch(tokens, closer, closer + 1, bracket.frame, null));
+  }
+
+  /** They end before the stretch's last token. Returns the scope with all their names. */
+  private Scope writeClauses(Stretch bracket, int firstClause, Map<String, String> own) {
     Scope earlier = bracket.scope;
-    for (int at = firstClause; at < closer; ) {
+    for (int at = firstClause; at < bracket.to - 1; ) {
       int domain = next(bracket, at + 1, "in", "for");
       int filter = next(bracket, domain, "if", "for");
       int end = next(bracket, filter, "for", "for");
@@ -316,8 +361,7 @@ final class Expander {
       earlier = later;
       at = end;
     }
-    spellings.removeAll(own.values());
-    writeAfterGap(new Stretch(tokens, closer, closer + 1, bracket.frame, null));
+    return earlier;
   }
 
   /** The position of the next of these keywords directly in the bracket, or else of its end. */
@@ -363,7 +407,7 @@ final class Expander {
 
   /** The blanks and comments before a token. */
   private void writeGap(Stretch stretch, int at) {
-    int from = stretch.tokens.at(at - 1).span().end();
+    int from = at == 0 ? 0 : stretch.tokens.at(at - 1).span().end();
     text.append(stretch.frame.text(), from, stretch.tokens.at(at).span().start());
   }
 

@@ -15,10 +15,13 @@ public enum Expectation {
   SOMETIMES;
 
   /** Those that suit a query, with the default first. */
-  static List<Expectation> suiting(Modality modality) {
-    return switch (modality) {
+  static List<Expectation> suiting(Query query) {
+    return switch (query.modality()) {
       case POSSIBLY -> List.of(NEVER_HELD, HELD, SOMETIMES);
-      case DEFINITELY -> List.of(HELD, AVOIDABLE, SOMETIMES);
+      case DEFINITELY ->
+          query.predicate() instanceof Tabular.NotLinearizable
+              ? List.of(AVOIDABLE, HELD, SOMETIMES)
+              : List.of(HELD, AVOIDABLE, SOMETIMES);
       case HIGHEST, LOWEST -> List.of(MEASURED);
     };
   }

@@ -11,7 +11,35 @@ import java.util.stream.Stream;
  * expression has an integer, a boolean or a string as its value. States, messages and maps are not
  * values: expressions refer to them by a {@link StateRef}, a bound name and a {@link MapRef}.
  */
-public sealed interface Expr {
+public sealed interface Expr
+    permits Tabular,
+        Expr.IntegerLiteral,
+        Expr.BooleanLiteral,
+        Expr.StringLiteral,
+        Expr.VariableOf,
+        Expr.NameOf,
+        Expr.StateProperty,
+        Expr.FieldOf,
+        Expr.EnvelopeOf,
+        Expr.MapEntry,
+        Expr.HasKey,
+        Expr.MapSize,
+        Expr.KeyName,
+        Expr.Before,
+        Expr.SameState,
+        Expr.SameMessage,
+        Expr.Ended,
+        Expr.Not,
+        Expr.And,
+        Expr.Or,
+        Expr.Conditional,
+        Expr.Comparison,
+        Expr.InList,
+        Expr.Arithmetic,
+        Expr.Negate,
+        Expr.Abs,
+        Expr.Extreme,
+        Expr.Aggregate {
   Span span();
 
   /** The expressions directly inside this one. Of an aggregate: its body, then its filters. */
@@ -32,6 +60,7 @@ public sealed interface Expr {
       case Negate negate -> List.of(negate.operand());
       case Abs abs -> List.of(abs.operand());
       case Extreme extreme -> extreme.operands();
+      case Tabular form -> form.parts();
       case Aggregate aggregate -> {
         List<Expr> children = new ArrayList<>(List.of(aggregate.body()));
         aggregate.clauses().forEach(clause -> clause.filter().ifPresent(children::add));
@@ -67,6 +96,7 @@ public sealed interface Expr {
               change.apply(body),
               clauses.stream().map(it -> new Clause(it.domain(), it.filter().map(change))).toList(),
               span);
+      case Tabular form -> form.mapParts(change);
       default -> this;
     };
   }
@@ -81,6 +111,7 @@ public sealed interface Expr {
       case HasKey read -> List.of(read.map().state());
       case MapSize read -> List.of(read.map().state());
       case Before before -> List.of(before.earlier(), before.later());
+      case Tabular.Row row -> row.times();
       case SameState same -> List.of(same.left(), same.right());
       default -> List.of();
     };
@@ -101,6 +132,11 @@ public sealed interface Expr {
   /** This expression and all those inside it, each before its children. */
   default Stream<Expr> descendants() {
     return Stream.concat(Stream.of(this), children().stream().flatMap(Expr::descendants));
+  }
+
+  /** Whether this expression is a {@link Tabular} form, or has one inside. */
+  default boolean hasTabularForm() {
+    return this instanceof Tabular || children().stream().anyMatch(Expr::hasTabularForm);
   }
 
   /** A decimal integer. A minus sign directly before one is part of it. */

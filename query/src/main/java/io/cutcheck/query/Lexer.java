@@ -17,7 +17,7 @@ final class Lexer {
                   + " return try while with yield")
               .split(" "));
   private static final Set<String> SYMBOLS =
-      Set.of("== != <= >= // < > + - * % ( ) [ ] , .".split(" "));
+      Set.of("== != <= >= // < > + - * % ( ) [ ] , . :".split(" "));
   private static final Map<String, String> MISSPELLINGS =
       Map.ofEntries(
           Map.entry("&&", "write \"and\""),

@@ -37,6 +37,10 @@ final class OperatorParser {
     this.atoms = new AtomParser(tokens, this, references);
   }
 
+  TabularParser tabular() {
+    return atoms.tabular();
+  }
+
   ReferenceParser references() {
     return references;
   }

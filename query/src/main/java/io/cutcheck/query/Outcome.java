@@ -27,6 +27,33 @@ public sealed interface Outcome {
     return "";
   }
 
+  /** The witness of a {@code held} that has one, or of a peak. */
+  default Optional<Witness> anyWitness() {
+    return switch (this) {
+      case Held it -> Optional.of(it.witness).filter(witness -> !witness.equals(Witness.NONE));
+      case Measured it -> Optional.of(it.witness);
+      default -> Optional.empty();
+    };
+  }
+
+  /** The same with the schedule that another outcome has for the same claim, if that has one. */
+  default Outcome withScheduleOf(Outcome proved) {
+    if (this instanceof Avoidable && proved instanceof Avoidable it) {
+      return new Avoidable(method(), it.schedule);
+    }
+    boolean sameWitness = anyWitness().equals(proved.withReplay(Optional.empty()).anyWitness());
+    return sameWitness ? withReplay(proved.anyWitness().flatMap(Witness::schedule)) : this;
+  }
+
+  /** The same with a schedule in its witness, or without one. */
+  default Outcome withReplay(Optional<NamedSchedule> schedule) {
+    return switch (this) {
+      case Held it -> new Held(it.method, it.witness.withSchedule(schedule));
+      case Measured it -> new Measured(it.method, it.value, it.witness.withSchedule(schedule));
+      default -> this;
+    };
+  }
+
   record Held(String method, Witness witness) implements Outcome {}
 
   /** {@code coverage} says in words how the whole space was covered. */
@@ -61,8 +88,25 @@ public sealed interface Outcome {
     }
   }
 
-  /** A cut: for each of the processes, how many of its events are done. */
-  record Witness(List<String> processes, List<Integer> states) implements Json {
+  /**
+   * A cut: for each of the processes, how many of its events are done. As JSON it is the cut alone.
+   *
+   * @param key the register that is not linearizable
+   * @param schedule one that passes the cut, and in which that key fails; only if it was asked for
+   */
+  record Witness(
+      List<String> processes,
+      List<Integer> states,
+      Optional<GraphNode> key,
+      Optional<NamedSchedule> schedule)
+      implements Json {
+    /** Of a {@code for ...: definitely}, whose bindings each have cuts of their own. */
+    public static final Witness NONE = new Witness(List.of(), List.of());
+
+    public Witness(List<String> processes, List<Integer> states) {
+      this(processes, states, Optional.empty(), Optional.empty());
+    }
+
     public Witness {
       processes = List.copyOf(processes);
       states = List.copyOf(states);
@@ -73,6 +117,14 @@ public sealed interface Outcome {
 
     public static Witness of(List<String> processes, int[] cut) {
       return new Witness(processes, IntStream.of(cut).boxed().toList());
+    }
+
+    public Witness withKey(GraphNode failing) {
+      return new Witness(processes, states, Optional.of(failing), schedule);
+    }
+
+    public Witness withSchedule(Optional<NamedSchedule> replay) {
+      return new Witness(processes, states, key, replay);
     }
 
     /** The states, in the order of {@link #processes}. */

@@ -37,7 +37,13 @@ public final class Queries {
     try {
       TokenCursor tokens = new TokenCursor(Lexer.split(expansion.text()));
       Modality modality = modality(tokens);
-      Expr predicate = new OperatorParser(tokens).expression();
+      OperatorParser parser = new OperatorParser(tokens);
+      Expr predicate =
+          tokens.position() == 0
+              ? parser.tabular().forEach()
+              : modality.isPeak()
+                  ? parser.expression()
+                  : parser.tabular().notLinearizable().orElseGet(parser::expression);
       if (tokens.peek().kind() != Token.Kind.END) {
         throw tokens.unexpected("an operator or the end of the query");
       }
@@ -57,7 +63,11 @@ public final class Queries {
     }
   }
 
+  /** Passes the first word, unless that is the {@code for} of a {@code definitely}. */
   static Modality modality(TokenCursor tokens) {
+    if (tokens.peek().is("for")) {
+      return Modality.DEFINITELY;
+    }
     for (Modality modality : Modality.values()) {
       if (tokens.accept(modality.word())) {
         return modality;

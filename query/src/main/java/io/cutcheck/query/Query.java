@@ -20,6 +20,14 @@ public record Query(String text, Modality modality, Expr predicate, SourceMap so
     return source.quote(span);
   }
 
+  /**
+   * Whether it is a {@code for ...: definitely} or a {@code not linearizable}, and so no condition
+   * on one cut.
+   */
+  public boolean judgesSchedules() {
+    return predicate instanceof Tabular.ForEach || predicate instanceof Tabular.NotLinearizable;
+  }
+
   /** Another question, made from this one's expressions. */
   public Query asking(Modality newModality, Expr newPredicate) {
     return new Query(text, newModality, newPredicate, source);

@@ -44,7 +44,7 @@ public record Question(
 
   /** A question with every default. */
   public static Question of(String name, Query query) {
-    Expectation usual = Expectation.suiting(query.modality()).getFirst();
+    Expectation usual = Expectation.suiting(query).getFirst();
     return new Question(
         name, query, usual, OptionalLong.empty(), Map.of(), ClockSkew.UNBOUNDED, Notes.NONE);
   }

@@ -75,7 +75,7 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
   }
 
   private Expectation expect(Query query) throws SuiteError {
-    List<Expectation> suiting = Expectation.suiting(query.modality());
+    List<Expectation> suiting = Expectation.suiting(query);
     if (!keys.containsKey("expect")) {
       return suiting.getFirst();
     }

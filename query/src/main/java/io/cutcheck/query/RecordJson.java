@@ -69,7 +69,9 @@ public final class RecordJson {
         writeKeys(value, component.inlinePrefix, json);
       } else if (value != null) {
         json.writeFieldName(prefix + component.key);
-        writeValue(value, component.type, json);
+        boolean isOptional =
+            component.type instanceof ParameterizedType it && it.getRawType() == Optional.class;
+        writeValue(value, isOptional ? elementOf(component.type) : component.type, json);
       }
     }
   }
@@ -144,6 +146,8 @@ public final class RecordJson {
     Class<?> wanted = (Class<?>) type;
     if (wanted == OptionalInt.class) {
       return tree == null ? OptionalInt.empty() : OptionalInt.of((int) read(int.class, tree, key));
+    } else if (wanted == GraphNode.class) {
+      return GraphNode.read(tree);
     } else if (wanted == int.class) {
       return Math.toIntExact(as(Long.class, tree, key));
     } else if (wanted == int[].class) {

@@ -187,6 +187,24 @@ final class TokenCursor {
     return NONE;
   }
 
+  /** The commas directly inside the bracket that opens there, without a trailing one. */
+  int commasInside(int bracket) {
+    int commas = 0;
+    for (int index = bracket + 1; index < closers[bracket] - 1; index = closers[index] + 1) {
+      commas += tokens.get(index).is(",") ? 1 : 0;
+    }
+    return commas;
+  }
+
+  /** The bracket with a {@code for} that opens there, perhaps inside spare ones; or NONE. */
+  int generatorAt(int position) {
+    int bracket = position;
+    while (closers[bracket] > bracket + 1 && forInside(bracket) == NONE && wrapsBracket(bracket)) {
+      bracket++;
+    }
+    return forInside(bracket) == NONE ? NONE : bracket;
+  }
+
   /** Whether the bracket that opens there holds one other bracket and nothing else. */
   boolean wrapsBracket(int bracket) {
     int inner = closers[bracket + 1];

@@ -22,7 +22,14 @@ final class UnusedDefinitions {
           new Form("1 in ", "", OperatorParser::expression),
           new Form("any(true for _ in ", ")", OperatorParser::expression),
           new Form("any(true for _, __ in ", ")", OperatorParser::expression),
-          new Form("any(", ")", OperatorParser::expression));
+          new Form("any(", ")", OperatorParser::expression),
+          new Form("cycle(", ")", OperatorParser::expression),
+          new Form("cycle(", " for _ in procs)", OperatorParser::expression),
+          new Form("reaches(", ", 0, ((0, 0) for _ in procs))", OperatorParser::expression),
+          new Form("", "", UnusedDefinitions::wholeQuery),
+          new Form("not ", "", UnusedDefinitions::wholeQuery),
+          new Form("not linearizable(", ")", UnusedDefinitions::wholeQuery),
+          new Form("not linearizable(", " for _ in procs)", UnusedDefinitions::wholeQuery));
 
   private UnusedDefinitions() {}
 
@@ -48,6 +55,10 @@ final class UnusedDefinitions {
                 .formatted(Suite.MAX_LENGTH));
       }
     }
+  }
+
+  private static void wholeQuery(OperatorParser parser) {
+    parser.tabular().notLinearizable().orElseGet(parser::expression);
   }
 
   /** The error is that of the form in which it gets furthest. */

@@ -23,6 +23,8 @@ final class VerdictJson {
   private long suggestedBudget;
   private Long value;
   private Witness witness;
+  private GraphNode failingKey;
+  private NamedSchedule replay;
   private NamedSchedule schedule;
   private Outcome.Invalid error;
   private List<String> warnings = List.of();
@@ -93,9 +95,19 @@ final class VerdictJson {
   }
 
   private static void writeWitness(Witness witness, JsonGenerator json) throws IOException {
+    if (witness.equals(Witness.NONE)) {
+      return;
+    }
     json.writeObjectFieldStart("witness");
     json.writeFieldName("cut");
     witness.write(json);
+    if (witness.key().isPresent()) {
+      json.writeFieldName("key");
+      witness.key().get().write(json);
+    }
+    if (witness.schedule().isPresent()) {
+      writeSchedule(witness.schedule().get(), json);
+    }
     json.writeEndObject();
   }
 
@@ -134,7 +146,12 @@ final class VerdictJson {
     }
     Outcome outcome =
         switch (json.required(keys.status, "status")) {
-          case HELD -> new Outcome.Held(keys.method, json.required(keys.witness, "witness"));
+          case HELD ->
+              new Outcome.Held(
+                  keys.method,
+                  keys.witness == null && keys.isForEach()
+                      ? Witness.NONE
+                      : json.required(keys.witness, "witness"));
           case NEVER_HELD -> new Outcome.NeverHeld(keys.method, keys.coverage);
           case AVOIDABLE -> new Outcome.Avoidable(keys.method, Optional.ofNullable(keys.schedule));
           case MEASURED ->
@@ -151,7 +168,9 @@ final class VerdictJson {
         };
     String query = json.required(keys.query, "query");
     Expectation usual =
-        query.strip().startsWith("definitely") ? Expectation.HELD : Expectation.NEVER_HELD;
+        query.strip().startsWith("definitely") || keys.isForEach()
+            ? Expectation.HELD
+            : Expectation.NEVER_HELD;
     Expectation expect = keys.expect == null ? usual : keys.expect;
     return new Verdict(
         keys.name, query, expect, keys.skew, outcome, keys.warnings, keys.details, keys.stats);
@@ -169,7 +188,7 @@ final class VerdictJson {
       case "coverage" -> coverage = json.string();
       case "progress" -> progress = json.string();
       case "suggested_budget" -> suggestedBudget = json.number();
-      case "witness" -> json.object(inner -> readWitness(inner, json));
+      case "witness" -> readWitness(json);
       case "schedule" -> schedule = readSchedule(json);
       case "error" -> error = readError(json);
       case "warnings" -> warnings = json.list(JsonReader::string);
@@ -178,8 +197,35 @@ final class VerdictJson {
     }
   }
 
-  private void readWitness(String key, JsonReader json) throws IOException {
-    if (key.equals("cut")) {
+  /** Comments may come before the first word. */
+  private boolean isForEach() {
+    return query != null
+        && query
+            .lines()
+            .map(String::strip)
+            .filter(it -> !it.isEmpty() && !it.startsWith("#") && !it.equals("\\"))
+            .limit(1)
+            .anyMatch(it -> it.startsWith("for"));
+  }
+
+  private void readWitness(JsonReader json) throws IOException {
+    json.object(key -> readOfWitness(key, json));
+    if (witness != null) {
+      witness =
+          new Witness(
+              witness.processes(),
+              witness.states(),
+              Optional.ofNullable(failingKey),
+              Optional.ofNullable(replay));
+    }
+  }
+
+  private void readOfWitness(String key, JsonReader json) throws IOException {
+    if (key.equals("key")) {
+      failingKey = GraphNode.read(json.tree());
+    } else if (key.equals("schedule")) {
+      replay = readSchedule(json);
+    } else if (key.equals("cut")) {
       Map<String, Integer> cut = json.map(JsonReader::integer);
       witness = new Witness(List.copyOf(cut.keySet()), List.copyOf(cut.values()));
     }

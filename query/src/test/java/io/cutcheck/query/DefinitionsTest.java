@@ -96,7 +96,7 @@ class DefinitionsTest {
           [define];a = '1 +'                        @ the definition of a: expected a value
           [define];a = '1 2'                        @ expected an operator
           [define];a = '1) + (2'                    @ closes nothing
-          [define];a = 'p.x for p in procs'         @ expected an operator
+          [define];a = 'p.x for p in procs, 1'      @ the definition of a: expected
           [define];a = ''                           @ expected a value
           [define];a = '1 < 2 < 3'                  @ the definition of a: comparisons don't chain
           [define];"f(p, n)" = '0 < p.x < n'        @ the definition of f(p, n): comparisons don't chain

@@ -1,11 +1,14 @@
 package io.cutcheck.testkit;
 
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
@@ -14,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The reference implementation of the query semantics: it visits every consistent cut. For small
@@ -156,30 +161,88 @@ public final class BruteForce {
     if (!hasSchedule()) {
       return Status.INVALID;
     }
+
+    if (query.predicate() instanceof Tabular.NotLinearizable form) {
+      return ReferenceRegister.of(form, evaluatorAt(events.fullCut()))
+          .map(registers -> statusOf(registers.values(), query.modality()))
+          .orElse(Status.INVALID);
+    }
     if (query.modality() == Modality.POSSIBLY) {
       return cuts().stream().anyMatch(cut -> isTrue(query, cut)) ? Status.HELD : Status.NEVER_HELD;
     }
     int[] full = events.fullCut();
-    return reachable(cut -> !isTrue(query, cut)).stream().anyMatch(cut -> Arrays.equals(cut, full))
+    return conditionsOf(query).stream()
+            .anyMatch(
+                isTrue ->
+                    reachable(isTrue.negate()).stream().anyMatch(cut -> Arrays.equals(cut, full)))
         ? Status.AVOIDABLE
         : Status.HELD;
   }
 
-  /** Whether this is a schedule of the run, and the predicate is false all along it. */
-  public boolean avoids(Query query, Schedule schedule) {
-    int[] cut = new int[events.processCount()];
-    if (isTrue(query, cut)) {
-      return false;
+  private Status statusOf(Collection<ReferenceRegister> registers, Modality modality) {
+    Stream<Set<Boolean>> outcomes = registers.stream().map(it -> it.outcomes(cuts()));
+    if (modality == Modality.POSSIBLY) {
+      return outcomes.anyMatch(it -> it.contains(false)) ? Status.HELD : Status.NEVER_HELD;
     }
+    return outcomes.anyMatch(it -> !it.contains(true)) ? Status.HELD : Status.AVOIDABLE;
+  }
+
+  /** The predicate; or for a leading {@code for}, that of each binding. */
+  private List<Predicate<int[]>> conditionsOf(Query query) {
+    if (!(query.predicate() instanceof Tabular.ForEach(Expr.Aggregate each, _))) {
+      return List.of(cut -> isTrue(query, cut));
+    }
+    return evaluatorAt(events.fullCut()).bindings(each.clauses(), null).stream()
+        .<Predicate<int[]>>map(
+            binding ->
+                cut ->
+                    evaluatorAt(cut)
+                        .truth(each.body(), evaluatorAt(cut).moved(binding, each.clauses())))
+        .toList();
+  }
+
+  /**
+   * Whether this is a schedule of the run, and the predicate is false all along it; after a {@code
+   * for}, for some binding.
+   */
+  public boolean avoids(Query query, Schedule schedule) {
+    return cutsOf(schedule)
+        .filter(
+            cuts ->
+                conditionsOf(query).stream().anyMatch(isTrue -> cuts.stream().noneMatch(isTrue)))
+        .isPresent();
+  }
+
+  /**
+   * Whether the key of a valid {@code not linearizable} fails in this schedule of the run, or
+   * without one in all.
+   */
+  public boolean fails(Query query, GraphNode key, Optional<Schedule> schedule) {
+    ReferenceRegister register =
+        ReferenceRegister.of(
+                (Tabular.NotLinearizable) query.predicate(), evaluatorAt(events.fullCut()))
+            .orElseThrow()
+            .get(key);
+    return register != null
+        && schedule
+            .map(it -> cutsOf(it).filter(cuts -> !register.passes(cuts)).isPresent())
+            .orElseGet(() -> !register.outcomes(cuts()).contains(true));
+  }
+
+  /** The cuts that it passes, or nothing if it is no schedule of the run. */
+  public Optional<List<int[]>> cutsOf(Schedule schedule) {
+    List<int[]> passed = new ArrayList<>(List.of(new int[events.processCount()]));
     for (int turn = 0; turn < schedule.turns(); turn++) {
       for (int step = 0; step < schedule.length(turn); step++) {
-        cut[schedule.process(turn)]++;
-        if (!isConsistent(cut) || isTrue(query, cut)) {
-          return false;
-        }
+        passed.add(passed.getLast().clone());
+        passed.getLast()[schedule.process(turn)]++;
       }
     }
-    return Arrays.equals(cut, events.fullCut());
+    return Optional.of(passed)
+        .filter(
+            _ ->
+                passed.stream().allMatch(this::isConsistent)
+                    && Arrays.equals(passed.getLast(), events.fullCut()));
   }
 
   /** The cuts that a schedule can reach through allowed cuts alone, breadth first. */

@@ -5,6 +5,8 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.MapRef;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.GraphNode;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
@@ -15,9 +17,11 @@ import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -29,10 +33,10 @@ import java.util.stream.Stream;
  * {@code 0L}, which also equals {@code ""}.
  */
 final class ReferenceEvaluator {
-  private record State(int process, int number) {}
+  record State(int process, int number) {}
 
   /** The state, message number or key that each name in reach stands for, innermost first. */
-  private record Scope(String name, Object subject, Scope outer) {
+  record Scope(String name, Object subject, Scope outer) {
     Object find(String wanted) {
       return name.equals(wanted) ? subject : outer.find(wanted);
     }
@@ -67,7 +71,67 @@ final class ReferenceEvaluator {
     return number(integer, null);
   }
 
-  private boolean truth(Expr expr, Scope scope) {
+  /** The bindings of some clauses at this cut. */
+  List<Scope> bindings(List<Expr.Clause> clauses, Scope outer) {
+    List<Scope> scopes = new ArrayList<>();
+    collect(clauses, outer, scopes);
+    return scopes;
+  }
+
+  /** A binding from another cut, with each name from {@code procs} or {@code pairs} at this one. */
+  Scope moved(Scope binding, List<Expr.Clause> clauses) {
+    if (binding == null) {
+      return null;
+    }
+    boolean moves =
+        clauses.stream()
+            .map(Expr.Clause::domain)
+            .anyMatch(
+                it ->
+                    it.binds(binding.name)
+                        && (it instanceof Domain.Processes || it instanceof Domain.ProcessPairs));
+    return new Scope(
+        binding.name,
+        moves && binding.subject instanceof State it
+            ? new State(it.process, cut[it.process])
+            : binding.subject,
+        moved(binding.outer, clauses));
+  }
+
+  GraphNode node(Tabular.NodeExpr node, Scope scope) {
+    return new GraphNode(
+        node.values().stream().map(it -> value(it, scope).toString()).toList(), node.isTuple());
+  }
+
+  /** By the transitive closure of its edges. */
+  private boolean hasPath(Tabular.Graph graph, Scope scope) {
+    Set<List<GraphNode>> paths = new HashSet<>();
+    for (Expr.Aggregate generator : graph.generators()) {
+      bindings(generator.clauses(), scope)
+          .forEach(inner -> paths.add(ends((Tabular.Row) generator.body(), inner)));
+    }
+    for (int known = -1; known < paths.size(); ) {
+      known = paths.size();
+      paths.addAll(
+          paths.stream()
+              .flatMap(
+                  one ->
+                      paths.stream()
+                          .filter(other -> one.getLast().equals(other.getFirst()))
+                          .map(other -> List.of(one.getFirst(), other.getLast())))
+              .toList());
+    }
+    return graph
+        .ends()
+        .map(it -> paths.contains(ends(it, scope)))
+        .orElseGet(() -> paths.stream().anyMatch(it -> it.getFirst().equals(it.getLast())));
+  }
+
+  private List<GraphNode> ends(Tabular.Row edge, Scope scope) {
+    return edge.nodes().stream().map(it -> node(it, scope)).toList();
+  }
+
+  boolean truth(Expr expr, Scope scope) {
     return number(expr, scope) != 0;
   }
 
@@ -75,7 +139,7 @@ final class ReferenceEvaluator {
     return (Long) value(expr, scope);
   }
 
-  private Object value(Expr expr, Scope scope) {
+  Object value(Expr expr, Scope scope) {
     return switch (expr) {
       case Expr.IntegerLiteral e -> e.value();
       case Expr.BooleanLiteral e -> flag(e.value());
@@ -122,6 +186,8 @@ final class ReferenceEvaluator {
         collect(e.clauses(), scope, scopes);
         yield fold(e.fold(), scopes.stream().mapToLong(inner -> number(e.body(), inner)));
       }
+      case Tabular.Graph e -> flag(hasPath(e, scope));
+      case Tabular e -> throw e.misplaced();
     };
   }
 
@@ -232,7 +298,7 @@ final class ReferenceEvaluator {
     };
   }
 
-  private State state(StateRef reference, Scope scope) {
+  State state(StateRef reference, Scope scope) {
     return switch (reference) {
       case StateRef.Bound bound -> (State) scope.find(bound.name());
       case StateRef.Named named -> {
@@ -252,7 +318,7 @@ final class ReferenceEvaluator {
     return new State(events.processOf(event), events.numberOf(event));
   }
 
-  private boolean before(State earlier, State later) {
+  boolean before(State earlier, State later) {
     return !earlier.equals(later)
         && later.number > 0
         && earlier.number

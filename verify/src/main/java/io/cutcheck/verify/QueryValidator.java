@@ -6,8 +6,11 @@ import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.util.List;
 import java.util.Optional;
@@ -28,10 +31,12 @@ final class QueryValidator {
       List.of(Verifier.PROOF, Verifier.BINDINGS, "certified", "reason");
 
   private final Fitter fitter;
+  private final Verifier verifier;
   private final Optional<Suite> suite;
   private final boolean isOfThisEngine;
 
-  QueryValidator(Trace trace, Optional<Suite> suite, boolean isOfThisEngine) {
+  QueryValidator(Trace trace, Verifier verifier, Optional<Suite> suite, boolean isOfThisEngine) {
+    this.verifier = verifier;
     this.isOfThisEngine = isOfThisEngine;
     this.fitter = new Fitter(trace);
     this.suite = suite;
@@ -61,7 +66,7 @@ final class QueryValidator {
     }
     Fit fit = fitter.fit(question);
     if (claimsNothing) {
-      return fit.error().isPresent()
+      return fit.error().isPresent() || mayHaveInvalidOperations(question)
           ? Optional.empty()
           : refusal("it is called invalid, but the query fits this run");
     }
@@ -86,6 +91,12 @@ final class QueryValidator {
     return askedIn(suite, verdict)
         .orElseGet(() -> Question.of(verdict.name(), Queries.parse(verdict.expanded())))
         .withSkew(verdict.skew());
+  }
+
+  private boolean mayHaveInvalidOperations(Question question) {
+    return question.query().predicate() instanceof Tabular.NotLinearizable
+        && !verifier.hasValidOperations(
+            question, Meter.of(verifier.freeSteps() + Verifier.STEPS, SafePoint.ON_INTERRUPT));
   }
 
   private static Optional<Finding> refusal(String why) {

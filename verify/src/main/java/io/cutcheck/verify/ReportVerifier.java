@@ -1,5 +1,6 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.Modality;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Rejection;
@@ -132,7 +133,7 @@ public record ReportVerifier(
 
   private void verify(Report report, Trace trace, BiConsumer<String, Finding> findings) {
     boolean isOfThisEngine = report.engine().equals(Report.ENGINE);
-    var validator = new QueryValidator(trace, suite, isOfThisEngine);
+
     Run run = Run.audited(trace);
     if (report.processes() != run.processes() || report.events() != run.events()) {
       findings.accept(
@@ -155,6 +156,7 @@ public record ReportVerifier(
       findings.accept(REPORT, Finding.refused("it lacks a doubt that is stored with the run"));
     }
     Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, budget));
+    var validator = new QueryValidator(trace, verifier, suite, isOfThisEngine);
     Function<Verdict, Finding> checker = it -> verifier.verify(it, report.proofs(), unsetOf(it));
     Optional<SecondOpinion> second = engine.map(it -> new SecondOpinion(it.apply(trace), checker));
     Set<String> answered = new HashSet<>();
@@ -165,6 +167,9 @@ public record ReportVerifier(
               : Optional.of(Finding.refused("the report has two verdicts of this name"));
       Finding finding =
           objection.filter(Finding::isRefused).orElseGet(() -> checker.apply(verdict));
+      if (isOfThisEngine && report.proofs() && !finding.isRefused() && lacksReplay(verdict)) {
+        finding = Finding.refused("its witness's schedule is missing");
+      }
       if (finding.isOpen()
           && second.isPresent()
           && (verdict.status().isDecided() || PeakCheck.hasBounds(verdict))) {
@@ -203,6 +208,11 @@ public record ReportVerifier(
     if (answered.isEmpty()) {
       findings.accept(REPORT, Finding.unconfirmed("it has no verdicts"));
     }
+  }
+
+  private static boolean lacksReplay(Verdict verdict) {
+    return verdict.outcome().anyWitness().filter(it -> it.schedule().isEmpty()).isPresent()
+        && Queries.parse(verdict.expanded()).modality() != Modality.DEFINITELY;
   }
 
   /** An objection that is no refusal says that the run lacks a name, and no suite was given. */

@@ -3,6 +3,7 @@ package io.cutcheck.verify;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.verify.run.Run;
@@ -49,7 +50,7 @@ public record UnsetKeys(Run run, Predicate<String> isString) {
     }
     boolean childrenMeetKey =
         switch (expr) {
-          case Expr.MapEntry _, Expr.HasKey _ -> true;
+          case Expr.MapEntry _, Expr.HasKey _, Tabular.Row _ -> true;
           case Expr.Comparison _ ->
               expr.children().stream().anyMatch(Expr.KeyName.class::isInstance);
           case Expr.Conditional _ -> meetsKey;

@@ -6,34 +6,36 @@ import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
-import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.query.proof.Proof;
+import io.cutcheck.verify.graph.CheckScope;
+import io.cutcheck.verify.graph.CutClaims;
+import io.cutcheck.verify.graph.GraphClaims;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.InvalidStep;
-import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.CutEvaluator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** One attempt to confirm one outcome: what must be shown, and what the answer means. */
 final class VerdictCheck {
   private final Run run;
-  private final JoinChecker joins;
-  private final GroundChecker ground;
+  private final ScheduleReader schedules;
   private final Expr predicate;
   private final ClockSkew skew;
   private final boolean possibly;
   private final Optional<Derivation> derivation;
   private final Meter meter;
-  private final TrueCutSearch search;
+  private final CheckScope scope;
+  private final CutClaims claims;
+  private final List<Binding> hints;
 
   VerdictCheck(
       Run run,
@@ -41,23 +43,35 @@ final class VerdictCheck {
       GroundChecker ground,
       Question question,
       Proof proof,
+      List<Binding> hints,
       long usualSteps,
       Meter meter) {
     this.run = run;
-    this.joins = joins;
-    this.ground = ground;
+    this.schedules = new ScheduleReader(run, ground, meter);
+    this.hints = hints;
     this.predicate = question.query().predicate();
     this.skew = question.skew();
     this.possibly = question.query().modality() == Modality.POSSIBLY;
     this.derivation = Optional.ofNullable(proof.derivation());
     this.meter = meter;
-    this.search = new TrueCutSearch(joins, ground, question.skew(), usualSteps, meter);
+    this.scope = new CheckScope(joins, skew, meter);
+    this.claims =
+        new GraphClaims(
+            new PlainClaims(new TrueCutSearch(joins, ground, skew, usualSteps, meter)),
+            scope,
+            hints);
   }
 
-  Finding of(Outcome outcome, List<Binding> hints) {
+  Finding of(Outcome outcome) {
     try {
+      var whole = new WholeQueryCheck(scope, claims, schedules, derivation);
+      if (predicate instanceof Tabular.ForEach form) {
+        return whole.ofEach(form, outcome);
+      } else if (predicate instanceof Tabular.NotLinearizable form) {
+        return whole.ofRegisters(form, possibly, outcome);
+      }
       return switch (outcome) {
-        case Outcome.Held held -> held(held.witness(), hints);
+        case Outcome.Held held -> held(held.witness());
         case Outcome.NeverHeld _ when possibly -> neverHeld();
         case Outcome.Avoidable it when !possibly ->
             it.schedule().map(this::avoidedBy).orElseGet(this::avoidable);
@@ -79,6 +93,9 @@ final class VerdictCheck {
 
   private Finding unfinished(Outcome outcome, String why) {
     return switch (outcome) {
+      case Outcome.NeverHeld _, Outcome.Avoidable _
+          when predicate instanceof Tabular.NotLinearizable ->
+          Finding.unconfirmed("taken on trust that each key is linearizable: " + why);
       case Outcome.Held _ when !possibly ->
           Finding.inPart("taken on trust that every schedule passes a true cut: " + why);
       case Outcome.Avoidable it when it.schedule().isPresent() ->
@@ -91,87 +108,64 @@ final class VerdictCheck {
     };
   }
 
-  private Finding held(Outcome.Witness witness, List<Binding> hints) {
+  /**
+   * @throws InvalidStep if it does not name exactly the processes of the run
+   */
+  static int[] cutOf(Outcome.Witness witness, Run run) {
     if (!witness.processes().stream().sorted().toList().equals(run.names())) {
-      return Finding.refused("the witness does not name exactly the processes of the run");
+      throw new InvalidStep("the witness does not name exactly the processes of the run");
     }
     int[] cut = new int[run.processes()];
     for (int i = 0; i < cut.length; i++) {
       cut[run.named(witness.processes().get(i))] = witness.states().get(i);
     }
+    return cut;
+  }
+
+  private Finding held(Outcome.Witness witness) {
+    int[] cut = cutOf(witness, run);
     Optional<String> fault;
     try {
       fault = at(cut).trying(hints).witnessFault(predicate);
     } catch (ArithmeticException _) {
       fault = Optional.of("the predicate overflows at the witness");
     }
+    fault = fault.or(() -> witness.schedule().flatMap(it -> schedules.replayFault(it, cut)));
     if (fault.isPresent() || possibly) {
       return fault.map(Finding::refused).orElse(Finding.inFull("by its witness"));
     }
-    return isUnavoidable(derivation.orElse(Derivation.END_OF_RUN))
+    return claims.isUnavoidable(predicate, derivation.orElse(Derivation.END_OF_RUN))
         ? Finding.inFull("every schedule passes a true cut")
         : Finding.refused("the verdict is false: a schedule avoids the predicate");
   }
 
   private Finding neverHeld() {
-    return search
-        .anywhere(predicate, derivation)
+    return claims
+        .trueCut(predicate, derivation)
         .map(cut -> disproved("the verdict is false: the predicate is true at ", cut))
         .orElse(Finding.inFull("the predicate is false at every cut"));
   }
 
   /** Without a schedule, a derivation can only show that the predicate is never true. */
   private Finding avoidable() {
-    if (derivation.isPresent() && search.anywhere(predicate, derivation).isEmpty()) {
+    if (derivation.isPresent() && claims.trueCut(predicate, derivation).isEmpty()) {
       return Finding.inFull("the predicate is false at every cut");
     }
-    return isUnavoidable(Derivation.END_OF_RUN)
+    return claims.isUnavoidable(predicate, Derivation.END_OF_RUN)
         ? Finding.refused("the verdict is false: every schedule passes a true cut")
         : Finding.inFull("the checker found a schedule that avoids it");
   }
 
   private Finding avoidedBy(Outcome.NamedSchedule named) {
-    int[] processes = named.processes().stream().mapToInt(run::named).toArray();
-    if (IntStream.of(processes).anyMatch(process -> process < 0)) {
-      return Finding.refused("the schedule names a process that the run lacks");
-    }
-    Schedule schedule = renumbered(named.turns(), processes);
-    Optional<String> fault = ground.scheduleFault(schedule, meter);
-    if (fault.isPresent()) {
-      return Finding.refused(fault.get());
-    }
-    boolean neverTrue = derivation.isPresent() && search.anywhere(predicate, derivation).isEmpty();
-    return (neverTrue ? Optional.<int[]>empty() : search.on(schedule, predicate))
+    Schedule schedule = schedules.faultless(named);
+    boolean neverTrue = derivation.isPresent() && claims.trueCut(predicate, derivation).isEmpty();
+    return (neverTrue ? Optional.<int[]>empty() : claims.trueCutOn(schedule, predicate))
         .map(cut -> disproved("the schedule passes a true cut, ", cut))
         .orElse(Finding.inFull("its schedule avoids the predicate"));
   }
 
-  private static Schedule renumbered(Schedule schedule, int[] processes) {
-    if (IntStream.range(0, processes.length).allMatch(i -> processes[i] == i)) {
-      return schedule;
-    }
-    Schedule.Builder turns = new Schedule.Builder();
-    for (int turn = 0; turn < schedule.turns(); turn++) {
-      turns.run(processes[schedule.process(turn)], schedule.length(turn));
-    }
-    return turns.build();
-  }
-
-  private boolean isUnavoidable(Derivation steps) {
-    return at(new int[run.processes()]).isTrue(predicate)
-        || at(run.fullCut()).isTrue(predicate)
-        || steps instanceof Derivation.Bottleneck it
-            && it.inside() instanceof Derivation.Join join
-            && isTrueThroughout(ground.inside(it, meter), join.plan())
-        || ground.isUnavoidable(predicate, steps, meter);
-  }
-
   private CutEvaluator at(int[] cut) {
     return new CutEvaluator(run, cut, skew, meter);
-  }
-
-  private boolean isTrueThroughout(CutInterval cuts, JoinPlan plan) {
-    return joins.trueCut(new Expr.Not(predicate, predicate.span()), cuts, plan, meter).isEmpty();
   }
 
   /** No verdict is called false on the word of the rewriting alone. */

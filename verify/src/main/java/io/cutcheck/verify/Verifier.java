@@ -9,6 +9,7 @@ import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
@@ -19,7 +20,10 @@ import io.cutcheck.query.proof.Bindings;
 import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.graph.CheckScope;
+import io.cutcheck.verify.graph.RegisterCheck;
 import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.rules.GroundChecker;
@@ -81,6 +85,7 @@ public final class Verifier {
   /** Whether a verdict with this status carries a proof, where proofs are asked for. */
   public static boolean needsProof(Query query, Status status) {
     return status == Status.NEVER_HELD
+        || status == Status.AVOIDABLE && query.judgesSchedules()
         || status == Status.MEASURED
         || status == Status.HELD && query.modality() == Modality.DEFINITELY;
   }
@@ -99,6 +104,12 @@ public final class Verifier {
         .witnessFault(UnsetKeys.resolved(question, run).query().predicate());
   }
 
+  /** Why this is no schedule of the run that passes a consistent cut, if it is none. */
+  public Optional<String> replayFault(
+      Outcome.NamedSchedule schedule, int[] cut, ClockSkew skew, Meter meter) {
+    return new ScheduleReader(run, groundUnder(skew), meter).replayFault(schedule, cut);
+  }
+
   /**
    * The value of a peak's expression at a cut. The query must fit the run.
    *
@@ -115,9 +126,15 @@ public final class Verifier {
    * verifies it later need not allow so many.
    */
   public Certificate certify(Question question, Outcome outcome, Proof proof, Meter meter) {
+    return certify(question, outcome, proof, List.of(), meter);
+  }
+
+  /** The same, with the members to try first at a witness. */
+  public Certificate certify(
+      Question question, Outcome outcome, Proof proof, List<Binding> hints, Meter meter) {
     Query query = question.query();
     long before = meter.used();
-    Finding finding = check(question, outcome, proof, List.of(), meter);
+    Finding finding = check(question, outcome, proof, hints, meter);
     long used = meter.used() - before;
     boolean isLong = used > freeSteps + steps && !finding.isRefused();
     if (!(finding.isOpen() || isLong) || !needsProof(query, outcome.status())) {
@@ -191,7 +208,10 @@ public final class Verifier {
             : freeSteps + steps / UNAIDED_SHARE;
     Meter meter = Meter.of(allowed, SafePoint.ON_INTERRUPT);
     Finding finding = check(question, outcome, proof, hints, meter);
-    if (finding.isOpen() && outcome instanceof Outcome.Held && needsProof(query, Status.HELD)) {
+    if (finding.isOpen()
+        && outcome instanceof Outcome.Held
+        && needsProof(query, Status.HELD)
+        && !query.judgesSchedules()) {
       // A gap may excuse the proof of a "definitely", but never its witness.
       Question atSomeCut = question.withQuery(query.asking(Modality.POSSIBLY, query.predicate()));
       Finding witness = verify(atSomeCut, outcome, Optional.empty(), hints);
@@ -220,6 +240,20 @@ public final class Verifier {
         : Finding.inPart("the rest is taken on trust, as its proof admits: " + finding.note());
   }
 
+  /**
+   * Whether the operations of a {@code not linearizable} that fits the run surely keep to that
+   * form's rules.
+   */
+  public boolean hasValidOperations(Question question, Meter meter) {
+    run.auditOrder();
+    try {
+      var form = (Tabular.NotLinearizable) UnsetKeys.resolved(question, run).query().predicate();
+      return new RegisterCheck(form, new CheckScope(joins, question.skew(), meter)).isValid();
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
+      return false;
+    }
+  }
+
   private String digest(Question question) {
     return RunDigest.of(run, question.query().text() + " within " + question.skew());
   }
@@ -227,24 +261,33 @@ public final class Verifier {
   private Finding check(
       Question question, Outcome outcome, Proof proof, List<Binding> hints, Meter meter) {
     run.auditOrder();
-    ClockSkew skew = question.skew();
-    GroundChecker ground =
-        bySkew.get(
-            skew,
-            Meter.unlimited(),
-            _ ->
-                new GroundChecker(
-                    joins.clocks().order(skew),
-                    joins.columns(),
-                    CheckerLimits.SEARCH_FACTOR * steps));
     return new VerdictCheck(
-            run, joins, ground, UnsetKeys.resolved(question, run), proof, freeSteps + steps, meter)
-        .of(outcome, hints);
+            run,
+            joins,
+            groundUnder(question.skew()),
+            UnsetKeys.resolved(question, run),
+            proof,
+            hints,
+            freeSteps + steps,
+            meter)
+        .of(outcome);
+  }
+
+  private GroundChecker groundUnder(ClockSkew skew) {
+    return bySkew.get(
+        skew,
+        Meter.unlimited(),
+        _ ->
+            new GroundChecker(
+                joins.clocks().order(skew), joins.columns(), CheckerLimits.SEARCH_FACTOR * steps));
   }
 
   private static List<Binding> hintsOf(Verdict verdict) throws IOException {
     Json json = verdict.details().get(BINDINGS);
-    return json == null ? List.of() : Bindings.parse(json.toBytes()).members();
+    // Those of an avoidable "for" are for people, and its proof has the same in numbers.
+    return json == null || verdict.status() == Status.AVOIDABLE
+        ? List.of()
+        : Bindings.parse(json.toBytes()).members();
   }
 
   private static Optional<Proof> proofOf(Verdict verdict) throws IOException {

@@ -99,6 +99,10 @@ public final class Diagnoser {
     if (status == Status.HELD && question.query().modality() == Modality.POSSIBLY) {
       return ofHeld(question, withMargin);
     }
+    // A near miss is looked for by joins and by loosening, and neither knows of generators.
+    if (question.query().predicate().hasTabularForm()) {
+      return Diagnosis.saying(List.of());
+    }
     List<String> sentences = new ArrayList<>();
     Optional<Diagnosis.NearMiss> nearest =
         switch (status) {
@@ -118,7 +122,10 @@ public final class Diagnoser {
     Meter meter = meter();
     timestampOrder = timestampOrder == null ? TimestampOrder.of(trace) : timestampOrder;
     List<String> sentences = new ArrayList<>();
-    Optional<Boolean> happened = withinLimits(() -> happened(question, meter, sentences));
+    Optional<Boolean> happened =
+        question.query().predicate().hasTabularForm()
+            ? byLeastSkew(question, sentences)
+            : withinLimits(() -> happened(question, meter, sentences));
     if (withMargin && BeforePolarity.mayMake(question.query().predicate(), true)) {
       sentences.add(
           "It has no margin: before(...) follows the bound on skew, so it may hold under a small"
@@ -142,6 +149,18 @@ public final class Diagnoser {
               .orElse("Its margin could not be found within the budget."));
     }
     return new Diagnosis(sentences, happened, margin, Optional.empty());
+  }
+
+  /** Every schedule that the clocks allow keeps to the least skew that the run does. */
+  private Optional<Boolean> byLeastSkew(Question question, List<String> sentences) {
+    Question tightest = question.withBudget(0).withSkew(ClockSkew.of(LeastSkew.of(trace).skew()));
+    if (BeforePolarity.mayMake(question.query().predicate(), false)
+        || ask(tightest, question.query(), options).status() != Status.NEVER_HELD) {
+      return Optional.empty();
+    }
+    sentences.add(
+        "By the timestamps it did not happen, but it could have: in their order it is never true.");
+    return Optional.of(false);
   }
 
   /** Nothing, unless the answer is the same however equal timestamps are ordered. */

@@ -3,6 +3,7 @@ package io.cutcheck.detect.bind;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.Tabular;
 import java.util.List;
 
 /** Keys that are equal for two expressions that differ only in where they stand in the text. */
@@ -38,6 +39,7 @@ public final class ExpressionShapes {
           List.of(it.negated(), it.literals().stream().map(ExpressionShapes::of).toList());
       case Expr.Arithmetic it -> it.operator();
       case Expr.Extreme it -> it.greatest();
+      case Tabular it -> throw it.misplaced();
       case Expr.Aggregate it ->
           List.of(it.fold(), it.clauses().stream().map(ExpressionShapes::of).toList());
       case Expr.NameOf _, Expr.Before _, Expr.Ended _, Expr.Not _, Expr.And _, Expr.Or _ -> "";

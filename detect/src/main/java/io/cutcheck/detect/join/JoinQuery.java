@@ -190,7 +190,7 @@ public final class JoinQuery {
                     && read.attribute() == Scalar.StateAttribute.NAME);
   }
 
-  private static boolean isTooLong(Expr predicate) {
+  static boolean isTooLong(Expr predicate) {
     List<Expr> parts = new ArrayList<>(List.of(predicate));
     int literals = 0;
     int names = 0;

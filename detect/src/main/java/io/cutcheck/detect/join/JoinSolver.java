@@ -1,8 +1,11 @@
 package io.cutcheck.detect.join;
 
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
+import io.cutcheck.detect.join.algebra.ScalarTranslator;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.Selection;
 import io.cutcheck.detect.join.algebra.Stability;
+import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.column.ValueCombinations;
@@ -10,10 +13,13 @@ import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.join.scan.JoinContext;
 import io.cutcheck.detect.join.scan.JoinExecution;
 import io.cutcheck.detect.join.scan.JoinResult;
+import io.cutcheck.detect.join.scan.RowCursor;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
+import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.JoinPlan;
@@ -21,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Finds a cut at which a predicate is true, by treating its outer {@code any}s as a relational
@@ -75,6 +82,35 @@ public final class JoinSolver {
       return earliest;
     }
     return complete ? noMatch(loops) : new JoinResult.Unfinished();
+  }
+
+  /**
+   * Lists what some clauses select, at the consistent cuts between two. They may read no name from
+   * outside. False if that is too much for a join.
+   */
+  public boolean list(
+      List<Expr.Clause> clauses,
+      List<Expr> columns,
+      int[] least,
+      int[] greatest,
+      StringCodes codes,
+      Meter meter,
+      Consumer<RowCursor> action) {
+    Span span = clauses.getFirst().domain().span();
+    Expr whole = new Expr.Aggregate(Expr.Fold.ANY, new Expr.And(columns, span), clauses, span);
+    if (whole.hasTabularForm() || JoinQuery.isTooLong(whole)) {
+      return false;
+    }
+    Selection selection = ScalarTranslator.select(clauses, columns, order.trace(), codes);
+    ColumnStore store = new ColumnStore(indexes, codes, meter);
+    for (ConjunctiveQuery alternative : selection.alternatives()) {
+      CutBounds bounds = new CutBounds(order, clusters, least, greatest, meter);
+      if (!RowCursor.list(
+          selection, alternative, new JoinContext(order, indexes, store, bounds, meter), action)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A match through whose cuts every schedule passes. That none is found proves nothing. */

@@ -108,6 +108,24 @@ public final class EngineLimits {
   public static final long PROJECTION_EDGES = 1L << 23;
   public static final int CUT_COUNT_WORDS = 1 << 21;
 
+  /** The edges of one graph, or the operations of one query, at about 60 bytes each. */
+  public static final int GENERATED_ROWS = 8 << 20;
+
+  /** The bindings of a {@code for} that are decided one by one, at about 150 bytes each. */
+  public static final int OPEN_BINDINGS = 1 << 20;
+
+  /** The pairs of edges that can follow each other at some cut, at about 16 bytes each. */
+  public static final int EDGE_LINKS = 24 << 20;
+
+  /** The four-byte words of the clocks that one sweep holds at a time. */
+  public static final long SWEEP_WORDS = 48L << 20;
+
+  /** The words, of twelve bytes with their places, that say which calls an answer lacks. */
+  public static final int CONCURRENT_WORDS = 24 << 20;
+
+  /** The four-byte words of the cuts that a walk through the lattice remembers. */
+  public static final long VISITED_WORDS = 32L << 20;
+
   private EngineLimits() {}
 
   /**

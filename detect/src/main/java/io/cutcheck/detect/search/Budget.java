@@ -64,7 +64,7 @@ public final class Budget {
   }
 
   /** A search counts its own steps, since its units may run on other machines. */
-  void chargeSearch(long count) {
+  public void chargeSearch(long count) {
     searched += count;
   }
 }

@@ -147,6 +147,9 @@ public final class LogWriter {
   public void verbatim(int process, String line) {
     counts[process]++;
     open[process].add(line).add("\n");
+    if (open[process].length() >= FRAME_BYTES) {
+      flush(process);
+    }
   }
 
   /** Seals every log, and returns each file's bytes by its name. */

@@ -6,6 +6,7 @@ import io.cutcheck.query.Fit;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Span;
+import io.cutcheck.query.UnboundNames;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,21 @@ final class Doubts {
     return doubts.add(
         new Fit.Doubt(
             query.asking(Modality.POSSIBLY, together), warnsIfHeld, warning, ifUndecided));
+  }
+
+  /**
+   * Warns if the predicate, which may read the scope's names, never holds. False if there are too
+   * many.
+   */
+  boolean addUnlessPossible(Expr predicate, ScopedName scope, String warning, String ifUndecided) {
+    Expr closed = predicate;
+    for (ScopedName name = scope; name != null; name = name.outer) {
+      if (name.domain.names().stream().anyMatch(UnboundNames.of(closed)::contains)) {
+        closed = new Expr.Aggregate(Fold.ANY, closed, name.domain, Optional.empty(), closed.span());
+      }
+    }
+    Query asked = query.asking(Modality.POSSIBLY, Fitter.withZeros(closed, schema));
+    return doubts.size() < MOST && doubts.add(new Fit.Doubt(asked, false, warning, ifUndecided));
   }
 
   /** An aggregate for each clause, so that a name hides just what it hides in the query. */

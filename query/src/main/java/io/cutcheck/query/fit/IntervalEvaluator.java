@@ -2,6 +2,7 @@ package io.cutcheck.query.fit;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
@@ -98,7 +99,7 @@ final class IntervalEvaluator {
       case Expr.SameState same -> reads.sameState(same, scope).negatedIf(same.negated());
       case Expr.SameMessage(String left, String right, boolean negated, _) ->
           ReadBounds.same(scope.find(left).subject, scope.find(right).subject).negatedIf(negated);
-      case Expr.Ended _ -> ValueBounds.MAYBE;
+      case Expr.Ended _, Tabular _ -> ValueBounds.MAYBE;
       case Expr.Not not -> of(not.operand(), scope).not();
       case Expr.And and -> combine(and.operands(), scope, Math::min);
       case Expr.Or or -> combine(or.operands(), scope, Math::max);

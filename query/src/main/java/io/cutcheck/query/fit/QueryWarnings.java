@@ -13,6 +13,7 @@ import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.SpellingHint;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.fit.UnsetReads.Reached;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
@@ -137,6 +138,10 @@ final class QueryWarnings {
         visitChildren(expr, place.within(List.of(), true));
       }
       case Expr.Extreme _ -> visitChildren(expr, place.within(List.of(), true));
+      case Tabular form -> {
+        found.addAll(TabularDoubts.about(form, place.scope(), query, schema, doubts));
+        visitChildren(expr, place.within(List.of(), false));
+      }
       default -> visitChildren(expr, place);
     }
   }
@@ -238,7 +243,7 @@ final class QueryWarnings {
   }
 
   /** Silence would say that all is well. */
-  private static String notWorkedOut(String question) {
+  static String notWorkedOut(String question) {
     return "it is too much work to find out whether "
         + question
         + " in this run; simplify the query, or split it";

@@ -9,6 +9,7 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
@@ -45,7 +46,7 @@ public final class RunSchema {
       case Expr.Arithmetic _, Expr.Negate _, Expr.Abs _, Expr.Extreme _ -> INTEGER;
       case Expr.BooleanLiteral _, Expr.Not _, Expr.And _, Expr.Or _, Expr.Ended _ -> BOOLEAN;
       case Expr.Comparison _, Expr.InList _, Expr.HasKey _ -> BOOLEAN;
-      case Expr.Before _, Expr.SameState _, Expr.SameMessage _ -> BOOLEAN;
+      case Expr.Before _, Expr.SameState _, Expr.SameMessage _, Tabular _ -> BOOLEAN;
       case Expr.StringLiteral _, Expr.NameOf _ -> STRING;
       case Expr.VariableOf read -> variableType(read.variable());
       case Expr.FieldOf read -> fieldType(read.field());

@@ -10,6 +10,7 @@ import io.cutcheck.query.Json;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Span;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
 import java.util.List;
@@ -19,6 +20,9 @@ import java.util.stream.IntStream;
 final class TypeChecker {
   private final RunSchema schema;
   private final NameCheck names;
+
+  /** The type of the first value of an operation. */
+  private ValueType stored;
 
   TypeChecker(RunSchema schema, String text) {
     this.schema = schema;
@@ -59,6 +63,8 @@ final class TypeChecker {
       case Expr.Comparison _ -> requireOperands(expr, INTEGER, scope);
       case Expr.InList list -> requireComparable(list.value(), list.literals(), scope);
       case Expr.Aggregate aggregate -> checkAggregate(aggregate, scope);
+      case Tabular.Row row -> checkRow(row, scope);
+      case Tabular _ -> requireOperands(expr, BOOLEAN, scope);
       default -> {}
     }
     return schema.typeIn(scope, expr);
@@ -66,6 +72,26 @@ final class TypeChecker {
 
   private void requireOperands(Expr expr, ValueType type, ScopedName scope) {
     expr.children().forEach(operand -> require(operand, type, scope));
+  }
+
+  private void checkRow(Tabular.Row row, ScopedName scope) {
+    for (Expr part : row.parts()) {
+      ValueType type = check(part, scope);
+      boolean isValue = row.values().contains(part);
+      if (type == BOOLEAN) {
+        throw new QueryError(
+            "a %s is a string or an integer, but this is a boolean; write (1 if ... else 2)"
+                .formatted(isValue ? "value" : row.values().isEmpty() ? "node" : "key"),
+            part.span());
+      }
+      stored = isValue && stored == null ? type : stored;
+      if (isValue && type != stored) {
+        throw new QueryError(
+            "values are all integers or all strings, but this is %s and the first is %s"
+                .formatted(describe(type), describe(stored)),
+            part.span());
+      }
+    }
   }
 
   private void requireKey(Expr key, ScopedName scope) {

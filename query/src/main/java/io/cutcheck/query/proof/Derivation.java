@@ -3,7 +3,9 @@ package io.cutcheck.query.proof;
 import io.cutcheck.query.JsonForm.Inline;
 import io.cutcheck.query.JsonForm.Key;
 import io.cutcheck.query.JsonForm.Tagged;
+import io.cutcheck.query.Span;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The steps by which a verdict was decided, as a tree that the checker replays. Steps state facts
@@ -110,4 +112,40 @@ public sealed interface Derivation {
    * these processes. The checker searches them again.
    */
   record SchedulesSearched(int[] processes, long steps) implements Unavoidable {}
+
+  /**
+   * The {@code cycle}s and {@code reaches} with these spans are false at every cut. The rest is
+   * about the predicate with {@code false} in their place, and may also be a step for every
+   * schedule.
+   */
+  record NoPath(List<Span> graphs, Derivation rest) implements Derivation {}
+
+  /** Of a {@code for ...: definitely}: each binding that is false at the full cut has its steps. */
+  record EachBinding(List<OfBinding> bindings) implements Derivation {}
+
+  /**
+   * The steps for one binding.
+   *
+   * @param members for each name, its process, message or key, and then the number of a state from
+   *     {@code history} or {@code events}, or else 0
+   */
+  record OfBinding(int[] members, Derivation steps) {}
+
+  /**
+   * Of a {@code for ...: definitely}: the binding that is avoidable, with its refutation if it is
+   * never true.
+   */
+  record OneBinding(int[] members, Optional<Derivation> neverTrue) implements Derivation {}
+
+  /**
+   * Each key is linearizable with its values in this order. A value is named by its {@link
+   * WriteId}, and those that swaps store need no place.
+   */
+  record Linearization(long[] writes) implements Derivation {}
+
+  /**
+   * Each of these events that answer is, or is before, the event that calls in the same place. No
+   * order of the key's values allows all that.
+   */
+  record AnsweredBefore(int[] answers, int[] calls) implements Derivation {}
 }

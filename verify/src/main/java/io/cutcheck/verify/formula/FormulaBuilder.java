@@ -3,6 +3,7 @@ package io.cutcheck.verify.formula;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
 import io.cutcheck.query.Relation;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.column.Column;
@@ -46,6 +47,16 @@ public final class FormulaBuilder {
 
   public JoinFormula of(Expr predicate) {
     return build(predicate, Map.of());
+  }
+
+  /** The bindings of some clauses that read no name from outside, and some values of each. */
+  public Projection project(List<Expr.Clause> clauses, List<Expr> values) {
+    Map<String, Name> scope = new HashMap<>();
+    Block members = enter(clauses, scope);
+    return new Projection(
+        members,
+        values.stream().map(it -> build(it, scope)).toList(),
+        values.stream().map(it -> isText(it, scope)).toList());
   }
 
   /** A number that no name has yet. */
@@ -93,6 +104,7 @@ public final class FormulaBuilder {
       case Expr.Extreme it ->
           new Operation(it.greatest() ? Operator.MAX : Operator.MIN, children(expr, scope));
       case Expr.Aggregate it -> aggregate(it, scope);
+      case Tabular it -> throw it.misplaced();
     };
   }
 
@@ -257,10 +269,10 @@ public final class FormulaBuilder {
     return JoinFormula.any(new Block(List.of(process), List.of(isShort))).negated();
   }
 
-  private JoinFormula aggregate(Expr.Aggregate aggregate, Map<String, Name> outer) {
-    Map<String, Name> scope = new HashMap<>(outer);
+  /** Adds the clauses' names to the scope. */
+  private Block enter(List<Expr.Clause> clauses, Map<String, Name> scope) {
     Block members = Block.of(Constant.TRUE);
-    for (Expr.Clause clause : aggregate.clauses()) {
+    for (Expr.Clause clause : clauses) {
       Block own = bind(clause.domain(), scope);
       for (int i = 0; i < own.names().size(); i++) {
         scope.put(clause.domain().names().get(i), own.names().get(i));
@@ -268,6 +280,12 @@ public final class FormulaBuilder {
       JoinFormula filter = clause.filter().map(it -> build(it, scope)).orElse(Constant.TRUE);
       members = members.and(own).and(Block.of(filter));
     }
+    return members;
+  }
+
+  private JoinFormula aggregate(Expr.Aggregate aggregate, Map<String, Name> outer) {
+    Map<String, Name> scope = new HashMap<>(outer);
+    Block members = enter(aggregate.clauses(), scope);
     JoinFormula body = build(aggregate.body(), scope);
     return switch (aggregate.fold()) {
       case ANY -> JoinFormula.any(members.and(Block.of(body)));

@@ -3,6 +3,7 @@ package io.cutcheck.verify.join;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.batch.BlockContext;
@@ -15,6 +16,7 @@ import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Operation;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.Projection;
 import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
@@ -24,6 +26,7 @@ import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -45,6 +48,23 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
   public Optional<int[]> trueCut(Expr predicate, CutInterval box, JoinPlan plan, Meter meter) {
     var order = new Precedence(box.order(), plan.groups(), meter);
     return search(predicate, box, order, order, plan, meter);
+  }
+
+  /**
+   * Lists what a generator yields at the cuts of a box. It may read no name from outside, and have
+   * no generator inside. A row may come more than once.
+   */
+  public void list(
+      Expr.Aggregate generator, CutInterval box, Meter meter, Consumer<YieldedRow> action) {
+    var order = new Precedence(box.order(), List.of(), meter);
+    var formulas = new FormulaBuilder(columns, meter);
+    Projection projection =
+        formulas.project(generator.clauses(), ((Tabular.Row) generator.body()).columns());
+    for (Block block : new BlockExpander(meter).of(JoinFormula.any(projection.members()))) {
+      var context = new BlockContext(columns, order, order, sizes, formulas::newNumber, meter);
+      context.box = box;
+      YieldingNest.list(context, block, projection, action);
+    }
   }
 
   /** All consistent cuts under a bound on skew, which the run must allow. */

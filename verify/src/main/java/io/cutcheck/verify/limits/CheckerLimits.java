@@ -88,5 +88,20 @@ public final class CheckerLimits {
 
   public static final long FREE_STEPS_AN_EVENT = 150;
 
+  /** The entries of the vector clocks that one sweep holds at a time, at four bytes each. */
+  public static final long SWEPT_CLOCK_ENTRIES = 64_000_000;
+
+  /** The edges of one graph, or the operations of one query, at about 60 bytes each. */
+  public static final int MOST_ROWS = 12_000_000;
+
+  /** The bindings of a {@code for} that are kept, at about 250 bytes each. */
+  public static final int MOST_BINDINGS = 1 << 20;
+
+  /** The pairs of edges that can follow each other, at about 20 bytes each. */
+  public static final int MOST_SUCCESSIONS = 32_000_000;
+
+  /** The edges of a path that is followed by recursion. */
+  public static final int LONGEST_PATH = 3_000;
+
   private CheckerLimits() {}
 }

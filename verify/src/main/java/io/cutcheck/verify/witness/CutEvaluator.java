@@ -4,13 +4,17 @@ import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.GraphNode;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.verify.run.Run;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Evaluates expressions at one cut, exactly. It can also evaluate a part of a query, given what the
@@ -25,6 +29,10 @@ public final class CutEvaluator {
    * @param state for a name that stands for a state, its number
    */
   public record BoundMember(String name, Domain domain, int member, int state) {}
+
+  /** An edge, with a binding of the generator that yields it. */
+  public record PathEdge(
+      GraphNode tail, GraphNode head, Expr.Aggregate generator, List<BoundMember> names) {}
 
   /** Is shown the members of an aggregate. */
   public interface MemberVisitor {
@@ -94,6 +102,34 @@ public final class CutEvaluator {
     return compiled.isText() ? run.text(compiled.value()) : Long.toString(compiled.value());
   }
 
+  /**
+   * Visits the columns of each row that a generator yields, with whether each is a string. A row
+   * may come more than once.
+   */
+  public void forEachRow(Expr.Aggregate generator, BiConsumer<long[], boolean[]> visitor) {
+    var loops = new AggregateCompiler(trying(List.of()).compiler(List.of()), generator.clauses());
+    List<CompiledExpr> columns =
+        ((Tabular.Row) generator.body()).columns().stream().map(loops::compile).toList();
+    boolean[] areText = new boolean[columns.size()];
+    IntStream.range(0, areText.length).forEach(at -> areText[at] = columns.get(at).isText());
+    loops
+        .loops(
+            Fold.ANY,
+            CompiledExpr.of(
+                () -> {
+                  visitor.accept(
+                      columns.stream().mapToLong(CompiledExpr::value).toArray(), areText);
+                  return 0;
+                },
+                columns))
+        .value();
+  }
+
+  /** The edges of a path that makes the graph true, or none if it is false. */
+  public List<PathEdge> pathOf(Tabular.Graph graph, List<BoundMember> around) {
+    return new GraphEvaluator(graph, compiler(around)).explain();
+  }
+
   /** Visits each selected member of the aggregate, with its body's value. */
   public void forEachMember(
       Expr.Aggregate aggregate, List<BoundMember> around, MemberVisitor visitor) {
@@ -130,7 +166,7 @@ public final class CutEvaluator {
     loops.loops(Fold.ANY, stops).value();
   }
 
-  private static BoundMember describe(LoopName name) {
+  static BoundMember describe(LoopName name) {
     return name.isState()
         ? new BoundMember(
             name.text,

@@ -10,6 +10,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Relation;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.trace.MapVariable;
@@ -48,6 +49,10 @@ record ExprCompiler(
     Map<String, LoopName> inner = new HashMap<>(scope);
     inner.put(name.text, name);
     return new ExprCompiler(run, order, meter, cut, hints, inner);
+  }
+
+  ExprCompiler trying(List<Binding> members) {
+    return new ExprCompiler(run, order, meter, cut, members, scope);
   }
 
   CompiledExpr compile(Expr expr) {
@@ -99,6 +104,8 @@ record ExprCompiler(
       }
       case Expr.Extreme it -> extreme(it.greatest() ? Math::max : Math::min, it.operands());
       case Expr.Aggregate it -> aggregate(it);
+      case Tabular.Graph it -> new GraphEvaluator(it, this).compile();
+      case Tabular it -> throw it.misplaced();
     };
   }
 

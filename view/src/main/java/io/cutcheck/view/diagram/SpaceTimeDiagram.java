@@ -53,15 +53,15 @@ public final class SpaceTimeDiagram {
       query = query.reaching(value);
       outcome = new Outcome.Held(method, witness);
     }
-    if (outcome instanceof Outcome.Held held) {
-      int[] cut = held.witness().cut();
-      Optional<Reason> stored = Reason.in(verdict);
-      Reason reason =
-          stored.isPresent()
-              ? stored.get()
-              : Reason.of(trace, question.withQuery(query).withSkew(verdict.skew()), cut);
+    if (outcome.anyWitness().isPresent()) {
+      int[] cut = outcome.anyWitness().get().cut();
+      Optional<Reason> reason = Reason.in(verdict);
+      if (reason.isEmpty() && !query.judgesSchedules()) {
+        reason =
+            Optional.of(Reason.of(trace, question.withQuery(query).withSkew(verdict.skew()), cut));
+      }
       return new SpaceTimeDiagram(
-          trace, "witness", cut, LogicalTimes.around(trace, cut), query, Optional.of(reason));
+          trace, "witness", cut, LogicalTimes.around(trace, cut), query, reason);
     }
     int[] start = new int[trace.events().processCount()];
     if (verdict.outcome() instanceof Outcome.Avoidable avoidable

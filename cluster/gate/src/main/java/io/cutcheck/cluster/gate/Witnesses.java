@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.gate;
 
-import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Outcome.Witness;
 import io.cutcheck.query.Report;
 import java.util.Comparator;
@@ -30,11 +29,15 @@ public final class Witnesses {
     int room = MOST_CHARACTERS;
     for (int at = 0; at < report.verdicts().size(); at++) {
       String text =
-          switch (report.verdicts().get(at).outcome()) {
-            case Outcome.Held held -> encode(held.witness());
-            case Outcome.Measured peak -> encode(peak.witness());
-            default -> null;
-          };
+          report
+              .verdicts()
+              .get(at)
+              .outcome()
+              .anyWitness()
+              // A key that is not linearizable is found again, since its cut alone shows nothing.
+              .filter(witness -> witness.key().isEmpty())
+              .map(Witnesses::encode)
+              .orElse(null);
       if (text != null && text.length() <= room) {
         kept.put(at, text);
         room -= text.length();

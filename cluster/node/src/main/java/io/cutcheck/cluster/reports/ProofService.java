@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -88,10 +89,7 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
       return stored.withDetail(
           NO_PROOF, Json.string(why.formatted(Report.ENGINE, proved.status().word())));
     }
-    Verdict verdict =
-        proved.outcome() instanceof Outcome.Avoidable it
-            ? stored.withOutcome(new Outcome.Avoidable(stored.outcome().method(), it.schedule()))
-            : stored;
+    Verdict verdict = stored.withOutcome(stored.outcome().withScheduleOf(proved.outcome()));
     for (String key : List.of(Verifier.PROOF, Verifier.BINDINGS)) {
       if (proved.details().get(key) instanceof Json evidence) {
         verdict = verdict.withDetail(key, evidence);
@@ -102,7 +100,9 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
 
   private static boolean isSame(Verdict stored, Verdict proved) {
     boolean hasWitness = stored.status() == Status.HELD || stored.status() == Status.MEASURED;
-    return hasWitness ? proved.outcome().equals(stored.outcome()) : claimsTheSame(stored, proved);
+    return hasWitness
+        ? proved.outcome().withReplay(Optional.empty()).equals(stored.outcome())
+        : claimsTheSame(stored, proved);
   }
 
   private static boolean claimsTheSame(Verdict stored, Verdict proved) {

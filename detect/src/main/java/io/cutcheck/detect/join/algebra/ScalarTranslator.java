@@ -2,6 +2,7 @@ package io.cutcheck.detect.join.algebra;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
@@ -35,6 +36,22 @@ public final class ScalarTranslator {
 
   public static Scalar translate(Expr predicate, Trace trace, StringCodes codes) {
     return new ScalarTranslator(trace, codes).scalar(predicate);
+  }
+
+  /** The bindings of some clauses, with the values of some expressions at each. */
+  public static Selection select(
+      List<Expr.Clause> clauses, List<Expr> columns, Trace trace, StringCodes codes) {
+    var translator = new ScalarTranslator(trace, codes);
+    List<BoundName> names = new ArrayList<>();
+    List<Scalar> conditions = new ArrayList<>();
+    if (!translator.enter(clauses, names, conditions)) {
+      return new Selection(List.of(), List.of(), List.of(), List.of());
+    }
+    return new Selection(
+        names,
+        ConjunctiveQuery.alternativesOf(Scalars.exists(names, conditions)),
+        columns.stream().map(translator::scalar).toList(),
+        columns.stream().map(translator::isText).toList());
   }
 
   private Scalar scalar(Expr expr) {
@@ -88,6 +105,7 @@ public final class ScalarTranslator {
                   ScalarOperator.OR,
                   it.literals().stream().map(literal -> equality(it.value(), literal)).toList()));
       case Expr.Aggregate it -> aggregate(it);
+      case Tabular it -> throw it.misplaced();
     };
   }
 
@@ -150,22 +168,30 @@ public final class ScalarTranslator {
     try {
       List<BoundName> names = new ArrayList<>();
       List<Scalar> conditions = new ArrayList<>();
-      for (Expr.Clause clause : aggregate.clauses()) {
-        Expr.Domain domain = clause.domain();
-        List<BoundName> bound = bind(domain, conditions);
-        if (bound.isEmpty()) {
-          return aggregate.fold() == Expr.Fold.ALL ? Scalar.Literal.TRUE : Scalar.Literal.FALSE;
-        }
-        for (int i = 0; i < bound.size(); i++) {
-          scope.put(domain.names().get(i), bound.get(i));
-        }
-        names.addAll(bound);
-        clause.filter().ifPresent(filter -> conditions.add(scalar(filter)));
+      if (!enter(aggregate.clauses(), names, conditions)) {
+        return aggregate.fold() == Expr.Fold.ALL ? Scalar.Literal.TRUE : Scalar.Literal.FALSE;
       }
       return fold(aggregate.fold(), names, conditions, scalar(aggregate.body()));
     } finally {
       scope = outer;
     }
+  }
+
+  /** Adds the clauses' names to the scope. False if a domain never has a member. */
+  private boolean enter(List<Expr.Clause> clauses, List<BoundName> names, List<Scalar> conditions) {
+    for (Expr.Clause clause : clauses) {
+      Expr.Domain domain = clause.domain();
+      List<BoundName> bound = bind(domain, conditions);
+      if (bound.isEmpty()) {
+        return false;
+      }
+      for (int i = 0; i < bound.size(); i++) {
+        scope.put(domain.names().get(i), bound.get(i));
+      }
+      names.addAll(bound);
+      clause.filter().ifPresent(filter -> conditions.add(scalar(filter)));
+    }
+    return true;
   }
 
   private static Scalar fold(

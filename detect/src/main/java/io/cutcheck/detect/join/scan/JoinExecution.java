@@ -44,7 +44,7 @@ public final class JoinExecution {
 
   private void coverAllCases(Modality modality) {
     Set<BoundName> named = query.namedProcesses();
-    Batch start = firstCase(named);
+    Batch start = firstCase(named, scope);
     List<Scalar> conditions = new ArrayList<>();
     for (Scalar condition : query.conditions()) {
       boolean closed = named.containsAll(Scalars.freeNames(condition));
@@ -61,7 +61,8 @@ public final class JoinExecution {
   }
 
   /** One row, in which each process that the query names may be in any of its states. */
-  private Batch firstCase(Set<BoundName> named) {
+  static Batch firstCase(Set<BoundName> named, Scope scope) {
+    JoinContext context = scope.context;
     Batch batch = new Batch();
     batch.setSize(1);
     for (BoundName name : named) {

@@ -1,0 +1,115 @@
+package io.cutcheck.check;
+
+import io.cutcheck.detect.SkewAwareDetector;
+import io.cutcheck.detect.graph.WholeQueryAnswer;
+import io.cutcheck.detect.search.Budget;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Fit;
+import io.cutcheck.query.Json;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Tabular;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.Binding;
+import io.cutcheck.query.proof.Proof;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.Finding;
+import io.cutcheck.verify.Verifier;
+import io.cutcheck.verify.witness.CutEvaluator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The way from the engine's answer of a {@code for ...: definitely} or a {@code not linearizable}
+ * to its verdict.
+ */
+record WholeQueryVerdict(
+    SkewAwareDetector detector,
+    Certifier certifier,
+    Question question,
+    Fit fit,
+    CheckOptions options) {
+  Verdict verdict() {
+    Trace trace = certifier.trace();
+    Budget budget =
+        new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
+    WholeQueryAnswer answer = detector.judge(fit.query(), question.skew(), budget, options.spill());
+    Meter meter = certifier.meter(budget.remaining(), options.safePoint());
+    Outcome outcome = answer.outcome();
+    if (outcome instanceof Outcome.Invalid invalid) {
+      if (certifier.verifier().hasValidOperations(question, meter)) {
+        throw new Unconfirmed(
+            question, "fitting", "its operations are valid, though " + invalid.message());
+      }
+      return Verdict.of(question, outcome, List.of());
+    }
+    List<String> warnings =
+        Stream.concat(fit.warnings().stream(), answer.warnings().stream()).toList();
+    Verdict verdict =
+        Verdict.of(question, options.proofs() ? outcome : withoutSchedules(outcome), warnings);
+    // A witness is always checked.
+    if (outcome.status().isDecided()
+        && (options.certify() || options.proofs() || outcome.anyWitness().isPresent())) {
+      Verifier.Certificate certificate =
+          certifier
+              .verifier()
+              .certify(
+                  question,
+                  outcome,
+                  answer.derivation().map(Proof::of).orElse(Proof.UNAIDED),
+                  meter);
+      Finding finding = certificate.finding();
+      if (finding.isRefused()) {
+        throw new Unconfirmed(question, outcome.method(), finding.note());
+      } else if (finding.isOpen() && outcome.anyWitness().isPresent()) {
+        return verdict.withOutcome(Checker.unconfirmedWitness(outcome.method(), budget));
+      }
+      verdict = options.certify() ? Certification.add(verdict, finding) : verdict;
+      verdict =
+          options.proofs() && Verifier.needsProof(question.query(), outcome.status())
+              ? verdict.withDetail(Verifier.PROOF, certificate.proof())
+              : verdict;
+    }
+    if (!answer.binding().isEmpty()) {
+      return verdict.withDetail(Verifier.BINDINGS, described(answer.binding()));
+    }
+    return verdict.isUnexpected() && answer.anomaly().isPresent()
+        ? verdict.withDetail(
+            Reason.DETAIL,
+            new AnomalyReason(trace, question, answer.anomaly().get())
+                .about(outcome.anyWitness().orElseThrow().key().orElseThrow()))
+        : verdict;
+  }
+
+  private static Outcome withoutSchedules(Outcome outcome) {
+    return outcome instanceof Outcome.Avoidable
+        ? new Outcome.Avoidable(outcome.method(), Optional.empty())
+        : outcome.withReplay(Optional.empty());
+  }
+
+  /** As a reason has them. */
+  private Json described(List<Binding> binding) {
+    int[] end = certifier.trace().events().fullCut();
+    DecidingFacts facts = new DecidingFacts(certifier.trace(), end);
+    Iterator<Binding> members = binding.iterator();
+    for (Expr.Clause clause :
+        ((Tabular.ForEach) question.query().predicate()).bindings().clauses()) {
+      boolean isCurrent =
+          clause.domain() instanceof Expr.Domain.Processes
+              || clause.domain() instanceof Expr.Domain.ProcessPairs;
+      for (String name : clause.domain().names()) {
+        Binding next = members.next();
+        facts.addBinding(
+            new CutEvaluator.BoundMember(
+                name,
+                clause.domain(),
+                next.member(),
+                isCurrent ? end[next.member()] : next.state()));
+      }
+    }
+    return new AvoidableBinding(facts.bindings());
+  }
+}

@@ -1,0 +1,111 @@
+package io.cutcheck.detect.graph;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Glob;
+import io.cutcheck.query.Tabular;
+import io.cutcheck.query.UnboundNames;
+import io.cutcheck.query.fit.RunSchema;
+import io.cutcheck.trace.ValueType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Writes the predicate of a {@code for ...: definitely} for one binding, as an ordinary predicate.
+ * A read of a fixed key, message or state becomes a literal. A process is bound by an {@code any}
+ * over that process alone.
+ */
+final class BindingSubstitution {
+  private final RunSchema schema;
+  private final CutInterpreter interpreter;
+  private final int[] fullCut;
+  private final List<String> processNames;
+
+  BindingSubstitution(GraphContext context, CutInterpreter interpreter) {
+    this.schema = new RunSchema(context.trace(), Map.of());
+    this.interpreter = interpreter;
+    this.fullCut = context.order().greatest();
+    this.processNames = context.trace().processNames();
+  }
+
+  /**
+   * Nothing, if it does more with a fixed message or state than read it, as {@code history(e)}
+   * does.
+   */
+  Optional<Expr> of(Expr predicate, Members binding) {
+    Map<String, Expr.Domain> moving = new LinkedHashMap<>();
+    for (Members name = binding; name != null; name = name.outer()) {
+      if (name.isProcess()) {
+        moving.put(
+            name.name(),
+            new Expr.Domain.Processes(
+                name.name(), new Glob(processNames.get(name.member())), name.domain().span()));
+      }
+    }
+    Expr written = replace(predicate, binding, moving);
+    for (Expr.Domain process : moving.values()) {
+      written =
+          new Expr.Aggregate(Expr.Fold.ANY, written, process, Optional.empty(), written.span());
+    }
+    return Optional.of(written).filter(it -> UnboundNames.of(it).isEmpty());
+  }
+
+  /**
+   * @param open the names that are not fixed, which hide those that are
+   */
+  private Expr replace(Expr expr, Members fixed, Map<String, Expr.Domain> open) {
+    Function<String, Expr.Domain> domains =
+        name -> open.containsKey(name) ? open.get(name) : Members.find(fixed, name).domain();
+    if (expr instanceof Expr.Aggregate it) {
+      Map<String, Expr.Domain> inner = new HashMap<>(open);
+      List<Expr.Clause> clauses = new ArrayList<>();
+      for (Expr.Clause clause : it.clauses()) {
+        clause.domain().names().forEach(name -> inner.put(name, clause.domain()));
+        clauses.add(
+            new Expr.Clause(
+                clause.domain(), clause.filter().map(filter -> replace(filter, fixed, inner))));
+      }
+      return new Expr.Aggregate(it.fold(), replace(it.body(), fixed, inner), clauses, it.span());
+    } else if (isFixed(expr, open)) {
+      return literal(expr, fixed, schema.typeOf(expr, domains));
+    } else if (expr instanceof Expr.Comparison
+        && expr.children().stream()
+            .anyMatch(side -> schema.typeOf(side, domains) == ValueType.STRING)) {
+      return expr.mapChildren(
+          side ->
+              isFixed(side, open)
+                  ? literal(side, fixed, ValueType.STRING)
+                  : replace(side, fixed, open));
+    }
+    return expr.mapChildren(child -> replace(child, fixed, open));
+  }
+
+  /** Whether it reads some fixed name, and nothing that the cut changes. */
+  private static boolean isFixed(Expr expr, Map<String, Expr.Domain> open) {
+    Set<String> names = UnboundNames.of(expr);
+    return !names.isEmpty()
+        && Collections.disjoint(names, open.keySet())
+        && expr.descendants()
+            .noneMatch(
+                it ->
+                    it instanceof Expr.Aggregate
+                        || it instanceof Expr.Ended
+                        || it instanceof Tabular
+                        || it.states().stream().anyMatch(state -> state.boundName().isEmpty()));
+  }
+
+  private Expr literal(Expr expr, Members fixed, ValueType type) {
+    Object value = interpreter.valueAt(fullCut, expr, fixed);
+    return switch (type) {
+      case STRING -> new Expr.StringLiteral(value.toString(), expr.span());
+      case INTEGER -> new Expr.IntegerLiteral((Long) value, expr.span());
+      case BOOLEAN -> new Expr.BooleanLiteral(value.equals(1L), expr.span());
+    };
+  }
+}

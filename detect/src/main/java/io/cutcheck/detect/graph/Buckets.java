@@ -1,0 +1,46 @@
+package io.cutcheck.detect.graph;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/** The numbers from 0, grouped by a counting sort that keeps their order. */
+record Buckets(int[] starts, int[] members) {
+  /** A number whose group is negative is left out. */
+  static Buckets of(int count, int groups, IntUnaryOperator groupOf) {
+    int[] starts = new int[groups + 1];
+    int[] group = new int[count];
+    for (int i = 0; i < count; i++) {
+      group[i] = groupOf.applyAsInt(i);
+      if (group[i] >= 0) {
+        starts[group[i] + 1]++;
+      }
+    }
+    for (int at = 0; at < groups; at++) {
+      starts[at + 1] += starts[at];
+    }
+    int[] next = starts.clone();
+    int[] members = new int[starts[groups]];
+    for (int i = 0; i < count; i++) {
+      if (group[i] >= 0) {
+        members[next[group[i]]++] = i;
+      }
+    }
+    return new Buckets(starts, members);
+  }
+
+  int start(int group) {
+    return starts[group];
+  }
+
+  int end(int group) {
+    return starts[group + 1];
+  }
+
+  int member(int place) {
+    return members[place];
+  }
+
+  int[] of(int group) {
+    return Arrays.copyOfRange(members, start(group), end(group));
+  }
+}

@@ -1,0 +1,197 @@
+package io.cutcheck.detect.graph;
+
+import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.join.algebra.StringCodes;
+import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.order.CutSchedules;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Modality;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Query;
+import io.cutcheck.query.Span;
+import io.cutcheck.query.Tabular;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Derivation;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Decides {@code for ...: definitely P}. One join at the full cut lists the bindings for which P is
+ * false there; the others hold, since every schedule ends at that cut. Each that is left is a
+ * question of its own.
+ */
+public final class EachBindingSolver {
+  private static final String METHOD = "each";
+
+  /** What a question costs before its rules count anything. */
+  private static final int STEPS_PER_BINDING = 2_000;
+
+  private final Query query;
+  private final GraphContext context;
+  private final Expr.Aggregate bindings;
+  private final CutInterpreter interpreter;
+
+  private EachBindingSolver(Query query, GraphContext context) {
+    this.query = query;
+    this.context = context;
+    this.bindings = ((Tabular.ForEach) query.predicate()).bindings();
+    this.interpreter = new CutInterpreter(context, Map.of(), context.meter());
+  }
+
+  public static WholeQueryAnswer decide(Query query, GraphContext context) {
+    try {
+      return new EachBindingSolver(query, context).decide();
+    } catch (OutOfSteps | TooManyRows e) {
+      return WholeQueryAnswer.of(context.incomplete(METHOD, e));
+    }
+  }
+
+  /** The method, for {@code explain}. */
+  public static String summary() {
+    return METHOD
+        + ": lists the bindings that are false at the full cut, and decides each of them alone";
+  }
+
+  private WholeQueryAnswer decide() {
+    BindingSubstitution substitution = new BindingSubstitution(context, interpreter);
+    List<Derivation.OfBinding> proofs = new ArrayList<>();
+    Set<String> methods = new LinkedHashSet<>(List.of(METHOD));
+    Decision.Incomplete open = null;
+    for (IntList members : openBindings()) {
+      context.meter().charge(STEPS_PER_BINDING);
+      Members scope = scopeOf(members);
+      Decision decision =
+          substitution
+              .of(bindings.body(), scope)
+              .map(
+                  predicate ->
+                      GraphSolver.decide(query.asking(Modality.DEFINITELY, predicate), context))
+              .orElseGet(() -> searched(scope));
+      switch (decision) {
+        case Decision.Held it -> {
+          proofs.add(new Derivation.OfBinding(members.toIntArray(), it.derivation().orElseThrow()));
+          methods.addAll(List.of(it.method().split("\\+")));
+        }
+        case Decision.Avoidable it -> {
+          return avoided(members.toIntArray(), it);
+        }
+        case Decision.Incomplete it -> open = open == null ? it : open;
+        case Decision.NeverHeld _ -> throw new IllegalStateException("no definitely is never held");
+      }
+    }
+    return open != null
+        ? WholeQueryAnswer.of(
+            new Decision.Incomplete(
+                METHOD, "not all bindings; of one, " + open.coverage(), open.suggestedBudget()))
+        : new WholeQueryAnswer(
+            new Outcome.Held(String.join("+", methods), Outcome.Witness.NONE),
+            Optional.of(new Derivation.EachBinding(proofs)));
+  }
+
+  private Decision searched(Members scope) {
+    return context.search(
+        meter -> {
+          CutInterpreter paid = new CutInterpreter(context, Map.of(), meter);
+          return LatticeWalk.decide(
+              Modality.DEFINITELY,
+              context.order(),
+              cut -> paid.isTrueAt(cut, bindings.body(), scope),
+              meter);
+        });
+  }
+
+  private WholeQueryAnswer avoided(int[] members, Decision.Avoidable decision) {
+    List<String> processes = context.trace().processNames();
+    var schedule =
+        new Outcome.NamedSchedule(
+            processes, CutSchedules.withoutTicks(decision.schedule().get(), processes.size()));
+    return new WholeQueryAnswer(
+        new Outcome.Avoidable(METHOD + "+" + decision.method(), Optional.of(schedule)),
+        Optional.of(new Derivation.OneBinding(members, decision.derivation())),
+        List.of(),
+        EdgeList.bindings(bindings.clauses(), members, 0),
+        Optional.empty());
+  }
+
+  /** Those that are false at the full cut, each as a {@link Derivation.OfBinding} names it. */
+  private Set<IntList> openBindings() {
+    Set<IntList> open = new TreeSet<>();
+    Span span = bindings.span();
+    Expr isFalse = new Expr.Not(bindings.body(), span);
+    List<Expr.Clause> clauses = new ArrayList<>(bindings.clauses());
+    Expr.Clause last = clauses.removeLast();
+    clauses.add(
+        new Expr.Clause(
+            last.domain(),
+            Optional.of(
+                last.filter()
+                    .<Expr>map(it -> new Expr.And(List.of(it, isFalse), span))
+                    .orElse(isFalse))));
+    // A state's number is asked for, so that a row has no range of them.
+    List<Expr> numbers =
+        clauses.stream()
+            .map(Expr.Clause::domain)
+            .filter(
+                it ->
+                    it instanceof Expr.Domain.EventStates || it instanceof Expr.Domain.StateHistory)
+            .<Expr>map(
+                it ->
+                    new Expr.StateProperty(
+                        new Expr.StateRef.Bound(it.names().getFirst()), Expr.Property.SEQ, span))
+            .toList();
+    int[] end = context.order().greatest();
+    if (!context
+        .joins()
+        .list(
+            clauses,
+            numbers,
+            end,
+            end,
+            new StringCodes(context.trace()),
+            context.meter(),
+            row -> {
+              IntArrayList members = new IntArrayList();
+              row.addMembers(members);
+              add(members, open);
+            })) {
+      interpreter.anyBindingAt(
+          end,
+          clauses,
+          scope -> {
+            IntArrayList members = new IntArrayList();
+            for (Members name = scope; name != null; name = name.outer()) {
+              members.addAll(0, IntList.of(name.member(), name.state()));
+            }
+            add(members, open);
+            return false;
+          });
+    }
+    return open;
+  }
+
+  private static void add(IntList members, Set<IntList> open) {
+    if (open.add(members) && open.size() > EngineLimits.OPEN_BINDINGS) {
+      throw new TooManyRows("too many of its bindings are false at the full cut");
+    }
+  }
+
+  private Members scopeOf(IntList members) {
+    Members scope = null;
+    int at = 0;
+    for (Expr.Clause clause : bindings.clauses()) {
+      for (String name : clause.domain().names()) {
+        scope =
+            new Members(name, clause.domain(), members.getInt(at), members.getInt(at + 1), scope);
+        at += 2;
+      }
+    }
+    return scope;
+  }
+}

@@ -1,0 +1,244 @@
+package io.cutcheck.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Parses the {@link Tabular} forms. */
+final class TabularParser {
+  /** A suite's own definitions and parameters hide these. */
+  static final List<String> NAMES =
+      List.of("cycle", "reaches", "linearizable", "write", "swap", "read");
+
+  private static final String EDGES =
+      "a generator of edges, as in ((t, p.waits[t]) for p in procs for t in p.waits)";
+  private static final String OPERATIONS =
+      "a generator of operations, as in (write(m.key, m.value, sender(m)) for m in sent)";
+  private static final String WHOLE_QUERY =
+      "linearizable() judges schedules and not cuts, so it is a whole query: write \"possibly not"
+          + " linearizable(...)\" or \"definitely not linearizable(...)\"";
+  private static final Map<String, String> SIGNATURES =
+      Map.of(
+          "write",
+          "write(key, value, call)",
+          "swap",
+          "swap(key, old, value, call)",
+          "read",
+          "read(key, value, call, answer)");
+
+  private final TokenCursor tokens;
+  private final OperatorParser operators;
+  private final AtomParser atoms;
+
+  TabularParser(TokenCursor tokens, OperatorParser operators, AtomParser atoms) {
+    this.tokens = tokens;
+    this.operators = operators;
+    this.atoms = atoms;
+  }
+
+  /** A call of one of the {@link #NAMES}, in the place of a value. */
+  Expr call() {
+    int start = tokens.position();
+    Token function = tokens.next();
+    if (function.is("cycle")) {
+      return new Tabular.Graph(Optional.empty(), arguments(this::edge, EDGES), tokens.since(start));
+    } else if (!function.is("reaches")) {
+      throw function.error(
+          function.is("linearizable")
+              ? WHOLE_QUERY
+              : "this is an operation; a generator of linearizable() yields it, as in \"possibly not linearizable((%s for ...), ...)\""
+                  .formatted(SIGNATURES.get(function.text())));
+    }
+    if (tokens.forInside(start + 1) != TokenCursor.NONE || tokens.commasInside(start + 1) < 2) {
+      throw function.error(
+          "write reaches(a, b, G, ...): two nodes, and then each generator in parentheses");
+    }
+    tokens.expect("(");
+    Tabular.Row ends = twoNodes();
+    tokens.expect(",");
+    return new Tabular.Graph(Optional.of(ends), generators(this::edge, EDGES), tokens.since(start));
+  }
+
+  /** {@code not linearizable(...)}, if that comes next. Nothing may follow it. */
+  Optional<Expr> notLinearizable() {
+    int start = tokens.position();
+    int parentheses = tokens.open();
+    boolean negated = tokens.accept("not");
+    parentheses += tokens.open();
+    Token word = tokens.peek();
+    if (!negated || !word.is("linearizable") || !tokens.peek(1).is("(")) {
+      tokens.moveTo(start);
+      return Optional.empty();
+    }
+    tokens.next();
+    List<Expr.Aggregate> generators = arguments(this::operation, OPERATIONS);
+    if (tokens.position() + parentheses != tokens.end()) {
+      throw word.error(WHOLE_QUERY);
+    }
+    tokens.close(parentheses);
+    return Optional.of(new Tabular.NotLinearizable(generators, tokens.since(start)));
+  }
+
+  /** A query that starts with {@code for}. */
+  Expr forEach() {
+    List<Expr.Clause> clauses = atoms.clauses();
+    if (!tokens.accept(":") || !tokens.accept("definitely")) {
+      throw tokens
+          .peek()
+          .error(
+              "write \"for ...: definitely ...\"; to ask whether something is possible for some"
+                  + " binding, write \"possibly any(... for ...)\"");
+    }
+    Expr body = operators.expression();
+    Span whole = tokens.since(0);
+    return new Tabular.ForEach(new Expr.Aggregate(Expr.Fold.ALL, body, clauses, whole), whole);
+  }
+
+  /** The only generator needs no parentheses of its own. */
+  private List<Expr.Aggregate> arguments(Supplier<Tabular.Row> row, String expected) {
+    if (tokens.forInside(tokens.position()) != TokenCursor.NONE) {
+      return List.of(generator(row, expected));
+    }
+    tokens.expect("(");
+    return generators(row, expected);
+  }
+
+  private List<Expr.Aggregate> generators(Supplier<Tabular.Row> row, String expected) {
+    List<Expr.Aggregate> generators = new ArrayList<>();
+    do {
+      if (!tokens.acceptUnknown()) {
+        generators.add(generator(row, expected));
+      }
+    } while (tokens.accept(",") && !tokens.peek().is(")"));
+    tokens.expect(")");
+    return List.copyOf(generators);
+  }
+
+  private Expr.Aggregate generator(Supplier<Tabular.Row> row, String expected) {
+    int start = tokens.position();
+    int bracket = tokens.generatorAt(start);
+    if (bracket == TokenCursor.NONE) {
+      throw tokens.unexpected(expected);
+    }
+    if (hasStrayComma(bracket)) {
+      throw tokens
+          .peek()
+          .error("each generator, and each edge, needs parentheses of its own; write " + expected);
+    }
+    return atoms.aggregate(Expr.Fold.ANY, start, start, bracket, row::get);
+  }
+
+  /** In a generator, a comma stands only between the two names of a pair. */
+  private boolean hasStrayComma(int bracket) {
+    boolean amongNames = false;
+    for (int at = bracket + 1; at < tokens.closerAt(bracket) - 1; at = tokens.closerAt(at) + 1) {
+      Token token = tokens.at(at);
+      if (token.is(",") && !amongNames) {
+        return true;
+      }
+      amongNames = token.is("for") || amongNames && !token.is("in");
+    }
+    return false;
+  }
+
+  private Tabular.Row edge() {
+    int start = tokens.position();
+    if (tokens.acceptUnknown()) {
+      return unknownRow(start);
+    }
+    int parentheses = openTuple();
+    if (parentheses == 0 || tokens.commasInside(tokens.position() - 1) == 0) {
+      throw tokens.peek().error("an edge is a pair of nodes; write " + EDGES);
+    }
+    Tabular.Row edge = twoNodes();
+    if (tokens.accept(",") && !tokens.peek().is(")")) {
+      throw tokens
+          .peek()
+          .error("an edge has two nodes; a node may be a tuple, as in ((a, b), (c, d))");
+    }
+    tokens.close(parentheses);
+    return edge;
+  }
+
+  private Tabular.Row twoNodes() {
+    int start = tokens.position();
+    Tabular.NodeExpr from = node();
+    tokens.expect(",");
+    return new Tabular.Row(
+        Tabular.RowKind.EDGE, List.of(from, node()), List.of(), List.of(), tokens.since(start));
+  }
+
+  private Tabular.Row operation() {
+    int start = tokens.position();
+    if (tokens.acceptUnknown()) {
+      return unknownRow(start);
+    }
+    int parentheses = tokens.open();
+    Token function = tokens.peek();
+    if (function.kind() != Token.Kind.NAME
+        || !SIGNATURES.containsKey(function.text())
+        || !tokens.peek(1).is("(")) {
+      throw tokens.unexpected(
+          "write(key, value, call), swap(key, old, value, call) or read(key, value, call, answer)");
+    }
+    tokens.next();
+    if (tokens.commasInside(tokens.position()) != (function.is("write") ? 2 : 3)) {
+      throw function.error("this takes other arguments; write " + SIGNATURES.get(function.text()));
+    }
+    tokens.expect("(");
+    Tabular.NodeExpr key = node();
+    List<Expr> values = new ArrayList<>();
+    for (int left = function.is("swap") ? 2 : 1; left > 0; left--) {
+      tokens.expect(",");
+      values.add(operators.expression());
+    }
+    List<Expr.StateRef> times = new ArrayList<>();
+    while (tokens.accept(",") && !tokens.peek().is(")")) {
+      times.add(operators.references().state("a call or an answer is"));
+    }
+    tokens.close(1 + parentheses);
+    var kind = Tabular.RowKind.valueOf(function.text().toUpperCase(Locale.ROOT));
+    return new Tabular.Row(
+        kind, List.of(key), List.copyOf(values), List.copyOf(times), tokens.since(start));
+  }
+
+  private Tabular.NodeExpr node() {
+    int parentheses = openTuple();
+    if (parentheses == 0) {
+      return new Tabular.NodeExpr(List.of(operators.expression()), false);
+    }
+    List<Expr> values = new ArrayList<>();
+    do {
+      if (openTuple() > 0) {
+        throw tokens.peek().error("a node's tuple is flat; write (a, b, c) for (a, (b, c))");
+      }
+      values.add(operators.expression());
+    } while (tokens.accept(",") && !tokens.peek().is(")"));
+    tokens.close(parentheses);
+    return new Tabular.NodeExpr(List.copyOf(values), true);
+  }
+
+  /** Passes the opening parentheses of a tuple, and counts them. Before anything else it stays. */
+  private int openTuple() {
+    for (int at = tokens.position(); tokens.at(at).is("("); at++) {
+      int closer = tokens.closerAt(at);
+      if (tokens.forInside(at) == TokenCursor.NONE
+          && (tokens.commasInside(at) > 0 || tokens.at(closer - 1).is(","))) {
+        int count = at + 1 - tokens.position();
+        tokens.moveTo(at + 1);
+        return count;
+      } else if (tokens.closerAt(at + 1) != closer - 1) {
+        break;
+      }
+    }
+    return 0;
+  }
+
+  private Tabular.Row unknownRow(int start) {
+    return new Tabular.Row(
+        Tabular.RowKind.EDGE, List.of(), List.of(), List.of(), tokens.since(start));
+  }
+}

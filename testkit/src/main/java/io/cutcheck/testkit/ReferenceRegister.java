@@ -1,0 +1,138 @@
+package io.cutcheck.testkit;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.GraphNode;
+import io.cutcheck.query.Tabular;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * One key's operations, judged straight from the definition of linearizability: by trying every way
+ * in which they can take effect, cut by cut.
+ */
+final class ReferenceRegister {
+  /**
+   * A read has an answer and finds a value. A write stores one, and a swap does both. What it lacks
+   * is null.
+   */
+  private record Operation(
+      ReferenceEvaluator.State call,
+      ReferenceEvaluator.State answer,
+      Object finds,
+      Object stores) {}
+
+  /** What the key holds, and which operations have taken effect. */
+  private record Guess(Object value, Set<Operation> done) {}
+
+  private final Set<Operation> operations = new HashSet<>();
+  private final Object zero;
+
+  private ReferenceRegister(Object zero) {
+    this.zero = zero;
+  }
+
+  /** By key. The evaluator is at the full cut. Nothing, if the query is invalid. */
+  static Optional<Map<GraphNode, ReferenceRegister>> of(
+      Tabular.NotLinearizable form, ReferenceEvaluator atTheEnd) {
+    Map<GraphNode, ReferenceRegister> registers = new HashMap<>();
+    for (Expr.Aggregate generator : form.generators()) {
+      Tabular.Row row = (Tabular.Row) generator.body();
+      for (ReferenceEvaluator.Scope scope : atTheEnd.bindings(generator.clauses(), null)) {
+        Object value = atTheEnd.value(row.values().getLast(), scope);
+        boolean isRead = row.kind() == Tabular.RowKind.READ;
+        registers
+            .computeIfAbsent(
+                atTheEnd.node(row.nodes().getFirst(), scope),
+                _ -> new ReferenceRegister(value instanceof String ? "" : (Object) 0L))
+            .operations
+            .add(
+                new Operation(
+                    atTheEnd.state(row.times().getFirst(), scope),
+                    isRead ? atTheEnd.state(row.times().getLast(), scope) : null,
+                    row.kind() == Tabular.RowKind.WRITE
+                        ? null
+                        : atTheEnd.value(row.values().getFirst(), scope),
+                    isRead ? null : value));
+      }
+    }
+    return Optional.of(registers)
+        .filter(all -> all.values().stream().allMatch(it -> it.isValid(atTheEnd)));
+  }
+
+  private boolean isValid(ReferenceEvaluator order) {
+    Set<Object> stored = new HashSet<>(Set.of(zero));
+    return operations.stream()
+        .allMatch(
+            it -> it.answer == null ? stored.add(it.stores) : order.before(it.call, it.answer));
+  }
+
+  /** Whether it passes in the schedule with these cuts. */
+  boolean passes(List<int[]> cuts) {
+    Set<Guess> guesses = Set.of(new Guess(zero, Set.of()));
+    for (int[] cut : cuts) {
+      guesses = after(guesses, cut);
+    }
+    return !guesses.isEmpty();
+  }
+
+  /**
+   * {@link #passes} of every schedule, given all consistent cuts with the smaller first. Schedules
+   * that come to one cut with the same guesses go on as one.
+   */
+  Set<Boolean> outcomes(List<int[]> lattice) {
+    Map<IntList, Set<Set<Guess>>> reached = new HashMap<>();
+    for (int[] cut : lattice) {
+      Set<Set<Guess>> earlier = new HashSet<>();
+      for (int process = 0; process < cut.length; process++) {
+        int[] smaller = cut.clone();
+        smaller[process]--;
+        earlier.addAll(reached.getOrDefault(IntList.of(smaller), Set.of()));
+      }
+      if (reached.isEmpty()) {
+        earlier.add(Set.of(new Guess(zero, Set.of())));
+      }
+      reached.put(
+          IntList.of(cut),
+          earlier.stream().map(guesses -> after(guesses, cut)).collect(Collectors.toSet()));
+    }
+    return reached.get(IntList.of(lattice.getLast())).stream()
+        .map(guesses -> !guesses.isEmpty())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * All that can be so when a schedule leaves this cut, given all that could be so when it left the
+   * last.
+   */
+  private Set<Guess> after(Set<Guess> earlier, int[] cut) {
+    Predicate<ReferenceEvaluator.State> has =
+        state -> state != null && state.number() <= cut[state.process()];
+    Deque<Guess> waiting = new ArrayDeque<>(earlier);
+    waiting.removeIf(
+        guess ->
+            operations.stream().anyMatch(it -> has.test(it.answer) && !guess.done.contains(it)));
+    Set<Guess> found = new HashSet<>();
+    while (!waiting.isEmpty()) {
+      Guess guess = waiting.pop();
+      for (Operation next : found.add(guess) ? operations : Set.<Operation>of()) {
+        if (!guess.done.contains(next)
+            && has.test(next.call)
+            && (next.finds == null || next.finds.equals(guess.value))) {
+          Set<Operation> done = new HashSet<>(guess.done);
+          done.add(next);
+          waiting.push(new Guess(next.stores == null ? guess.value : next.stores, done));
+        }
+      }
+    }
+    return found;
+  }
+}

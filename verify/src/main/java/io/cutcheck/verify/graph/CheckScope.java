@@ -1,0 +1,53 @@
+package io.cutcheck.verify.graph;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Tabular;
+import io.cutcheck.query.UnboundNames;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.Precedence;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.witness.CutEvaluator;
+import java.util.List;
+
+/** What one check of one verdict works with. */
+public record CheckScope(JoinChecker joins, ClockSkew skew, Meter meter) {
+  Run run() {
+    return joins.clocks().run();
+  }
+
+  HappenedBefore order() {
+    return joins.clocks().order(skew);
+  }
+
+  CutEvaluator at(int[] cut) {
+    return new CutEvaluator(run(), cut, skew, meter);
+  }
+
+  CheckScope within(long steps) {
+    return new CheckScope(joins, skew, meter.share(steps));
+  }
+
+  /** Tells whether one event is another, or is before it. */
+  interface EventOrdering {
+    boolean isNoLater(int event, int other);
+  }
+
+  EventOrdering ordering() {
+    Run run = run();
+    Precedence precedence = new Precedence(order(), List.of(), meter);
+    return (event, other) -> {
+      meter.charge(2);
+      return precedence.needs(
+          run.processOf(other), run.number(other), run.processOf(event), run.number(event));
+    };
+  }
+
+  /** Whether the join rule can list its rows. */
+  static boolean isJoinable(Expr.Aggregate generator) {
+    return generator.descendants().noneMatch(Tabular.Graph.class::isInstance)
+        && UnboundNames.of(generator).isEmpty();
+  }
+}

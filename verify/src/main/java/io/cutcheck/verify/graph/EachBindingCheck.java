@@ -1,0 +1,119 @@
+package io.cutcheck.verify.graph;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Schedule;
+import io.cutcheck.query.Tabular;
+import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.witness.CutEvaluator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Settles claims about {@code for ...: definitely P}. The checker lists the bindings itself. Every
+ * schedule ends at the full cut, so only those for which P is false there need more.
+ */
+public final class EachBindingCheck {
+  private static final int STEPS_PER_BINDING = 500;
+
+  private final Expr predicate;
+  private final CutClaims claims;
+  private final CheckScope scope;
+  private final CutEvaluator atTheEnd;
+
+  /** By the numbers with which a derivation names them. */
+  private final Map<IntList, List<CutEvaluator.BoundMember>> open = new LinkedHashMap<>();
+
+  public EachBindingCheck(Tabular.ForEach form, CutClaims claims, CheckScope scope) {
+    this.predicate = form.bindings().body();
+    this.claims = claims;
+    this.scope = scope;
+    this.atTheEnd = scope.at(scope.run().fullCut());
+    var counted =
+        new Expr.Aggregate(Expr.Fold.COUNT, predicate, form.bindings().clauses(), form.span());
+    atTheEnd.forEachMemberWith(
+        false,
+        counted,
+        List.of(),
+        (names, _) -> {
+          scope.meter().charge(STEPS_PER_BINDING);
+          open.put(numbersOf(names.get()), names.get());
+          if (open.size() > CheckerLimits.MOST_BINDINGS) {
+            throw new CheckerLimitReached("there are too many bindings for the checker");
+          }
+          return true;
+        });
+  }
+
+  private static IntList numbersOf(List<CutEvaluator.BoundMember> names) {
+    return IntArrayList.toList(
+        names.stream()
+            .flatMapToInt(
+                it ->
+                    IntStream.of(
+                        it.member(),
+                        it.domain() instanceof Expr.Domain.EventStates
+                                || it.domain() instanceof Expr.Domain.StateHistory
+                            ? it.state()
+                            : 0)));
+  }
+
+  /** Whether the {@code definitely} holds for every binding. */
+  public boolean holdsForAll(Optional<Derivation> derivation) {
+    Map<IntList, Derivation> steps = new HashMap<>();
+    if (derivation.orElse(null) instanceof Derivation.EachBinding each) {
+      each.bindings().forEach(it -> steps.put(IntList.of(it.members()), it.steps()));
+    }
+    return open.entrySet().stream()
+        .allMatch(
+            it ->
+                isUnavoidable(
+                    it.getValue(), steps.getOrDefault(it.getKey(), Derivation.END_OF_RUN)));
+  }
+
+  /**
+   * Whether a binding is avoidable: the one that the derivation names, or else any.
+   *
+   * @param schedule a faultless one that must then avoid it
+   */
+  public boolean isAvoided(Optional<Derivation> derivation, Optional<Schedule> schedule) {
+    if (!(derivation.orElse(null)
+        instanceof Derivation.OneBinding(int[] members, Optional<Derivation> neverTrue))) {
+      return open.values().stream().anyMatch(binding -> isAvoided(binding, schedule));
+    }
+    List<CutEvaluator.BoundMember> binding = open.get(IntList.of(members));
+    return binding != null
+        && (neverTrue.isPresent()
+                && written(binding)
+                    .filter(it -> claims.trueCut(it, neverTrue).isEmpty())
+                    .isPresent()
+            || isAvoided(binding, schedule));
+  }
+
+  private boolean isAvoided(List<CutEvaluator.BoundMember> binding, Optional<Schedule> schedule) {
+    if (schedule.isEmpty()) {
+      return !isUnavoidable(binding, Derivation.END_OF_RUN);
+    }
+    return written(binding)
+        .map(it -> claims.trueCutOn(schedule.get(), it))
+        .orElseGet(() -> new FalseCuts(scope, predicate, binding).trueCutOn(schedule.get()))
+        .isEmpty();
+  }
+
+  private boolean isUnavoidable(List<CutEvaluator.BoundMember> binding, Derivation steps) {
+    return written(binding)
+        .map(it -> claims.isUnavoidable(it, steps))
+        .orElseGet(() -> new FalseCuts(scope, predicate, binding).isUnavoidable());
+  }
+
+  private Optional<Expr> written(List<CutEvaluator.BoundMember> binding) {
+    return new FixedNames(scope.run(), atTheEnd, binding).takenOutOf(predicate);
+  }
+}
