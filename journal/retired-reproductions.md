@@ -29,6 +29,17 @@ Black-box tests and reproductions that could no longer set their case up on the 
 
 The tests of `cluster up` before a rebuild and of a replaced keeper moved unchanged.
 
+Of the 26 reproductions of recovery, 16 keep their promise as they are. These do not get as far:
+
+| reproduction | why it can't be set up | now |
+| --- | --- | --- |
+| `rebuild-undoes-pin-and-renewal`, `restore-forgets-renewed-retention`, `sweep-deletes-run-being-rebuilt` | each waits for a restored catalog to be ready, and it has stopped | nothing is called or swept before the rebuild, which replays pins and ages as rows: `aCatalogThatHasGoneBack…` and `LogHistoriesTest` |
+| `drain-releases-set-aside-runs` | it found no run on just its three nodes. Its next step, a drain on a restored catalog, gets 503 | the same |
+| `restore-overwrites-shared-records`, `rebuild-forgets-acknowledged-calls` | they wait for `store/shared-records` and `store/manifests` | the same |
+| `edited-backup-destroys-runs`, `edited-backup-changes-suites` | they edit a backup as text, and give it to a cluster that serves | `RebuildTest`: such a cluster is left as it is, and a backup is not used while an archive is left |
+| `returning-keeper-splits-catalog` | two of three machines are lost, with acknowledged calls that only they had. It waits for the rest to be ready, but they now need `--force` | run once with that flag added, it kept its promise. `RebuildTest.aChainThatMayBeShort…` and `ForeignDiskTest` have its two halves |
+| `restored-store-never-binds` | **it still exits 1.** It restores only `store`, from which 2.1 made a catalog. That now takes `archive` too, which is an upgrade step in the changelog | `RebuildCommandTest.copiesOfTheStoreAndTheArchive…`: the same steps with both folders bring the run back, and with `store` alone the rebuild exits 2 and says what is missing |
+
 ## Files and buckets
 
 | was | why it can't be set up | now |

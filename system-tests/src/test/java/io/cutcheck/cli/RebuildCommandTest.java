@@ -206,6 +206,39 @@ class RebuildCommandTest {
   }
 
   @Test
+  void copiesOfTheStoreAndTheArchiveBringAllBackAndTheStoreAloneSaysWhatIsMissing()
+      throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      Sample run = Sample.of(folder, "run", 1).upload(api);
+      run.assertIntact(api);
+      node.stop();
+      Path saved = node.copyDisk();
+      node.wipeDisk();
+      node.start();
+      cluster.awaitReady(0);
+      node.stop();
+
+      Files.move(node.data().resolve("store"), folder.resolve("empty-store"));
+      Files.move(saved.resolve("store"), node.data().resolve("store"));
+      node.start();
+      awaitAdvice(api);
+      Ran refused = cutcheck("cluster", "rebuild", "--server", cluster.servers());
+      assertThat(refused.exit()).isEqualTo(2);
+      assertThat(refused.err()).contains("`archive`", "--backup");
+
+      node.stop();
+      Files.move(saved.resolve("archive"), node.data().resolve("archive"));
+      node.start();
+      awaitAdvice(api);
+      assertThat(rebuild(cluster).out()).contains("with every acknowledged call");
+      cluster.awaitReady(0);
+      run.assertIntact(api);
+    }
+  }
+
+  @Test
   void clusterUpLeavesNodesRunningThatAwaitARebuild() throws Exception {
     Path home = folder.resolve("cluster");
     try (var cluster = TestCluster.up(home, 1)) {

@@ -140,7 +140,7 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, store.endpoints());
     PeerRoutes.add(routes, services.endpoints());
     new DrainRoutes(new Drains(catalog, peers), log, store::copies).addTo(routes);
-    new RecoveryRoutes(log, store.scratch()).addTo(routes);
+    new RecoveryRoutes(log, store.scratch(), this::obstacle).addTo(routes);
     new ClusterRoutes(
             catalog, peers, coordination, store::copies, this::obstacle, this::status, metrics)
         .addTo(routes);

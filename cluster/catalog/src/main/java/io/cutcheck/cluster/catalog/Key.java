@@ -26,6 +26,7 @@ public final class Key implements Comparable<Key> {
   private static final int ESCAPE = 0xfe;
 
   private static final int BEYOND = 3;
+  private static final int MOST_BYTES_A_CHAR = 3;
 
   private final byte[] bytes;
 
@@ -40,8 +41,11 @@ public final class Key implements Comparable<Key> {
 
   /** With further parts: each a {@code String}, {@code Long} or {@code Integer}. */
   public Key with(Object... parts) {
-    var out = new ByteArrayOutputStream(bytes.length + 24 * parts.length);
-    out.writeBytes(bytes);
+    int most = bytes.length;
+    for (Object part : parts) {
+      most += part instanceof String text ? 2 + MOST_BYTES_A_CHAR * text.length() : 1 + Long.BYTES;
+    }
+    ByteBuffer out = ByteBuffer.allocate(most).put(bytes);
     for (Object part : parts) {
       switch (part) {
         case String text -> writeText(out, text);
@@ -50,23 +54,27 @@ public final class Key implements Comparable<Key> {
         default -> throw new IllegalArgumentException("not a part of a key: " + part);
       }
     }
-    return new Key(out.toByteArray());
+    return new Key(Arrays.copyOf(out.array(), out.position()));
   }
 
-  private static void writeText(ByteArrayOutputStream out, String text) {
-    out.write(TEXT);
-    for (byte unit : text.getBytes(UTF_8)) {
-      out.write(unit);
-      if (unit == END) {
-        out.write(ESCAPE);
+  private static void writeText(ByteBuffer out, String text) {
+    out.put((byte) TEXT);
+    byte[] units = text.getBytes(UTF_8);
+    if (text.indexOf(END) < 0) {
+      out.put(units);
+    } else {
+      for (byte unit : units) {
+        out.put(unit);
+        if (unit == END) {
+          out.put((byte) ESCAPE);
+        }
       }
     }
-    out.write(END);
+    out.put((byte) END);
   }
 
-  private static void writeNumber(ByteArrayOutputStream out, long number) {
-    out.write(NUMBER);
-    out.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(number ^ Long.MIN_VALUE).array());
+  private static void writeNumber(ByteBuffer out, long number) {
+    out.put((byte) NUMBER).putLong(number ^ Long.MIN_VALUE);
   }
 
   /** Sorts after this tuple and all that it begins, and before every later one. */

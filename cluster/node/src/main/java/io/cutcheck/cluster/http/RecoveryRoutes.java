@@ -17,9 +17,15 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Supplier;
 
-/** Backing the catalog up, and rebuilding it. */
-public record RecoveryRoutes(CatalogService log, ScratchFolder scratch) {
+/**
+ * Backing the catalog up, and rebuilding it.
+ *
+ * @param obstacle why this node is not ready
+ */
+public record RecoveryRoutes(
+    CatalogService log, ScratchFolder scratch, Supplier<Optional<String>> obstacle) {
   public void addTo(Routes routes) {
     routes.dump("/v1/cluster/backup", this::backUp);
     // Outside /v1, which a node does not serve until it has its catalog.
@@ -51,7 +57,16 @@ public record RecoveryRoutes(CatalogService log, ScratchFolder scratch) {
     }
     call.requireClient(); // There may be no catalog that could give this call a position.
     try {
-      return log.rebuild(new RebuildOptions(force, backup));
+      RebuildResult result = log.rebuild(new RebuildOptions(force, backup));
+      if (result.position() == 0
+          && obstacle.get().filter(why -> why.contains("cluster rebuild")).isPresent()) {
+        throw new HttpProblem(
+            409,
+            "nothing was rebuilt: this node has runs, but no node has their catalog. Start the"
+                + " nodes that have it, put back the `archive` folders beside `store`, or give"
+                + " --backup");
+      }
+      return result;
     } catch (RebuildRefused e) {
       throw new HttpProblem(409, e.getMessage());
     }
