@@ -64,6 +64,7 @@ Of the 26 reproductions of recovery, 16 keep their promise as they are. These do
 | `NightlyHabitsTest.aNightIsNotPassedByAskingAgainOnceItsFailureHasExpired` expected 3 | the expired run keeps its statuses | it expects 1 |
 | `PageCallsTest.aHurriedDigestStillCountsEveryFailure` expected one ungrouped failure at first | no digest reads a report | it expects none. `GateRuleTest.aFailureWithoutAFingerprintNeverPasses` has the case that an upgrade leaves |
 | `IssuesTest.aMuteSurvivesACatalogThatGoesBackInTime` waited for the node to serve by itself, and read `shared-records` | a catalog that has gone back stops | every call must get 503 until `cluster rebuild`, which must exit with 0 and bring the mute back |
+| `NightsBrowserTest` had ungated nights, and looked for a colon in `Cutcheck-Sent-At` | as the first row; a position is one number | `bench/page-nights` gates its nights, and the header must be digits |
 | the races' judge of gates took every earlier batch for a baseline | as the first row | only gated ones, and it expects 3 of a short night. Four first nights in five are gated. The large night's second suite is asked by an upload to the batch |
 | `new-bug-blamed-on-common-issue`, and `IssueTrackerTest` | they call 2.1's `IssueTracker` | `NightComparisonTest`, where the first is `aBugIsNotPutDownToAnIssueThatNearlyEveryRunHas` with the same 150 runs of 20,000. The cases about expired nights, pinned remains and failures in doubt are gone, since a record does not expire; `pinned-run-excuses-a-return` still runs |
 | the node's `BatchHistoryTest`, `BatchSuitesTest`, `SharedRunHistoriesTest`, `ManyVersionsTest`, `DigestCacheTest`, `ExpiredFailuresTest`, `UnreadableReportTest` and `BatchRejectionsTest` | they test the inference, its caches, or the reading of reports, which are deleted | `GateRuleTest`, `LinesTest`, and `BatchGateTest` for rejections |

@@ -52,7 +52,7 @@ final class DigestCommand extends ClientCommand {
       for (String name : suites) {
         var answer = new GateAnswer(client.judge(name, reference));
         out.println(answer.markdown());
-        exitWith(answer.shortfall().isPresent() ? ExitCode.INCOMPLETE : ExitCode.OK);
+        exitWith(answer.isWhole() ? ExitCode.OK : ExitCode.INCOMPLETE);
       }
     }
   }

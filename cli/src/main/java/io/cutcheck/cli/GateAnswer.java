@@ -48,6 +48,11 @@ final class GateAnswer {
     return digest().at("/gate/excused_by").isTextual();
   }
 
+  /** Whether it can't lack runs, as far as anybody knows. */
+  boolean isWhole() {
+    return digest().at("/gate/whole").asBoolean();
+  }
+
   boolean isOnlyShort() {
     return BatchState.SHORT.word().equals(digest().at("/gate/state").asText());
   }

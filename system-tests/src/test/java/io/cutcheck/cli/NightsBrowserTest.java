@@ -114,7 +114,7 @@ class NightsBrowserTest {
             + " real(url, call)))(fetch))");
     browser.find("#mute").click();
     browser.awaitText(".issue.muted .remark", "<b>PAY-412</b>");
-    assertThat(browser.evaluate("self.sent['Cutcheck-Sent-At']")).asString().contains(":");
+    assertThat(browser.evaluate("self.sent['Cutcheck-Sent-At']")).asString().matches("[0-9]+");
     browser.assertAccessible();
     browser.find("#mute").click();
     browser.find(".issue.failed");

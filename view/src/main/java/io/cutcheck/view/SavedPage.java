@@ -176,7 +176,7 @@ public final class SavedPage {
 
   /** Reads again, one at a time, the runs that get diagrams. */
   public String html() throws IOException {
-    ObjectNode digest = JSON.valueToTree(accumulator.digest(batch, version, Optional.empty()));
+    ObjectNode digest = JSON.valueToTree(accumulator.digest(batch, version));
     Stream.of("gate", "short", "since", "tags", "issues")
         .filter(judged::has)
         .forEach(field -> digest.set(field, judged.get(field)));

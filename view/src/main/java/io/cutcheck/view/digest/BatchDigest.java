@@ -18,8 +18,7 @@ import java.util.function.Function;
  * @param doubtful how many others are rejected or unchecked, or have a warning or an invalid or
  *     incomplete verdict
  * @param passed how many have only verdicts as expected, and no warning
- * @param ungrouped how many verdicts are in groups without a key because it is not yet read, here
- *     or in an earlier batch
+ * @param ungrouped how many verdicts are in groups without a key because that is not yet stored
  * @param since the latest of the earlier batches with which this one is compared, or null
  * @param shortfall null unless the batch is short
  * @param gate null until the batch is {@linkplain #judged judged}

@@ -7,29 +7,21 @@ import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.BatchDigest.Kind;
 import io.cutcheck.view.issues.Fingerprint;
-import io.cutcheck.view.issues.Issue;
-import io.cutcheck.view.issues.IssueTracker;
 import io.cutcheck.view.issues.NightFailures;
 import io.cutcheck.view.issues.NightFailures.Failure;
 import io.cutcheck.view.text.Truncation;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Counts runs into a {@link BatchDigest}, which names only a bounded number of them. */
 public final class DigestAccumulator {
   private static final int LONGEST_QUERY = 2000;
-  private static final int MOST_ISSUES = 100;
 
   private final List<Question> questions;
   private final int mostNames;
@@ -41,7 +33,6 @@ public final class DigestAccumulator {
   private final RunGroups notices;
   private final List<String> some = new ArrayList<>();
   private final Map<String, List<Failure>> failures = new LinkedHashMap<>();
-  private final Map<String, BitSet> decidedIn = new HashMap<>();
   private final Map<String, Integer> tags = new HashMap<>();
   private int runs;
   private int running;
@@ -103,12 +94,9 @@ public final class DigestAccumulator {
   public void add(RunTraits run, List<VerdictSummary> verdicts, String warning) {
     List<Failure> ofRun = new ArrayList<>();
     boolean troubled = warning != null;
-    var decided = new BitSet();
-    decidedIn.put(run.name(), decided);
     for (int index = 0; index < verdicts.size(); index++) {
       VerdictSummary verdict = verdicts.get(index);
       counts.get(index).merge(verdict.status(), 1, Integer::sum);
-      decided.set(index, verdict.status().isDecided());
       partlyConfirmed[index] += verdict.partlyConfirmed() ? 1 : 0;
       Kind kind = verdict.problemKind(questions.get(index).expect());
       if (kind != null) {
@@ -215,38 +203,21 @@ public final class DigestAccumulator {
   public NightFailures failures(String batch, String suite) {
     var night = new NightVersions();
     night.add(suite, this);
-    return night.join(batch, NightVersions.Wordings.ALL);
+    return night.join(batch);
   }
 
-  NightVersions.Part part(String suite) {
-    Set<String> open =
-        IntStream.range(0, questions.size())
-            .filter(index -> decidedOf(index) < runs)
-            .mapToObj(index -> questions.get(index).name())
-            .collect(Collectors.toSet());
-    Map<String, String> asked =
-        questions.stream().collect(Collectors.toMap(Question::name, NightVersions.Wordings::id));
-    var decided = new HashMap<String, Predicate<String>>();
-    for (int index = 0; index < questions.size(); index++) {
-      int at = index;
-      decided.put(questions.get(at).name(), run -> decidedIn.get(run).get(at));
-    }
-    return new NightVersions.Part(suite, asked, open, decided, failures);
+  Map<String, List<Failure>> failuresByRun() {
+    return failures;
   }
 
-  /** The tracker's last night must be this batch's {@link #failures}. */
-  public BatchDigest digest(String batch, String suite, Optional<IssueTracker> tracker) {
+  /** It has no issues until it is {@linkplain BatchDigest#judged judged}. */
+  public BatchDigest digest(String batch, String suite) {
     List<BatchDigest.Row> rows =
         IntStream.range(0, questions.size())
             .boxed()
             .sorted(Comparator.comparing(groups::get, RunGroups.MOST_SEVERE_FIRST))
-            .map(index -> row(index, tracker))
+            .map(this::row)
             .toList();
-    List<NightFailures> earlier =
-        tracker
-            .map(IssueTracker::nights)
-            .map(all -> all.subList(0, all.size() - 1))
-            .orElse(List.of());
     return new BatchDigest(
         batch,
         suite,
@@ -255,21 +226,18 @@ public final class DigestAccumulator {
         failed,
         doubtful,
         passed,
-        ungrouped + earlier.stream().mapToInt(NightFailures::unread).sum(),
-        earlier.isEmpty() ? null : earlier.getLast().batch(),
+        ungrouped,
+        null,
         null,
         null,
         CommonTraits.commonest(tags, runs),
-        tracker.map(IssueTracker::issues).orElse(List.of()).stream()
-            .filter(Issue::isRecent)
-            .limit(MOST_ISSUES)
-            .toList(),
-        notices.list(List.of(), _ -> null),
+        List.of(),
+        notices.list(List.of()),
         rows,
         some);
   }
 
-  private BatchDigest.Row row(int index, Optional<IssueTracker> tracker) {
+  private BatchDigest.Row row(int index) {
     Question question = questions.get(index);
     Map<String, Integer> byWord = new LinkedHashMap<>();
     counts.get(index).forEach((status, count) -> byWord.put(status.word(), count));
@@ -283,13 +251,6 @@ public final class DigestAccumulator {
         partlyConfirmed[index],
         isUnreached(index),
         spreadOf(index),
-        groups
-            .get(index)
-            .list(
-                passing.get(index),
-                key ->
-                    tracker
-                        .map(it -> it.issueOf(new Fingerprint(question.name(), key)))
-                        .orElse(null)));
+        groups.get(index).list(passing.get(index)));
   }
 }

@@ -11,9 +11,16 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param news how many of its issues are alarming
  * @param doubted whether {@code --strict} fails on it: for a warning, or a verdict that is
  *     confirmed only in part
+ * @param whole whether it is neither short nor in doubt after a forced rebuild
  */
 public record Judgement(
-    BatchState state, String line, String base, String excusedBy, int news, boolean doubted) {
+    BatchState state,
+    String line,
+    String base,
+    String excusedBy,
+    int news,
+    boolean doubted,
+    boolean whole) {
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public int exit() {
     return state.exit();

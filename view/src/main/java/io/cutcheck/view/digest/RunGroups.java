@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 
 /**
  * Groups runs by the kind of their problem and by its key. The rarest keys of a kind are listed as
@@ -49,9 +48,8 @@ final class RunGroups {
 
   /**
    * @param passing the runs that had no problem with the query
-   * @param issueOf gives the id of the issue of a failure with this key, or null
    */
-  List<BatchDigest.Group> list(List<RunTraits> passing, UnaryOperator<String> issueOf) {
+  List<BatchDigest.Group> list(List<RunTraits> passing) {
     List<BatchDigest.Group> groups = new ArrayList<>();
     kinds.forEach(
         (kind, keys) -> {
@@ -63,24 +61,18 @@ final class RunGroups {
           List<String> listed =
               ranked.stream().filter(key -> commonest.contains(key) || key.equals(UNREAD)).toList();
           for (String key : listed) {
-            groups.add(
-                group(
-                    kind,
-                    key,
-                    List.of(key),
-                    passing,
-                    kind == Kind.FAILED ? issueOf.apply(key) : null));
+            groups.add(group(kind, key, List.of(key), passing));
           }
           ranked.removeAll(listed);
           if (!ranked.isEmpty()) {
-            groups.add(group(kind, OTHERS, ranked, List.of(), null));
+            groups.add(group(kind, OTHERS, ranked, List.of()));
           }
         });
     return groups;
   }
 
   private BatchDigest.Group group(
-      Kind kind, String title, List<String> keys, List<RunTraits> passing, String issue) {
+      Kind kind, String title, List<String> keys, List<RunTraits> passing) {
     List<Member> members = keys.stream().flatMap(key -> kinds.get(kind).get(key).stream()).toList();
     List<RunTraits> runs =
         members.stream()
@@ -95,7 +87,7 @@ final class RunGroups {
         runs.getFirst().events(),
         CommonTraits.tags(runs, passing),
         CommonTraits.events(members.stream().map(Member::leadUp).toList()),
-        issue);
+        null);
   }
 
   private int worstKind() {

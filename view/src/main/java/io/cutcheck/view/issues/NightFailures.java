@@ -4,13 +4,9 @@ import io.cutcheck.view.issues.Subjects.Likeness;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Which runs of one batch failed in which way. It takes a bit for each run and fingerprint, so that
@@ -48,26 +44,15 @@ public final class NightFailures {
 
   final Map<Fingerprint, Occurrences> failures = new LinkedHashMap<>();
 
-  /** The questions that some run has left open, and so may yet fail. */
-  final Set<String> open = new HashSet<>();
-
-  final String batch;
-  final Set<String> asked;
+  private final String batch;
   private final String suite;
   int runs;
-
-  /** The runs that were added without such a failure, since it may not be this night's. */
-  private final Map<Fingerprint, BitSet> inDoubt = new HashMap<>();
-
-  private final Map<String, BitSet> decided = new HashMap<>();
   private int unread;
-  private boolean hasOtherWordings;
 
   /** The suite goes by the name of the version that this batch was checked against. */
-  public NightFailures(String batch, String suite, Set<String> asked) {
+  public NightFailures(String batch, String suite) {
     this.batch = batch;
     this.suite = suite;
-    this.asked = new HashSet<>(asked);
   }
 
   /** Adds a run with its failures, of which a key is null if its report is not yet read. */
@@ -81,7 +66,6 @@ public final class NightFailures {
       Fingerprint print = failure.fingerprint;
       if (print.key() == null) {
         unread++;
-        open.add(print.question());
         continue;
       }
       if (failures.size() >= MOST_FINGERPRINTS && !failures.containsKey(print)) {
@@ -98,76 +82,6 @@ public final class NightFailures {
       }
     }
     runs++;
-  }
-
-  /** Notes that some run has no decided verdict on the question. */
-  public void addOpen(String question) {
-    open.add(question);
-  }
-
-  /** Notes which runs have decided each question that has failed. Without that, all count. */
-  public void noteDecided(Function<String, BitSet> runsByQuestion) {
-    Stream.concat(failures.keySet().stream(), inDoubt.keySet().stream())
-        .forEach(print -> decided.computeIfAbsent(print.question(), runsByQuestion));
-  }
-
-  /** Notes that some run has no verdicts at all. */
-  public void leaveAllOpen() {
-    open.addAll(asked);
-  }
-
-  /** Notes a failure of a question that the night with which this is compared words otherwise. */
-  public void noteOtherWording() {
-    hasOtherWordings = true;
-  }
-
-  /** Notes a failure of the latest run that may not be this night's, and so makes none old. */
-  public void addInDoubt(Failure failure) {
-    if (failure.fingerprint.key() == null) {
-      unread++;
-    } else if (inDoubt.size() < MOST_FINGERPRINTS || inDoubt.containsKey(failure.fingerprint)) {
-      inDoubt.computeIfAbsent(failure.fingerprint, _ -> new BitSet()).set(runs - 1);
-    }
-  }
-
-  /**
-   * The highest rate that these may have. Failures in doubt count, and runs without a verdict on
-   * what has failed don't, or either would make an issue look rare.
-   */
-  Issue.Night highestRate(List<Fingerprint> prints) {
-    var failing = new HashMap<String, BitSet>();
-    for (Fingerprint print : prints) {
-      BitSet having = runsOf(List.of(print));
-      having.or(inDoubt.getOrDefault(print, having));
-      if (!having.isEmpty()) {
-        failing.computeIfAbsent(print.question(), _ -> new BitSet()).or(having);
-      }
-    }
-    var failed = new BitSet();
-    failing.values().forEach(failed::or);
-    var tried = new BitSet();
-    tried.set(0, runs);
-    failing.keySet().stream()
-        .filter(
-            question ->
-                failing.keySet().stream().noneMatch(other -> showsAllOf(other, question, failing)))
-        .forEach(question -> tried.and(decided.getOrDefault(question, tried)));
-    tried.or(failed);
-    return new Issue.Night(batch, failed.cardinality(), tried.cardinality());
-  }
-
-  /** Whether more runs have decided it, and it fails wherever the other does. */
-  private boolean showsAllOf(String question, String other, Map<String, BitSet> failing) {
-    return timesDecided(question) > timesDecided(other)
-        && failing.get(other).stream().allMatch(failing.get(question)::get);
-  }
-
-  private int timesDecided(String question) {
-    return decided.containsKey(question) ? decided.get(question).cardinality() : runs;
-  }
-
-  public boolean hasOtherWordings() {
-    return hasOtherWordings;
   }
 
   public String batch() {

@@ -50,12 +50,13 @@ function cell(batch, counted, at) {
   return listedCell(batch, counted ? 'not checked' : 'counting…');
 }
 
-const batchTable = (batches, counted) => (batches.length
-  ? table(['Batch', 'Started', 'Runs', 'Results'], batches.map((batch, at) => [
+/** `cellsOf` gives the elements for a batch's count of runs and its results. */
+const batchTable = (batches, cellsOf) => (batches.length
+  ? table(['Batch', 'Started', 'Runs', 'Results'], batches.map((batch) => [
     [html('a.name', { href: link('batches', batch.name) }, batch.name),
       (batch.line || batch.base) && html('span.quiet', batch.line ? ` on ${batch.line}` : ` against ${batch.base}`)],
     new Date(batch.created).toLocaleString([], { dateStyle: 'medium', timeStyle: 'short' }),
-    number(batch.runs + batch.expired + batch.rejected), cell(batch, counted.get(batch.name), at),
+    ...cellsOf(batch.name),
   ]))
   : html('p.card', 'None yet. Make one with ', html('code', 'cutcheck submit RUN… --server URL --suite FILE --batch NAME')));
 
@@ -72,11 +73,22 @@ const trendPoints = (batches, counted) => batches.slice(0, MOST_COUNTED).reverse
 export async function homeScreen({ show, signal }) {
   const [list, trends, stored] = [html('div'), html('div'), html('div')];
   const counted = new Map();
-  let [batches, listed, drawn] = [];
+  let [batches, listed, cells, drawn] = [];
 
   const loadList = async () => ({ batches } = await load(`/v1/batches?limit=${MOST_LISTED}`, { signal }));
-  const drawList = () => listed !== (listed = JSON.stringify([batches, [...counted.values()].map((one) => [one.results, one.error?.message])]))
-    && refresh(list, batchTable(batches, counted));
+
+  // The links stay while counts come in, so that no click is lost.
+  function drawList() {
+    if (listed !== (listed = JSON.stringify(batches.map(({ name, line, base }) => [name, line, base])))) {
+      cells = new Map(batches.map(({ name }) => [name, [html('div'), html('div')]]));
+      refresh(list, batchTable(batches, (name) => cells.get(name)));
+    }
+    batches.forEach((batch, at) => {
+      const [runs, results] = cells.get(batch.name);
+      refill(runs, number(batch.runs + batch.expired + batch.rejected));
+      refill(results, cell(batch, counted.get(batch.name), at));
+    });
+  }
 
   /** Fills each row as its counts come, newest first, and then draws the trends. */
   async function count() {

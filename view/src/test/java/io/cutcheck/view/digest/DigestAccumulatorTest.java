@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
-import io.cutcheck.view.issues.IssueTracker;
+import io.cutcheck.view.issues.Fingerprint;
+import io.cutcheck.view.issues.Issue;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class DigestAccumulatorTest {
@@ -47,7 +47,7 @@ class DigestAccumulatorTest {
         null);
     accumulator.addWithout(BatchDigest.Kind.REJECTED, "malformed", "rejected");
 
-    BatchDigest digest = accumulator.digest("b", "s", Optional.empty());
+    BatchDigest digest = accumulator.digest("b", "s");
     assertThat(List.of(digest.runs(), digest.failed(), digest.doubtful(), digest.running()))
         .containsExactly(8, 1, 5, 1);
     assertThat(digest.passed()).isEqualTo(1);
@@ -68,8 +68,7 @@ class DigestAccumulatorTest {
           List.of(new VerdictSummary(Status.HELD, false, false, key, List.of()), FINE),
           null);
     }
-    List<BatchDigest.Group> groups =
-        accumulator.digest("b", "s", Optional.empty()).queries().getFirst().groups();
+    List<BatchDigest.Group> groups = accumulator.digest("b", "s").queries().getFirst().groups();
     assertThat(groups.getFirst())
         .isEqualTo(
             new BatchDigest.Group(
@@ -82,8 +81,7 @@ class DigestAccumulatorTest {
                 List.of(),
                 null));
     assertThat(groups.stream().mapToInt(BatchDigest.Group::count).sum()).isEqualTo(20_000);
-    assertThat(accumulator.digest("b", "s", Optional.empty()).markdown("http://a"))
-        .hasSizeLessThan(3000);
+    assertThat(accumulator.digest("b", "s").markdown("http://a")).hasSizeLessThan(3000);
   }
 
   @Test
@@ -97,8 +95,7 @@ class DigestAccumulatorTest {
       accumulator.add(
           new RunTraits("r" + run, 1000 - run, tags), List.of(fails ? failure : FINE, FINE), null);
     }
-    BatchDigest.Group group =
-        accumulator.digest("b", "s", Optional.empty()).queries().getFirst().groups().getFirst();
+    BatchDigest.Group group = accumulator.digest("b", "s").queries().getFirst().groups().getFirst();
     assertThat(group.runs()).containsExactly("r90", "r80", "r70");
     assertThat(group.tags()).containsExactly(new BatchDigest.CommonTag("disk=slow", 10, 10, 90));
     assertThat(group.leadUp()).containsExactly("crash");
@@ -113,8 +110,24 @@ class DigestAccumulatorTest {
           List.of(FINE, run < 4 ? failure : FINE),
           null);
     }
-    var tracker = new IssueTracker(List.of(), List.of(accumulator.failures("b", "s")));
-    BatchDigest digest = accumulator.digest("b", "s", Optional.of(tracker));
+    Fingerprint print = accumulator.failures("b", "s").fingerprints().getFirst();
+    var symptom = new Issue.Symptom(print.question(), print.key(), 4, "b", "r0", "s", false);
+    var issue =
+        new Issue(
+            print.id(),
+            "new",
+            false,
+            true,
+            false,
+            null,
+            4,
+            "b",
+            "b",
+            List.of(symptom),
+            List.of(),
+            List.of());
+    BatchDigest digest =
+        accumulator.digest("b", "s").judged(null, null, null, List.of(issue), Fingerprint::id);
 
     String id = digest.queries().getFirst().groups().getFirst().issue();
     assertThat(digest.markdown("http://a"))
@@ -127,7 +140,7 @@ class DigestAccumulatorTest {
   @Test
   void textFromLogsCannotLeaveItsCodeSpan() {
     accumulator.addWithout(BatchDigest.Kind.REJECTED, "`\n\n# <img src=x> @all\u001b[2J", "r");
-    assertThat(accumulator.digest("b", "s", Optional.empty()).markdown(""))
+    assertThat(accumulator.digest("b", "s").markdown(""))
         .contains("`' # <img src=x> @all [2J`: `r`\n");
   }
 
@@ -141,7 +154,7 @@ class DigestAccumulatorTest {
         List.of(new VerdictSummary(Status.NEVER_HELD, false, true, "", List.of())),
         null);
 
-    assertThat(accumulator.digest("batch", "suite", Optional.empty()).markdown(""))
+    assertThat(accumulator.digest("batch", "suite").markdown(""))
         .contains("2 never_held (1 confirmed only in part)");
   }
 }

@@ -21,7 +21,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /** Counts one batch's members against one version. The statuses count, and the rows only group. */
@@ -34,13 +33,15 @@ final class BatchTally {
    *
    * @param failures as if the batch were whole
    * @param doubted whether it has a warning, or a verdict that is confirmed only in part
+   * @param mayLackRuns whether a forced rebuild may have lost some
    */
   record Counted(
       BatchRow row,
       BatchDigest digest,
       BatchResults results,
       BatchFailures failures,
-      boolean doubted) {}
+      boolean doubted,
+      boolean mayLackRuns) {}
 
   private final BatchHead.Version version;
   private final List<Question> questions;
@@ -146,7 +147,7 @@ final class BatchTally {
     }
     return new Counted(
         row,
-        accumulator.digest(row.name(), version.shown(), Optional.empty()),
+        accumulator.digest(row.name(), version.shown()),
         results,
         new BatchFailures(
             row.id(),
@@ -154,6 +155,7 @@ final class BatchTally {
             true,
             asked,
             accumulator.failures(row.name(), version.shown())),
-        doubted);
+        doubted,
+        rest.inDoubt());
   }
 }

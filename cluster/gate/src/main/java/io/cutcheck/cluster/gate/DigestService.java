@@ -122,7 +122,8 @@ public final class DigestService {
             baseline.base(),
             baseline.kind(),
             (int) issues.stream().filter(Issue::alarming).count(),
-            counted.doubted());
+            counted.doubted(),
+            shortfall.isEmpty() && !counted.mayLackRuns());
     BatchDigest digest =
         counted
             .digest()

@@ -153,7 +153,7 @@ final class IssueLister {
         asked.merge(it.question(), any, Night.Asked::plus);
       }
     }
-    NightFailures all = night.join(head.row().name(), NightVersions.Wordings.ALL);
+    NightFailures all = night.join(head.row().name());
     return new Failed(byVersion, new BatchFailures(head.row().id(), all.runs(), true, asked, all));
   }
 }

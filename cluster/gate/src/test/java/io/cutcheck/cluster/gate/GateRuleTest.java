@@ -182,6 +182,7 @@ class GateRuleTest {
         });
     assertThat(played.gate("mon", MAIN)).isEqualTo(3);
     assertThat(played.batches.summary("mon", "s", 9).unchecked()).isNotEmpty();
+    assertThat(played.digest("mon").gate().whole()).isFalse();
 
     played.catalog.execute(new Doubt.Accept(played.now(), "m"));
     assertThat(played.gate("mon", MAIN)).isZero();

@@ -28,7 +28,7 @@ final class PlayedLine {
 
   /** A batch that has decided every question in every run, and declares no size. */
   BatchFailures batch(Set<String> questions, List<List<Failure>> runs) {
-    var failures = new NightFailures(String.valueOf(batches), "s", questions);
+    var failures = new NightFailures(String.valueOf(batches), "s");
     for (int run = 0; run < runs.size(); run++) {
       failures.add("r" + run, runs.get(run));
     }
