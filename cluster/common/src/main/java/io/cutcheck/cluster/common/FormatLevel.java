@@ -5,9 +5,6 @@ package io.cutcheck.cluster.common;
  * before it. Nothing of a level is written until every member has announced it.
  */
 public final class FormatLevel {
-  /** What a node from before 3.0 stands for, since it announces nothing. */
-  public static final int NONE = 0;
-
   /** That of 3.0, with which every cluster is founded. */
   public static final int FIRST = 1;
 

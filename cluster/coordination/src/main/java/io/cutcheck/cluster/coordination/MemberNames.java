@@ -2,7 +2,6 @@ package io.cutcheck.cluster.coordination;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.peer.Member;
 import java.net.URI;
 import java.net.URLDecoder;
@@ -14,23 +13,16 @@ final class MemberNames {
 
   static String encode(Member member) {
     return String.join(
-            ",",
-            URLEncoder.encode(member.id(), UTF_8),
-            Long.toHexString(member.incarnation()),
-            member.url().getScheme(),
-            member.url().getAuthority(),
-            URLEncoder.encode(member.zone(), UTF_8),
-            member.runsZooKeeper() ? "k" : "n")
-        + optionalParts(member);
-  }
-
-  /** An older node's name ends early, and must come out the same for its successor to delete it. */
-  private static String optionalParts(Member member) {
-    String machine = "," + member.kernel() + "," + URLEncoder.encode(member.address(), UTF_8);
-    if (member.formatLevel() != FormatLevel.NONE) {
-      return machine + "," + member.formatLevel();
-    }
-    return member.kernel().isEmpty() ? "" : machine;
+        ",",
+        URLEncoder.encode(member.id(), UTF_8),
+        Long.toHexString(member.incarnation()),
+        member.url().getScheme(),
+        member.url().getAuthority(),
+        URLEncoder.encode(member.zone(), UTF_8),
+        member.runsZooKeeper() ? "k" : "n",
+        member.kernel(),
+        URLEncoder.encode(member.address(), UTF_8),
+        String.valueOf(member.formatLevel()));
   }
 
   static Member decode(String name) {
@@ -41,8 +33,8 @@ final class MemberNames {
         URI.create(parts[2] + "://" + parts[3]),
         URLDecoder.decode(parts[4], UTF_8),
         parts[5].equals("k"),
-        parts.length > 6 ? parts[6] : "",
-        parts.length > 7 ? URLDecoder.decode(parts[7], UTF_8) : "",
-        parts.length > 8 ? Integer.parseInt(parts[8]) : FormatLevel.NONE);
+        parts[6],
+        URLDecoder.decode(parts[7], UTF_8),
+        Integer.parseInt(parts[8]));
   }
 }

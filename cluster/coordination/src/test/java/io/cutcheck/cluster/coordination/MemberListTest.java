@@ -13,14 +13,11 @@ import org.junit.jupiter.api.Test;
 
 class MemberListTest {
   @Test
-  void aNodeOfAnOlderVersionAnnouncesNoFormatLevel() {
+  void aNodeAnnouncesItsFormatLevel() {
     Member own = new Member("a", 1, URI.create("http://127.0.0.1:1"), "", false);
 
     assertThat(MemberNames.decode(MemberNames.encode(own))).isEqualTo(own);
     assertThat(own.formatLevel()).isEqualTo(FormatLevel.NEWEST);
-    for (String older : List.of("a,1,http,h:1,,n", "a,1,http,h:1,,k,5e,10.0.0.1")) {
-      assertThat(MemberNames.decode(older).formatLevel()).isEqualTo(FormatLevel.NONE);
-    }
   }
 
   @Test

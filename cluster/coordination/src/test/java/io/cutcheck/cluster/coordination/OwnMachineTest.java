@@ -42,13 +42,12 @@ class OwnMachineTest {
   }
 
   @Test
-  void theOthersAreToldAndOlderVersionsAreUnderstood() throws IOException {
+  void theOthersAreToldAndOneThatKnowsNoKernelGoesByItsName() throws IOException {
     Member node = at("127.0.0.11");
     assertThat(node.kernel()).isNotEmpty();
     assertThat(MemberNames.decode(MemberNames.encode(node))).isEqualTo(node);
-    String older = "n,1,http,127.0.0.11:2,,n";
-    assertThat(MemberNames.encode(MemberNames.decode(older))).isEqualTo(older);
-    List<Member> mixed = List.of(node, MemberNames.decode(older));
+    var unknown = new Member("n", 1, URI.create("http://127.0.0.11:2"), "", false);
+    List<Member> mixed = List.of(node, MemberNames.decode(MemberNames.encode(unknown)));
     assertThat(mixed.stream().map(Member.machinesOf(mixed)).distinct()).hasSize(1);
   }
 

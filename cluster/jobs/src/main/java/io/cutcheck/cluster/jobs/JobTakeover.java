@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class JobTakeover {
   private static final Logger LOG = LoggerFactory.getLogger(JobTakeover.class);
-  private static final List<JobOrigin> URGENT = List.of(JobOrigin.AD_HOC, JobOrigin.UPLOAD);
+  static final List<JobOrigin> URGENT = List.of(JobOrigin.AD_HOC, JobOrigin.UPLOAD);
   private static final int MOVES_AT_ONCE = 50;
 
   private static final Duration TIME_TO_START = Duration.ofSeconds(5);

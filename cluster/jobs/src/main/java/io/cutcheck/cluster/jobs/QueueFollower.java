@@ -27,6 +27,9 @@ final class QueueFollower {
   private static final Duration REVIEW_AT_LEAST_EVERY = Duration.ofMillis(300);
   private static final Duration COUNT_EVERY = Duration.ofSeconds(10);
 
+  /** Beyond so many, further checks of stored runs wait in the catalog. */
+  private static final int MOST_HELD = 100_000;
+
   private final Catalog catalog;
   private final String node;
   private final BackgroundTasks tasks;
@@ -36,6 +39,7 @@ final class QueueFollower {
   private final Semaphore mayHaveArrivals = new Semaphore(1);
   private final Semaphore mayHaveDepartures = new Semaphore(0);
   private long countedAtNanos;
+  private boolean hasSeenAll;
 
   /**
    * @param held how many jobs the node knows of
@@ -78,14 +82,15 @@ final class QueueFollower {
     boolean isUpToDate = false;
     try {
       startOverIfSomeAreMissing();
-      List<Job> jobs =
-          catalog.readRecent(
-              new QueueQueries.Arrivals(node, List.of(JobOrigin.values()), lastSeen));
+      boolean isFull = held.getAsInt() >= MOST_HELD;
+      List<JobOrigin> origins = isFull ? JobTakeover.URGENT : List.of(JobOrigin.values());
+      List<Job> jobs = catalog.readRecent(new QueueQueries.Arrivals(node, origins, lastSeen));
       for (Job job : jobs) {
         lastSeen.put(job.claim().origin(), job.key());
         arrived.accept(job);
       }
       isUpToDate = jobs.size() < QueueQueries.PAGE;
+      hasSeenAll = isUpToDate && !isFull;
     } finally {
       if (!isUpToDate) {
         signal(mayHaveArrivals);
@@ -95,7 +100,7 @@ final class QueueFollower {
 
   /** A forced rebuild can bring back jobs that this node has long finished. */
   private void startOverIfSomeAreMissing() throws Unavailable {
-    if (tasks.clock().hasElapsed(COUNT_EVERY, countedAtNanos)) {
+    if (hasSeenAll && tasks.clock().hasElapsed(COUNT_EVERY, countedAtNanos)) {
       if (catalog.readRecent(new QueueQueries.Lengths(List.of(node))).getFirst()
           > held.getAsInt()) {
         lastSeen.clear();

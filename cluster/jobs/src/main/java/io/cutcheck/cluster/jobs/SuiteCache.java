@@ -182,16 +182,6 @@ public final class SuiteCache {
     }
   }
 
-  /** Whether this text may be stored as a suite. */
-  public static boolean parses(String text) {
-    try {
-      SuiteReader.ofStored().read(text, null);
-      return true;
-    } catch (SuiteError no) {
-      return false;
-    }
-  }
-
   private static Parsed parse(String text) {
     try {
       return parse(text, SuiteReader.ofStored());

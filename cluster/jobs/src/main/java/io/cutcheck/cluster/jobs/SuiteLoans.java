@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.jobs;
 
-import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,11 +14,6 @@ public final class SuiteLoans {
   /** All that is done for one call. */
   public interface Call {
     void run() throws IOException, InterruptedException;
-  }
-
-  /** A part of a call that keeps no suite beyond its end. */
-  public interface Step {
-    void run() throws Unavailable;
   }
 
   private final Map<Object, Runnable> givingBack = new HashMap<>();
@@ -39,25 +33,6 @@ public final class SuiteLoans {
       throw e;
     } catch (Exception e) {
       throw new IllegalStateException(e);
-    } finally {
-      loans.givingBack.values().forEach(Runnable::run);
-    }
-  }
-
-  /** For a call that goes through many suites. Those that the step is given count until it ends. */
-  public static void briefly(Step step) throws Unavailable {
-    if (!CURRENT.isBound()) {
-      step.run();
-      return;
-    }
-    var loans = new SuiteLoans();
-    try {
-      ScopedValue.where(CURRENT, loans)
-          .call(
-              () -> {
-                step.run();
-                return null;
-              });
     } finally {
       loans.givingBack.values().forEach(Runnable::run);
     }

@@ -42,7 +42,7 @@ final class AdmissionController {
   /** The admitted permits. They are few, so a decision looks only at these for each that waits. */
   private final List<Permit> inside = new ArrayList<>();
 
-  private long budget;
+  private final long budget;
   private int overtakers;
 
   AdmissionController(int cores, long budget, List<Permit> permits, InteractiveBoost boost) {
@@ -50,13 +50,6 @@ final class AdmissionController {
     this.budget = budget;
     this.permits = permits;
     this.boost = boost;
-  }
-
-  /** Returns whether that is a change. Work that has been admitted stays. */
-  boolean setBudget(long bytes) {
-    boolean changed = bytes != budget;
-    budget = bytes;
-    return changed;
   }
 
   long freeMemory() {

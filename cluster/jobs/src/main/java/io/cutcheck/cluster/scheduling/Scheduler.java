@@ -80,13 +80,6 @@ public final class Scheduler {
     return memoryBytes;
   }
 
-  /** Lets less work in at once, while something else needs the heap. Larger work goes alone. */
-  public synchronized void admitUpTo(long bytes) {
-    if (admission.setBudget(bytes)) {
-      update(() -> {});
-    }
-  }
-
   /**
    * Puts work in line, and returns at once.
    *

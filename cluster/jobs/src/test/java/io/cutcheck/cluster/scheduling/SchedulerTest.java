@@ -89,22 +89,6 @@ class SchedulerTest {
   }
 
   @Test
-  void withLessMemoryLessIsAdmittedAndLargerWorkGoesAlone() {
-    SimulatedCluster.playMany(
-        20,
-        cluster -> {
-          var node = new TestNode(cluster, 3);
-          node.scheduler().admitUpTo(40);
-          for (long memory : new long[] {FULL_SIZE, FULL_SIZE, MEMORY, FULL_SIZE}) {
-            node.start(WorkClass.UPLOAD, memory, AN_UPLOAD);
-          }
-          node.sleep(100);
-          assertThat(node.scheduler().load().running()).isOne();
-          node.all().forEach(SimulatedWork::await);
-        });
-  }
-
-  @Test
   void noFloodTakesTheUploadsShareAndALaterSearchStillEnds() {
     SimulatedCluster.playMany(
         24,

@@ -86,8 +86,7 @@ public final class HttpTransport implements Transport {
     if (status >= 300) {
       try (InputStream in = connection.getErrorStream()) {
         throw new ErrorReply(
-            in == null ? "HTTP " + status : HttpJson.MAPPER.readTree(in).path("detail").asText(),
-            status == HttpURLConnection.HTTP_NOT_FOUND);
+            in == null ? "HTTP " + status : HttpJson.MAPPER.readTree(in).path("detail").asText());
       }
     }
     try (InputStream in = connection.getInputStream()) {

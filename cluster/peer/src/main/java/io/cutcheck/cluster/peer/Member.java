@@ -17,7 +17,7 @@ import java.util.function.Function;
  *     the node's ephemeral znodes. One whose session has ended never returns.
  * @param zone empty if none was given
  * @param kernel the same for all that runs on one machine, in containers too, until it reboots.
- *     Empty if the node can't tell, or is of an older version
+ *     Empty if the node can't tell
  * @param address what the host in its URL means to the node itself; empty if the kernel is
  * @param formatLevel the newest {@link FormatLevel} that it reads
  */
@@ -91,7 +91,10 @@ public record Member(
     return nodes.stream().map(place).distinct().limit(2).count() > 1;
   }
 
-  /** Their addresses, since one may have several names. Older versions tell only the name. */
+  /**
+   * Their addresses, since one may have several names. A node that knows no kernel tells only its
+   * name.
+   */
   public static Function<Member, String> hostsOf(List<Member> nodes) {
     return allTellTheirKernel(nodes) ? Member::host : Member::hostName;
   }

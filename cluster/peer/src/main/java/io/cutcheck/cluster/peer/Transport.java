@@ -13,16 +13,8 @@ public interface Transport {
 
   /** The peer is alive, and answered with an error. */
   final class ErrorReply extends IOException {
-    private final boolean unknownCall;
-
-    public ErrorReply(String message, boolean unknownCall) {
+    public ErrorReply(String message) {
       super(message);
-      this.unknownCall = unknownCall;
-    }
-
-    /** Whether the failure is that of a peer which lacks the call, as an older version does. */
-    public static boolean isUnknownCall(IOException failure) {
-      return failure.getCause() instanceof ErrorReply reply && reply.unknownCall;
     }
   }
 

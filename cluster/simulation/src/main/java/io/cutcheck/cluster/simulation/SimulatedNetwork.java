@@ -148,8 +148,7 @@ public final class SimulatedNetwork {
       throw new IOException("connection reset");
     }
     if (reply.failure() != null) {
-      throw new Transport.ErrorReply(
-          reply.failure().getMessage(), NO_SUCH_CALL.equals(reply.failure().getMessage()));
+      throw new Transport.ErrorReply(reply.failure().getMessage());
     }
     return reply.body();
   }
