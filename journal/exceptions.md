@@ -17,7 +17,7 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | E7 | a `never_held` may be confirmed only in part, or not at all | can't be fixed, and is no guess | The engine's search has covered every cut, or the verdict is `incomplete`. Only the second opinion is missing, which would be a second search; the contract's section 8 allows that, and `certified` says so. `verify` now [decides such a verdict again](bugs/verify-passes-false-verdict-on-trust.md). `--no-certify` is the user's choice. Tried: the races' long searches say "not confirmed", and are the generator's truth; with `audit alone`, no budget turns a needle into `never_held` |
 | E8 | the checker shares the parser and the trace | narrowed; no wrong answer is known | The trace's indexes are now [audited](bugs/checker-shares-engines-indexes.md). A slip in the reader would still fool a cluster's checker, though not `verify`, and one in the query parser would fool both. Tried: the races and `audit alone` hold verdicts against an evaluator that shares nothing |
 | E9 | builds differ under one engine name | fixed | [The name is 2.1](bugs/upgrade-same-engine-name.md), and `EngineNameTest` fails if reports change under it. What earlier builds of 2.0 wrote can't be relabelled |
-| E10 | a lost report is promised only the same statuses | fixed, or can't be; a relative is **open** | The same engine computes the same witness. Tried: `lost_reports` in run 12, where all but `stats` is compared. An earlier engine's witness is gone with its last copy, and [the report says so](bugs/upgrade-lost-report-never-returns.md). Open: [a `held` for which this engine finds none](bugs/lost-witness-is-not-found-again.md) comes back as `failed` |
+| E10 | a lost report is promised only the same statuses | fixed, or can't be | The same engine computes the same witness. Tried: `lost_reports` in run 12, where all but `stats` is compared. An earlier engine's witness is gone with its last copy, and [the report says so](bugs/upgrade-lost-report-never-returns.md). Since 3.0 [the catalog keeps it](bugs/lost-witness-is-not-found-again.md) |
 | E11 | jobs wait while a run's replicas are cut off from each other | fixed | [An outsider finishes them](bugs/replicas-cut-off-stall-jobs.md). Tried: `replicas_cut_from_each_other` shows that such a job ends, but not that it ends before the links are back |
 | E12 | a job that keeps failing stays `running`, and a `failed` question waits | costs only time | Neither is a verdict, and both say why. `failed` exits with 4, and a batch lists what is set aside. No retry can decide what the tool always fails on |
 | E13 | a crash costs a `definitely` search more than one checkpoint | costs only time | The result is that of a fresh search. The checker's own search has no checkpoints either, which made run 10 miss a limit |
@@ -43,7 +43,7 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | a stopped cluster's bucket can be taken, and a copy is not refused | the operator's choice, and E20 | Only `cluster rebuild` takes a bucket, and nothing can tell a stopped cluster from a lost one |
 | "pause" a rolling restart if a machine is lost | costs only time | E18 |
 | "proofs of an earlier build may be refused" | fixed | E9 |
-| `SchedulingRulesTest` got a looser limit, and five seeds | fixed; a relative is **open** | [The product was mended](bugs/stopping-node-begins-new-checks.md), and it plays 40. So was [a later history that missed another limit](bugs/overloaded-histories-miss-their-limits.md). Open: [one history in 900](bugs/slowest-nodes-miss-a-stops-limit.md) still misses one, by a second |
+| `SchedulingRulesTest` got a looser limit, and five seeds | fixed | [The product was mended](bugs/stopping-node-begins-new-checks.md), and it plays 40. So was [a later history that missed another limit](bugs/overloaded-histories-miss-their-limits.md). So was [one history in 900](bugs/slowest-nodes-miss-a-stops-limit.md) that missed it by a second |
 | `NightWaitsBenchmark` is kept out of the build | still so; costs only time | It missed its 10 s by 2.1 s at worst. Not run again, so that part of P87 is not shown |
 | `BoundedSkewTest`'s floor was halved, and `GeneratorTest` has 12 seeds | still so; neither is about truth | The floor counts how often a skew matters. Every verdict of both is still held against brute force |
 | the scrubber's 120 s, and one checker bug in fifty | undone before `54240ace` | |

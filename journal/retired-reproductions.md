@@ -68,3 +68,11 @@ Of the 26 reproductions of recovery, 16 keep their promise as they are. These do
 | the races' judge of gates took every earlier batch for a baseline | as the first row | only gated ones, and it expects 3 of a short night. Four first nights in five are gated. The large night's second suite is asked by an upload to the batch |
 | `new-bug-blamed-on-common-issue`, and `IssueTrackerTest` | they call 2.1's `IssueTracker` | `NightComparisonTest`, where the first is `aBugIsNotPutDownToAnIssueThatNearlyEveryRunHas` with the same 150 runs of 20,000. The cases about expired nights, pinned remains and failures in doubt are gone, since a record does not expire; `pinned-run-excuses-a-return` still runs |
 | the node's `BatchHistoryTest`, `BatchSuitesTest`, `SharedRunHistoriesTest`, `ManyVersionsTest`, `DigestCacheTest`, `ExpiredFailuresTest`, `UnreadableReportTest` and `BatchRejectionsTest` | they test the inference, its caches, or the reading of reports, which are deleted | `GateRuleTest`, `LinesTest`, and `BatchGateTest` for rejections |
+
+## Jobs
+
+| was | why it can't be set up | now |
+| --- | --- | --- |
+| `JobStealerTest.theLastJobThatANodeOfTheFirstVersionHasNotStartedIsTakenToo`, the two cases of `UnequalPeersTest` with an old peer, `OldCheckpointsTest` | no older node runs beside 3.0 | `StrandedJobsTest.aNodesOnlyJobIsTakenIfItWaitsForMemory` has the only job |
+| `SchedulerTest.withLessMemoryLessIsAdmittedAndLargerWorkGoesAlone` | the catalog takes no heap from checks | |
+| `ZooKeeperLimitsTest`, `JobSubmitterTest`, `SuiteVersionTableTest`, `WholeBatchDeletionTest` | their classes became commands, and no change is a ZooKeeper transaction | `CommandHistoriesTest`, `OrdersTest`, `SuiteNamesTest`, `JobFaultsTest` |

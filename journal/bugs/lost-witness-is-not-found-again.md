@@ -1,6 +1,6 @@
 # An earlier engine's lost witness may not be found again
 
-Status: open. PROMISE. No verdict is wrong, and nothing passes that failed.
+Status: fixed in 3.0, as the last section says. PROMISE. No verdict is wrong, and nothing passes that failed.
 
 ## How it showed
 
@@ -31,3 +31,12 @@ A report whose witness can't be found stays 503 for as long as that budget lasts
 By reading. Only a witness that this engine finds could close the gap, so what is left is a limit of the engine. The test that is expected to fail forges such an `incomplete`, and has no run behind it.
 Helpers and checkpoints of a search do not depend on the budget, and the record goes on saying that the verdicts are another engine's.
 The larger budget reserves no memory for a wide frontier, just as a suite's check does not. If the heap runs short, the question is stopped, and no verdict changes.
+
+## Mended in 3.0
+
+The review was wrong that only this engine could close the gap. The checker confirmed the witness once, and the logs have not changed, so the check's row now keeps it (`Witnesses`).
+The migration fills that in from the old reports. Where this engine leaves the question open, the verdict comes back with that cut, says so under `restored`, and counts as taken on trust. It needs no larger budget.
+
+`LostWitnessTest.oneThatNoBudgetFindsComesBackToo` now passes. It had a row with nothing but a status, from which no witness could come; it now has the row that an earlier engine leaves.
+
+`AmpleBudget` and `failed` remain for a report that was lost before the migration read it, for witnesses beyond 64 KiB in one check, and for `linearizable` and `for …: definitely`, whose evidence is no single cut. Those two can meet it only with an engine after 3.0. A proof that this engine can't make is still `no_proof`.

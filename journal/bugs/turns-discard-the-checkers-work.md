@@ -1,6 +1,6 @@
 # Long jobs pile up, and each turn discards the checker's work
 
-Status: open. It costs only time. It is what is left of bugs 14 and 17 in [faults.md](../faults.md).
+Status: fixed in 3.0 for the turns within a suite. It cost only time. It is what was left of bugs 14 and 17 in [faults.md](../faults.md).
 
 ## How it showed
 
@@ -19,10 +19,12 @@ It is a backlog, which lost work makes worse. It is no livelock: that job ended 
 It is not new in 2.1. With 2.0 the first three kinds take 50, 32 and 20 s. The same audit with 2.0's nodes built up much the same backlog: after 8, 10 and 14 minutes its nodes listed 18, 28 and 25 long jobs,
 and these 22, 31 and 27. It had taken 5,225 runs by then, and this one 3,971. It was stopped after 15 minutes, so it does not show whether 2.0 would have finished them in time.
 
-## Why it is not fixed
+## Fix
 
-Nothing was built. The checker would need checkpoints, or a question would have to keep its memory between turns. Longer turns only move the limit, and let an endless question hold up the others of its suite.
+A question [keeps its thread and its memory](../dealing-out-jobs.md#turns-that-lose-nothing) between its turns.
+
+It still begins again if other work needs that memory, and so does a whole job that is preempted or moved. That loss keeps [its bound](long-job-restarts-for-ever.md). The overloaded run above was not repeated.
 
 ## Test
 
-`EveryJobEndsTest.twoLongQuestionsTakeLittleMoreThanEachAlone` is expected to fail: one question takes 100 s, and two take 600. The simulation overstates that, since it ends a turn only after a whole step.
+`EveryJobEndsTest.twoLongQuestionsTakeLittleMoreThanEachAlone`, with its limit unchanged, and `RelayTest`.
