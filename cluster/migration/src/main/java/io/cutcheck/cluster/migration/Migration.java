@@ -115,6 +115,7 @@ public final class Migration implements Origin {
 
   @Override
   public void stored() throws IOException, InterruptedException {
+    LOG.info("the new catalog is stored, so the old one is now sealed");
     CrashPoint.UPGRADE_STORED.reach();
     OldTree.checked(
         () -> {

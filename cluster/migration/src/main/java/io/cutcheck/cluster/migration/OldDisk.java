@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,7 +112,7 @@ record OldDisk(Path store) {
       Path draft = attic().resolve("tree.draft");
       try (var out =
           new PrintStream(new GZIPOutputStream(Files.newOutputStream(draft)), false, UTF_8)) {
-        tree.walk(path -> tree.read(path).map(OldDisk::line).ifPresent(out::println), _ -> {});
+        tree.walk(path -> tree.read(path).map(znode -> print(znode, out)));
         if (out.checkError()) {
           throw new IOException("can't write " + draft);
         }
@@ -122,9 +123,12 @@ record OldDisk(Path store) {
     return file;
   }
 
-  private static String line(OldTree.Znode znode) {
-    return "%s %d %d %s"
-        .formatted(znode.path(), znode.stat().getCzxid(), znode.stat().getCtime(), znode.text());
+  private static Stat print(OldTree.Znode znode, PrintStream out) {
+    out.println(
+        "%s %d %d %s"
+            .formatted(
+                znode.path(), znode.stat().getCzxid(), znode.stat().getCtime(), znode.text()));
+    return znode.stat();
   }
 
   /** Moves the old records away, and leaves a file where later versions need a folder. */

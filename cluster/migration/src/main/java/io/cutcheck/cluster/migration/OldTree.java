@@ -24,7 +24,10 @@ record OldTree(ZooKeeper session) {
   static final String ROOT = "/cutcheck";
 
   /** A znode has at most about a megabyte. */
-  static final int AT_ONCE = 32;
+  private static final int AT_ONCE = 64;
+
+  /** A walk holds the names of so many znodes' children, which is half of all runs' at most. */
+  private static final int WINDOW = 128;
 
   /** Its path is within the tree. */
   record Znode(String path, byte[] data, Stat stat) {
@@ -127,20 +130,29 @@ record OldTree(ZooKeeper session) {
     return concurrently(paths(parent), this::read).flatMap(Optional::stream);
   }
 
-  /** Visits each znode before it lists its children, and again after it has visited those. */
-  void walk(Consumer<String> before, Consumer<String> after) {
-    walk(paths("").toList(), before, after);
+  /** Visits each znode before it lists its children. Most have none, which the visit tells. */
+  void walk(Function<String, Optional<Stat>> visit) {
+    walk(paths("").toList(), visit, _ -> {});
   }
 
-  private void walk(List<String> level, Consumer<String> before, Consumer<String> after) {
-    for (List<String> some : level.stream().gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
-      Function<String, Stream<String>> visit =
-          path -> {
-            before.accept(path);
-            return paths(path);
-          };
-      walk(concurrently(some.stream(), visit).flatMap(paths -> paths).toList(), before, after);
-      forEachConcurrently(some.stream(), after);
+  /** Visits each znode after its children. */
+  void walkUpwards(Consumer<String> visit) {
+    walk(
+        paths("").toList(),
+        path -> read(path).map(Znode::stat),
+        some -> forEachConcurrently(some.stream(), visit));
+  }
+
+  private void walk(
+      List<String> level, Function<String, Optional<Stat>> before, Consumer<List<String>> after) {
+    Function<String, Stream<String>> children =
+        path ->
+            before.apply(path).filter(it -> it.getNumChildren() > 0).isPresent()
+                ? paths(path)
+                : Stream.empty();
+    for (List<String> some : level.stream().gather(Gatherers.windowFixed(WINDOW)).toList()) {
+      walk(concurrently(some.stream(), children).flatMap(paths -> paths).toList(), before, after);
+      after.accept(some);
     }
   }
 

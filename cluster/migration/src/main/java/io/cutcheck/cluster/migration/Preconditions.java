@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Whether the old tree may be read: no older node runs, enough disks answer, and none of them, nor
@@ -16,6 +18,7 @@ import java.util.Optional;
  */
 final class Preconditions {
 
+  private static final Logger LOG = LoggerFactory.getLogger(Preconditions.class);
   private static final int MOST_NAMED = 10;
 
   /** Nodes that are restarted together come up over some seconds. */
@@ -65,6 +68,7 @@ final class Preconditions {
         return false;
       }
       check(catalog, lock);
+      LOG.info("the older version's catalog is sound. It is now locked, and checked once more");
       CrashPoint.UPGRADE_CHECKED.reach();
       lock.lock();
       CrashPoint.UPGRADE_LOCKED.reach();

@@ -66,11 +66,11 @@ record Survey(OldDisk disk, OldTree.Source trees, Duration retention, Peers peer
     }
   }
 
-  /** The ZooKeeper servers keep a copy of the tree, and with external ones the coordinators do. */
+  /** The two coordinators keep a copy of the tree. */
   private boolean mark() throws IOException {
     OldTree tree = trees.current();
     disk.listUnnamedRuns(new OldCatalog(tree));
-    if (peers.self().runsZooKeeper() || peers.isCoordinator()) {
+    if (peers.isCoordinator()) {
       disk.keepCopyOf(tree);
     }
     disk.mark();

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * Takes the old tree away from old programs. <i>Locked</i>, it is read-only for them, which can be
@@ -52,14 +53,14 @@ record TreeLock(OldTree tree) {
     signIn();
     setAcl(ID, LOCKED);
     CrashPoint.UPGRADE_LOCKING.reach();
-    tree.walk(path -> setAcl(path, LOCKED), _ -> {});
+    tree.walk(path -> setAcl(path, LOCKED));
   }
 
   void unlock() {
     var open = ZooDefs.Ids.OPEN_ACL_UNSAFE;
     if (isLocked() && !isSealed()) {
       signIn();
-      tree.walk(path -> setAcl(path, ID.equals(path) ? LOCKED : open), _ -> {});
+      tree.walk(path -> setAcl(path, ID.equals(path) ? LOCKED : open));
       setAcl(ID, open);
     }
   }
@@ -79,8 +80,7 @@ record TreeLock(OldTree tree) {
     seal();
     setAcl(MEMBERS, LOCKED);
     Set<String> kept = Set.of(ID, MEMBERS);
-    tree.walk(
-        _ -> {},
+    tree.walkUpwards(
         path ->
             OldTree.call(
                 path,
@@ -100,7 +100,7 @@ record TreeLock(OldTree tree) {
     tree.session().addAuthInfo("digest", PASSWORD);
   }
 
-  private void setAcl(String path, List<ACL> acl) {
-    OldTree.call(path, full -> tree.session().setACL(full, acl, -1));
+  private Optional<Stat> setAcl(String path, List<ACL> acl) {
+    return OldTree.call(path, full -> tree.session().setACL(full, acl, -1));
   }
 }

@@ -21,7 +21,7 @@ class TreeLockTest {
     try (var fixture = new Fixture("54240ace-disks", folder)) {
       ZooKeeper old = fixture.connect();
       List<String> paths = new CopyOnWriteArrayList<>();
-      fixture.catalog.tree().walk(path -> paths.add(OldTree.ROOT + path), _ -> {});
+      fixture.catalog.tree().walkUpwards(path -> paths.add(OldTree.ROOT + path));
       assertThat(paths).contains(OldTree.ROOT + OldCatalog.runPath("late") + "/nightly");
 
       new TreeLock(fixture.catalog.tree()).lock();
