@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
@@ -83,7 +84,8 @@ public final class ArrivalClock implements AutoCloseable {
   /** Takes the call up before the handler reads its body, or anything from the catalog. */
   void handle(HttpCall call, Routes.Handler handler) throws IOException, InterruptedException {
     Optional<String> stated = call.requestHeader(SENT_AT);
-    call.arrivedAt(stated.isPresent() ? parse(stated.get()) : positionOf(call.beganAtNanos()));
+    call.arrivedAs(
+        stated.isPresent() ? Call.at(parse(stated.get())) : arrivalOf(call.beganAtNanos()));
     handler.handle(call);
   }
 
@@ -94,8 +96,9 @@ public final class ArrivalClock implements AutoCloseable {
     return Long.parseLong(position);
   }
 
-  long positionOf(long beganAtNanos) throws Unavailable {
-    return dated(barrier.position(), beganAtNanos);
+  Call arrivalOf(long beganAtNanos) throws Unavailable {
+    long now = barrier.position();
+    return Call.between(dated(now, beganAtNanos), now);
   }
 
   void turn() {

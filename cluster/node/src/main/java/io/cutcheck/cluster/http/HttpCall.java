@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Connection;
@@ -57,7 +56,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private boolean isBadlyEncoded;
   private CallerMemory.Share memory;
   private long drainBytes = 64 << 20;
-  private OptionalLong arrival = OptionalLong.empty();
+  private Optional<Call> arrival = Optional.empty();
   private Runnable onReplyMade = () -> {};
   private boolean guarded;
 
@@ -253,7 +252,7 @@ public final class HttpCall implements PeerEndpoint.Request {
     }
     requireClient();
     guarded = true;
-    return Call.at(arrival.orElseThrow());
+    return arrival.orElseThrow();
   }
 
   void requireClient() throws Unavailable {
@@ -343,8 +342,8 @@ public final class HttpCall implements PeerEndpoint.Request {
   }
 
   /** Makes this a writing call. */
-  void arrivedAt(long position) {
-    arrival = OptionalLong.of(position);
+  void arrivedAs(Call sent) {
+    arrival = Optional.of(sent);
   }
 
   /** How much of an unwanted body to read before answering. */

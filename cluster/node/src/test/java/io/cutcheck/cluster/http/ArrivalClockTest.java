@@ -2,6 +2,7 @@ package io.cutcheck.cluster.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.time.Duration;
@@ -22,25 +23,29 @@ class ArrivalClockTest {
           try (var arrivals = new ArrivalClock(position::get, position::get, clock)) {
             run(arrivals, clock);
             position.set(2);
-            assertThat(arrivals.positionOf(clock.nanoTime())).isEqualTo(2);
+            assertThat(arrivals.arrivalOf(clock.nanoTime())).isEqualTo(Call.at(2));
 
             arrivals.turn();
             clock.sleep(Duration.ofMillis(300));
             position.set(3);
             arrivals.turn();
             clock.sleep(Duration.ofMillis(1));
-            assertThat(arrivals.positionOf(clock.nanoTime())).as("after a pause").isEqualTo(2);
+            assertThat(arrivals.arrivalOf(clock.nanoTime()))
+                .as("after a pause")
+                .isEqualTo(Call.between(2, 3));
 
             run(arrivals, clock);
             position.set(4);
-            assertThat(arrivals.positionOf(clock.nanoTime())).isEqualTo(4);
+            assertThat(arrivals.arrivalOf(clock.nanoTime())).isEqualTo(Call.at(4));
 
             arrivals.turn();
             clock.sleep(Duration.ofMillis(1));
             long began = clock.nanoTime();
             position.set(5);
             run(arrivals, clock);
-            assertThat(arrivals.positionOf(began)).as("after a wait for the catalog").isEqualTo(4);
+            assertThat(arrivals.arrivalOf(began))
+                .as("after a wait for the catalog")
+                .isEqualTo(Call.between(4, 5));
           }
         });
   }
@@ -58,7 +63,7 @@ class ArrivalClockTest {
               position.incrementAndGet();
               arrivals.turn();
               clock.sleep(Duration.ofMillis(1));
-              assertThat(arrivals.positionOf(clock.nanoTime()))
+              assertThat(arrivals.arrivalOf(clock.nanoTime()).sentAt())
                   .as("after %d turns", turn)
                   .isEqualTo(1 + Math.max(0, turn - 20));
             }

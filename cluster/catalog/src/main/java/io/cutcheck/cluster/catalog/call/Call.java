@@ -6,12 +6,18 @@ import io.cutcheck.cluster.catalog.Transaction;
 /**
  * A client's writing call. It may not change what a client has set after its position.
  *
- * @param sentAt the position that the client knew when it sent the call
+ * @param sentAt the position that the client knew when it sent the call, or else the earliest that
+ *     it may have known
+ * @param sentBy the latest that it may have known. That is higher only if a node has had to guess
  * @param actor the name of its token, or empty
  */
-public record Call(long sentAt, String actor) {
+public record Call(long sentAt, long sentBy, String actor) {
   public static Call at(long sentAt) {
-    return new Call(sentAt, "");
+    return between(sentAt, sentAt);
+  }
+
+  public static Call between(long sentAt, long sentBy) {
+    return new Call(sentAt, sentBy, "");
   }
 
   /**
@@ -35,9 +41,17 @@ public record Call(long sentAt, String actor) {
     return tx.position();
   }
 
-  /** Whether that block came after the call was sent. */
+  /** Whether that block may have come after the call was sent. That is reason to refuse it. */
   public boolean isBefore(long block) {
     return sentAt < block;
+  }
+
+  /**
+   * Whether that block did come after the call was sent. Only then may the call succeed as if it
+   * had come first: a guess may cost a refusal, never a wrong answer.
+   */
+  public boolean isSurelyBefore(long block) {
+    return isBefore(block) && sentBy < block;
   }
 
   private static Refusal late(String why) {

@@ -81,7 +81,7 @@ final class OrderStep {
             .filter(check -> isNamed(check.id().name()))
             .filter(check -> ResultTable.RESULTS.has(tx, id, check.id().name(), run.name()))
             .toList();
-    boolean isLater = order.call().isBefore(member.setAt());
+    boolean isLater = order.call().isSurelyBefore(member.setAt());
     for (CheckRow check : isLater ? List.<CheckRow>of() : checks) {
       Setting<Boolean> last = check.cancellation();
       if (check.isFinal() || last.value() || !order.call().isBefore(last.at())) {

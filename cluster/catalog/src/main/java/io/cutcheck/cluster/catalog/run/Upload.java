@@ -145,10 +145,11 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
                 ? JobClaim.of(owner, JobOrigin.UPLOAD)
                 : JobClaim.of(new Owners(tx).leastBusy(run), JobOrigin.BACKGROUND);
     CheckRow check = CheckRow.of(tx, run, suite);
-    if (!check.isCancelledSince(upload.call())) {
+    Setting<Boolean> cancellation = check.cancellation();
+    if (!cancellation.value() || !upload.call().isSurelyBefore(cancellation.at())) {
       check = CheckTable.ask(tx, upload.call(), run, check, claim);
     } else if (!CheckTable.CHECKS.has(tx, run.id(), suite.version())) {
-      check = CheckTable.put(tx, run, check.cancelled(check.cancellation()));
+      check = CheckTable.put(tx, run, check.cancelled(cancellation));
     }
     if (upload.batch() != null) {
 
