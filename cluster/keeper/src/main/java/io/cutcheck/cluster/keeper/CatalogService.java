@@ -69,7 +69,7 @@ public final class CatalogService implements AutoCloseable {
             around.archive(),
             new CatalogReplica(around.rows(), around.archive(), level, tasks.clock()),
             new FileOffers(data.resolve("rows").resolve("backups"), peers, tasks),
-            new Reminders(data.resolve("heard-from"), peers, tasks),
+            new Reminders(data.resolve("heard.keepers.json"), peers, tasks),
             new KeeperList(peers, around.bySeats()),
             origin,
             around.sessionTimeout(),

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.common.Clock;
-import java.util.Optional;
 
 /** What other threads have for the one that leads. */
 final class LeaderInbox {
@@ -29,9 +28,14 @@ final class LeaderInbox {
     lastRebuild = result;
   }
 
-  /** A request that is repeated must still hear what it has done, above all by force. */
-  Optional<RebuildResult> resultOf(LogCall.Repair repair) {
-    return Optional.ofNullable(lastRebuild).filter(_ -> repair.equals(lastRepair));
+  /** For a leader that serves. A repeated request must still hear what it has done. */
+  void declineRebuilds(HeadValue head) {
+    for (RequestQueue.Pending<LogCall.Repair, LogCall.Repaired> asked;
+        (asked = rebuilds.poll()) != null; ) {
+      RebuildResult result =
+          asked.request().equals(lastRepair) ? lastRebuild : Rebuild.needless(head);
+      asked.answer().complete(new LogCall.Repaired(result, null));
+    }
   }
 
   /** From now on the leader answers nothing, and its thread soon stops the cluster. */
