@@ -42,6 +42,7 @@ The fourth at first got past 300 histories, since the nodes' own positions alway
 | the simulation | beside the operator's ZooKeeper, a restarted node led on its old session's seat, and lost it in the middle of a rebuild | only the present session's seat counts |
 | the simulation | one flipped byte in the file of the keepers' addresses ended the reminders | it is checked as it is read |
 | real nodes | with the archive restored from an old copy, nothing named the rebuild. And while holders were only starting, the message did, which `cluster up` acts on | the advice comes after three session timeouts |
+| an independent check | a cluster whose nodes came back with their own folders under other ids, as after a change of port or host name, needed `--force`. Blocks list holders by id | a disk keeps the ids under which it has taken blocks, and answers for one of them |
 | the benchmark | at a change of leader every keeper refuses for a moment. A node then moved on, often to the leader that had just fallen silent, and the stall was 5.8 s | a keeper is left only after 800 ms of refusals |
 
 A history failed to repeat once, under Maven, with logging on. I take the test runner's output for the cause, which takes locks in real time; eight other processes agreed with each other. The tests now log nothing.
@@ -61,6 +62,7 @@ That is far from the 2,000 of the trial, which had one small row a run.
 ## Limits
 
 - If every node that knows better is down, blank keepers look like a new cluster. Reminders help only while such a node runs and knows the keepers' addresses.
+- A rebuild needs `--force` if two members that never held a block have changed their ids since, because they seem to be missing.
 - A backup is believed in all but its verdicts, so an edited one can bring suites, mutes and nights that never were.
 - RocksDB's write stalls, and a long query, hold one of the node's carrier threads. On one core that is the only one.
 - The loss of unsynced writes is simulated for the rows, but not for the archive's files.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -45,7 +46,13 @@ public final class DiskArchive implements LogArchive {
     shelf = SnapshotShelf.open(folder.resolve("snapshots"));
     snapshots = new SnapshotFetcher(holders, shelf);
     var log = new HolderLog(folder.resolve("log"), tasks.random());
-    own = new LocalHolder(log, shelf, snapshots, holders);
+    own =
+        new LocalHolder(
+            log,
+            new HolderNames(folder.resolve("log").resolve("holder")),
+            shelf,
+            snapshots,
+            holders);
     choice = new HolderChoice(holders, copies == 1);
     sender = new BlockSender(holders, choice);
     peers.onChange(trimmed::remove, trimmed::remove);
@@ -93,8 +100,26 @@ public final class DiskArchive implements LogArchive {
   @Override
   public LogBlock next(LogBlock previous, Optional<Snapshot> stored, int level, byte[] payload) {
     List<String> listed =
-        choice.next(previous.home().holders(), node -> sender.lastReceipt(node).isPresent());
+        choice.next(
+            renamed(previous.home().holders()), node -> sender.lastReceipt(node).isPresent());
     return previous.next(stored, new Holders(listed), level, payload);
+  }
+
+  /** A holder that is away gives its place to the member that has its disk. */
+  private List<String> renamed(List<String> listed) {
+    return listed.stream()
+        .map(id -> holders.peers().find(id).isPresent() ? id : heirOf(id))
+        .distinct()
+        .toList();
+  }
+
+  private String heirOf(String id) {
+    return holders.all().stream()
+        .filter(
+            node -> sender.lastReceipt(node).filter(last -> last.names().contains(id)).isPresent())
+        .map(Member::id)
+        .findFirst()
+        .orElse(id);
   }
 
   @Override
@@ -116,8 +141,8 @@ public final class DiskArchive implements LogArchive {
         }
         answers.put(answer.getKey().id(), answer.getValue());
       }
-      if (answers.keySet().containsAll(members)
-              && answers.keySet().containsAll(head.home().holders())
+      Set<String> heard = DiskSurvey.namesOf(answers);
+      if (heard.containsAll(members) && heard.containsAll(head.home().holders())
           || clock.hasElapsed(patience, startedAtNanos)) {
         break;
       }
@@ -213,7 +238,8 @@ public final class DiskArchive implements LogArchive {
     List<String> present =
         chain.last().stream()
             .flatMap(last -> last.home().holders().stream())
-            .filter(chain.answered()::contains)
+            .filter(
+                node -> chain.answered().contains(node) && holders.peers().find(node).isPresent())
             .toList();
     return LogBlock.first(base.at(), Optional.of(base), firstHome(present), level, payload);
   }

@@ -45,17 +45,26 @@ final class DiskSurvey {
    */
   static Optional<String> whyUnsure(LogBlock last, Map<String, Inventory> answers) {
     List<String> listed = last.home().holders();
-    List<String> silent =
-        listed.stream()
-            .filter(
-                node ->
-                    !answers.containsKey(node)
-                        || !last.isFirst()
-                            && answers.get(node).newestOf(last.id().cluster()).isEmpty())
-            .toList();
+    var disks = new TreeMap<>(answers);
+    disks
+        .values()
+        .removeIf(disk -> !last.isFirst() && disk.newestOf(last.id().cluster()).isEmpty());
+    var silent = new ArrayList<>(listed);
+    silent.removeIf(node -> disks.remove(node) != null);
+    // One that has another id now answers for the holder that it was, but for no second.
+    for (Inventory renamed : disks.values()) {
+      renamed.names().stream().filter(silent::contains).findFirst().ifPresent(silent::remove);
+    }
     return silent.size() > 1 || silent.size() == listed.size()
         ? Optional.of("of the holders " + listed + ", " + silent + " are away or blank")
         : Optional.empty();
+  }
+
+  /** The ids that these nodes have, and those that their disks have had. */
+  static Set<String> namesOf(Map<String, Inventory> answers) {
+    var names = new TreeSet<>(answers.keySet());
+    answers.values().forEach(disk -> names.addAll(disk.names()));
+    return names;
   }
 
   LongestChain run(OptionalLong cluster) throws InterruptedException {
@@ -110,7 +119,7 @@ final class DiskSurvey {
   }
 
   private LongestChain result(Optional<Snapshot> snapshot, Optional<LogBlock> last, long highest) {
-    var answered = new TreeSet<>(answers.keySet());
+    Set<String> answered = namesOf(answers);
     return new LongestChain(snapshot, last, highest, List.copyOf(doubts), answered);
   }
 

@@ -11,8 +11,9 @@ interface Holder {
    * The answer to a put. A block has been synced if it is the newest, and else it was refused.
    *
    * @param state whether the holder has all that the block needs before it
+   * @param names see {@link HolderNames}
    */
-  record Receipt(BlockId newest, State state) {}
+  record Receipt(BlockId newest, State state, List<String> names) {}
 
   enum State {
     COMPLETE,
@@ -25,7 +26,7 @@ interface Holder {
   record Range(BlockId after, BlockId last) {}
 
   /** All that a disk has, of any cluster. */
-  record Inventory(List<Range> ranges, List<Snapshot> snapshots) {
+  record Inventory(List<Range> ranges, List<Snapshot> snapshots, List<String> names) {
     Optional<BlockId> newestOf(long cluster) {
       return ranges.stream()
           .map(Range::last)

@@ -26,6 +26,7 @@ final class LocalHolder implements Holder {
   private record Newest(LogBlock block, long atNanos) {}
 
   private final HolderLog log;
+  private final HolderNames names;
   private final Ancestry ancestry;
   private final SnapshotShelf shelf;
   private final SnapshotFetcher snapshots;
@@ -36,8 +37,13 @@ final class LocalHolder implements Holder {
   private volatile Long missingSinceNanos;
 
   LocalHolder(
-      HolderLog log, SnapshotShelf shelf, SnapshotFetcher snapshots, HolderDirectory holders) {
+      HolderLog log,
+      HolderNames names,
+      SnapshotShelf shelf,
+      SnapshotFetcher snapshots,
+      HolderDirectory holders) {
     this.log = log;
+    this.names = names;
     this.ancestry = new Ancestry(log);
     this.shelf = shelf;
     this.snapshots = snapshots;
@@ -48,24 +54,25 @@ final class LocalHolder implements Holder {
   @Override
   public Receipt put(List<LogBlock> blocks) throws IOException {
     LogBlock last = blocks.getLast();
+    names.use(holders.peers().self().id());
     BlockId held = log.append(blocks);
     if (!held.equals(last.id())) {
-      return new Receipt(held, State.FETCHING);
+      return new Receipt(held, State.FETCHING, names.all());
     }
     newest = new Newest(last, clock.nanoTime());
     if (isComplete(last)) {
       missingSinceNanos = null;
-      return new Receipt(held, State.COMPLETE);
+      return new Receipt(held, State.COMPLETE, names.all());
     }
     incomplete.offer(true);
     Long since = missingSinceNanos;
     boolean stuck = since != null && clock.hasElapsed(STUCK_AFTER, since);
-    return new Receipt(held, stuck ? State.STUCK : State.FETCHING);
+    return new Receipt(held, stuck ? State.STUCK : State.FETCHING, names.all());
   }
 
   @Override
   public Inventory inventory() throws IOException {
-    return new Inventory(ancestry.ranges(), shelf.list());
+    return new Inventory(ancestry.ranges(), shelf.list(), names.all());
   }
 
   @Override

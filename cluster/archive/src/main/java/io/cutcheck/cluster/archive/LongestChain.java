@@ -10,7 +10,7 @@ import java.util.Set;
  * @param last empty if no block can be replayed. A snapshot may then be all that is left
  * @param highest the highest position seen anywhere, in the chain or not
  * @param doubts why the chain may be short, or is not the only one, in words for an operator
- * @param answered the nodes that were heard; none in a bucket
+ * @param answered the nodes that were heard, also by their disks' former ids; none in a bucket
  */
 public record LongestChain(
     Optional<Snapshot> snapshot,

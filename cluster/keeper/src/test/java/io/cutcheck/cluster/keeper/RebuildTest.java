@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator does when more is lost than the archive bears. */
 @Isolated
@@ -145,6 +147,56 @@ class RebuildTest {
           assertThat(log.rebuild("n3", false, Optional.of(backup)).message()).contains("--accept");
           append(log, "d");
           assertThat(names(log, "n1")).containsExactly("a", "b", "d");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void nodesThatComeBackUnderOtherIdsNeedNoForce(int nodes) {
+    play(
+        nodes,
+        Home.DISKS,
+        log -> {
+          var expected = new ArrayList<>(List.of("a", "b"));
+          for (String round : List.of("x", "y", "z")) {
+            for (String node : List.copyOf(log.nodes)) {
+              log.kill(node);
+              log.rename(node, node + round);
+            }
+            boolean rebuilds = "y".equals(round) && nodes <= 3; // Only holders keep their old ids.
+            log.arbiter.rollBack(rebuilds ? Arbiter.Versioned.ABSENT : log.arbiter.head());
+            log.startAll();
+            String first = log.nodes.getFirst();
+            if (rebuilds) {
+              log.await("a rebuild is asked for", () -> log.asksForRebuild(first));
+              assertThat(log.rebuild(first, false, NO_BACKUP).changed()).isTrue();
+            }
+            log.awaitWhole();
+            log.execute(first, new Ledger.Append(round, 0));
+            expected.add(round);
+            assertThat(names(log, log.nodes.getLast())).isEqualTo(expected);
+            assertThat(log.service(first).status().holders()).isSubsetOf(log.nodes);
+          }
+        });
+  }
+
+  @Test
+  void copiesOfOneDiskUnderTwoIdsAnswerForOneHolder() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          for (String node : log.nodes) {
+            log.kill(node);
+          }
+          log.setDisk("n1", log.disk("n0"));
+          log.rename("n1", "copy");
+          log.setDisk("n2", log.blankDisk());
+          log.arbiter.endSessions();
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class);
         });
   }
 

@@ -22,6 +22,7 @@ import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -52,7 +53,7 @@ final class SimulatedLog {
   final SimulatedArbiter arbiter;
   final Home home;
   final MemoryBucket bucket;
-  final List<String> nodes;
+  final List<String> nodes = new ArrayList<>();
   final Map<String, Integer> levels = new HashMap<>();
   final Map<String, Optional<MemoryBucket>> otherStores = new HashMap<>();
   final Set<String> withoutBucket = new HashSet<>();
@@ -72,7 +73,7 @@ final class SimulatedLog {
     this.bugs = bugs;
     arbiter = new SimulatedArbiter(cluster, bugs);
     bucket = new MemoryBucket(home != Home.BUCKET_THAT_IGNORES_CONDITIONS);
-    nodes = IntStream.range(0, size).mapToObj(node -> "n" + node).toList();
+    IntStream.range(0, size).forEach(node -> nodes.add("n" + node));
     nodes.forEach(node -> disks.put(node, blankDisk()));
   }
 
@@ -107,6 +108,12 @@ final class SimulatedLog {
   /** For a node that is down. */
   void setDisk(String node, Disk disk) throws IOException {
     disks.put(node, copy(disk));
+  }
+
+  /** Gives a node that is down another id, as a new host name or port does. */
+  void rename(String node, String id) {
+    nodes.set(nodes.indexOf(node), id);
+    disks.put(id, disks.remove(node));
   }
 
   void startAll() throws IOException, InterruptedException {
