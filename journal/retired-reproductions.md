@@ -76,3 +76,11 @@ Of the 26 reproductions of recovery, 16 keep their promise as they are. These do
 | `JobStealerTest.theLastJobThatANodeOfTheFirstVersionHasNotStartedIsTakenToo`, the two cases of `UnequalPeersTest` with an old peer, `OldCheckpointsTest` | no older node runs beside 3.0 | `StrandedJobsTest.aNodesOnlyJobIsTakenIfItWaitsForMemory` has the only job |
 | `SchedulerTest.withLessMemoryLessIsAdmittedAndLargerWorkGoesAlone` | the catalog takes no heap from checks | |
 | `ZooKeeperLimitsTest`, `JobSubmitterTest`, `SuiteVersionTableTest`, `WholeBatchDeletionTest` | their classes became commands, and no change is a ZooKeeper transaction | `CommandHistoriesTest`, `OrdersTest`, `SuiteNamesTest`, `JobFaultsTest` |
+
+## The image and the benchmarks
+
+| was | why | now |
+| --- | --- | --- |
+| `scripts/test-image` built its base from Debian's essential packages alone | RocksDB needs libstdc++, so the node did not start. The default base, Debian's slim image, has it for apt | the test's base has that one package more, and the build refuses a base without it |
+| `open-bugs/old-node-cannot-read-newer-forms` | no older node runs beside a new one | the upgrade's tests show that a node waits beside one |
+| `bench/Catalogs.java` | it filled ZooKeeper's tree | `bench/catalog-log` |
