@@ -50,6 +50,8 @@ modules, with the next two as well, and took **9m11s**; it had less beside it, s
 | Replace jqwik with loops over as many fresh seeds | not measured | |
 | Start the system tests' sequential classes first | in A, one of 213 s started second to last | not measured |
 
+With the catalog of 2.1 deleted and seven upgrades added, a whole run from a fresh clone took **9m50s** on 32 cores, beside some light work. The load reached 93.
+
 No test or seed was dropped. At any moment the system tests run no more clusters than one of their classes did before.
 
 What lost, and what was left:

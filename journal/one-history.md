@@ -67,10 +67,11 @@ Each has its file in [bugs](bugs). Where a case can't be set up any more, its te
 
 | now | issues | why, or by which test |
 | --- | --- | --- |
-| can't be set up: nothing is merged, and a catalog that went back serves nothing | retired-nodes-keep-all-notes, replaced-deletion-rejects-a-sound-night, repeated-deletion-lets-shared-runs-come-back, raised-copies-let-a-rebuild-miss-a-node, starting-node-waits-for-slow-exports, expired-nights-note-goes-to-a-later-night, restore-binds-later-night-to-expired-ones-version, restore-loses-a-lone-binding, merged-uploads-use-up-tokens, replaced-tree-is-believed-for-a-moment | there are no notes, manifests or exports. `LogHistoriesTest` rolls keepers back, and the audit's `catalog_lost` and `catalog_restored` excuse nothing |
+| can't be set up: nothing is merged, and a catalog that went back serves nothing | retired-nodes-keep-all-notes, replaced-deletion-rejects-a-sound-night, repeated-deletion-lets-shared-runs-come-back, raised-copies-let-a-rebuild-miss-a-node, starting-node-waits-for-slow-exports, expired-nights-note-goes-to-a-later-night, restore-binds-later-night-to-expired-ones-version, restore-loses-a-lone-binding, merged-uploads-use-up-tokens | there are no notes, manifests or exports. `LogHistoriesTest` rolls keepers back, and the audit's `catalog_lost` and `catalog_restored` excuse nothing |
 | can't be set up: no older node runs beside a new one | old-node-cannot-read-newer-forms, unseen-older-versions-lose-a-run, restore-hides-runs-of-an-upgrades-last-minute, rebuild-advises-deleting-the-current-run, rebuild-revives-what-version-one-deleted, older-versions-changes-stay-unordered, half-deleted-batch-of-an-upgrade-is-shown, older-nodes-repeat-is-deleted-with-its-batch, renamed-nodes-wait-for-themselves | [the upgrade](../docs/upgrading.md) waits until all have stopped, and they refuse afterwards |
 | gone: stored, not inferred | wrong-clock-reorders-nights, expired-failures-doubt-is-lost | nights are numbered rows; a member keeps its statuses (`CommandHistoriesTest`, `GateRuleTest`) |
 | gone: the bucket has a log | wrong-listings-outwit-the-index, rebuild-from-a-slow-bucket-is-late | gets alone find the blocks, and a rebuild reads a snapshot and the blocks after it, not an object for each run (`BucketArchiveTest`) |
 | gone: rows are on disk, and repair goes by file | unseen-heap-is-not-guarded, reuploaded-busy-run-is-repaired-late | `FullCatalogTest`, `RepairTest` |
+| open below the catalog | replaced-tree-is-believed-for-a-moment | no batch is read from ZooKeeper any more, but a session can still outlast a tree that an older version had split off (two cases of `SessionEndTest`). A leader in such a session is not tested |
 | mended apart from the design | lost-witness-is-not-found-again, slowest-nodes-miss-a-stops-limit, misread-upload-leaves-no-rejection, turns-discard-the-checkers-work | see their files |
 | a [stated limit](../docs/promises.md#what-is-not-promised) | held-back-call-undoes-later-ones, blank-nodes-pass-for-a-new-cluster, loss-is-unknown-until-a-disk-shows-it | the last is narrower: it now needs a change of holders as well |
