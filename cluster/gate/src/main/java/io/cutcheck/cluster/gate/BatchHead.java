@@ -24,8 +24,11 @@ import java.util.stream.Stream;
 public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfall) {
   /** A version of a suite, by its name in rows and by its name for clients. */
   public record Version(String exact, String shown) {
-    static Version of(Rows rows, String exact) {
-      return new Version(exact, SuiteTable.displayName(rows, exact));
+    /** It goes by its bare name only if that stands for no other version in this batch. */
+    static Version of(Rows rows, BatchRow batch, String exact) {
+      String usual = SuiteTable.displayName(rows, exact);
+      boolean leadsToIt = BatchTable.suiteToRead(rows, batch, usual).orElse(exact).equals(exact);
+      return new Version(exact, leadsToIt ? usual : exact);
     }
 
     String suite() {
@@ -52,7 +55,7 @@ public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfal
           Optional.ofNullable(suite)
               .map(name -> BatchTable.suiteToRead(rows, row, name).orElse(name))
               .flatMap(name -> SuiteTable.resolve(rows, name))
-              .map(found -> Version.of(rows, found.version()));
+              .map(found -> Version.of(rows, row, found.version()));
       return new Found(
           of(rows, row),
           version.orElse(null),
@@ -71,7 +74,7 @@ public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfal
             .sorted(
                 unboundLast.thenComparingLong(
                     exact -> SuiteTable.resolve(rows, exact).map(SuiteRow::id).orElse(0L)))
-            .map(exact -> Version.of(rows, exact))
+            .map(exact -> Version.of(rows, row, exact))
             .toList();
     Optional<Shortfall> shortfall =
         shortfall(rows, row, versions.stream().map(Version::suite).distinct());

@@ -93,7 +93,10 @@ final class NightComparison {
     }
   }
 
-  /** Notes the failure as muted if it is within the mute's rate. Going beyond is news once. */
+  /**
+   * Notes the failure as muted if it is within the mute's rate. Going beyond is news once. An
+   * earlier night's news counts only if it was beyond too, since the mute has silenced any other.
+   */
   private boolean outgrowsMute(Fingerprint print, List<Rate> rates, Rate mute, boolean surges) {
     Rate now = rates.getLast();
     if (!MuteRates.isBeyond(now, mute) && !(surges && now.isOverTwice(mute))) {
@@ -104,6 +107,7 @@ final class NightComparison {
         || rates.reversed().stream()
             .skip(1)
             .takeWhile(rate -> rate.isOverTwice(mute))
+            .filter(rate -> MuteRates.isBeyond(rate, mute))
             .noneMatch(rate -> rate.news() && !now.isOverTwice(rate));
   }
 

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchState;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
@@ -136,6 +137,29 @@ class GateRuleTest {
     }
     issues.mute(played.now(), "s", X, "worse now");
     assertThat(played.gate("b2", Baseline.NONE)).isZero();
+  }
+
+  @Test
+  void aNightThatAMuteHasExcusedDoesNotExcuseGoingBeyondIt() throws Exception {
+    played.night("pull", 2);
+    issues.mute(played.now(), "s", X, null);
+    assertThat(played.night("mon", 8).gate("mon", MAIN)).as("within chance of the mute").isZero();
+    assertThat(played.night("tue", 16).gate("tue", MAIN)).isOne();
+    assertThat(played.night("wed", 16).gate("wed", MAIN)).isZero();
+  }
+
+  @Test
+  void eachVersionThatABatchListsIsJudgedUnderThatName() throws Exception {
+    played.use("# A draft, which the bare name then stands for.\n" + PlayedCatalog.SUITE);
+    played.night("mon", 0).use(PlayedCatalog.SUITE);
+    played.night("mon", 1).night("tue", 1);
+
+    List<String> versions = played.batches.describe("mon", 1).suites();
+    assertThat(versions).hasSize(2);
+    BatchDigest second = played.batches.digests().digest("mon", versions.getLast(), MAIN, 1);
+    assertThat(second.failed()).isOne();
+    assertThat(second.suite()).isEqualTo("s@v1");
+    assertThat(played.batches.describe("tue", 1).suites()).containsExactly("s");
   }
 
   @Test
