@@ -26,6 +26,9 @@ enum CallOutcome {
   private static final Set<String> RPC_LEFT_EARLY =
       Set.of("1", "cancelled", "canceled", "4", "deadline_exceeded", "deadlineexceeded");
 
+  /** Any other value of the attribute "error" tells of one: Zipkin's is the message. */
+  private static final Set<String> NO_ERROR = Set.of("false", "0", "");
+
   static CallOutcome of(Map<String, Object> attributes) {
     // Browsers report a request that was aborted with the status 0.
     if (values(attributes, HTTP).anyMatch(Set.of("202", "0")::contains)
@@ -40,7 +43,7 @@ enum CallOutcome {
 
   /** Whether the span fails as those of OpenTracing, Jaeger and Zipkin do, which have no status. */
   static boolean isMarkedAsError(Map<String, Object> attributes) {
-    return values(attributes, List.of("error")).anyMatch("true"::equals)
+    return values(attributes, List.of("error")).anyMatch(value -> !NO_ERROR.contains(value))
         || values(attributes, List.of("otel.status_code")).anyMatch("error"::equals);
   }
 

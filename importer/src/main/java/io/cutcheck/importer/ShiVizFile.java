@@ -10,8 +10,10 @@ import java.util.regex.Pattern;
 /**
  * One file, read by the settings that apply to it: the user's, or else its own first two lines, as
  * ShiViz reads them, or else those of the known layout that accounts for all of its text.
+ *
+ * @param hasHole whether it has zero bytes, which a power cut leaves in place of what was unsaved
  */
-record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin) {
+record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean hasHole) {
   /** Who has said what divides executions. */
   enum DelimiterOrigin {
     /** The user, or the file. */
@@ -78,7 +80,8 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin) {
     String divider =
         delimiter.orElse(
             ownDelimiter.isEmpty() ? ShiVizImporter.USUAL_DELIMITER : anchored(ownDelimiter));
-    return new ShiVizFile(bestReading(name, text, start, patterns, divider, notes), origin);
+    return new ShiVizFile(
+        bestReading(name, text, start, patterns, divider, notes), origin, text.contains("\0\0"));
   }
 
   /** By the first of the patterns that fit best. */

@@ -41,6 +41,9 @@ public final class ShiVizImporter {
       throw new ImportException(
           file + ": the pattern repeats a group too often for this text; write [^]* for (.|\\n)*");
     }
+    if (files.getLast().hasHole()) {
+      recordLoss(file + " has a stretch of zero bytes, as when its machine has lost power");
+    }
   }
 
   /** Remembers a reason why the runs lack events. */

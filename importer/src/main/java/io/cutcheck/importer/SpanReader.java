@@ -29,8 +29,8 @@ final class SpanReader {
   /** A span that lasts longer has a time that was left unset, or is in another unit. */
   private static final long LONGEST_SPAN = Duration.ofDays(365).toNanos();
 
-  /** A sampler's threshold in the trace state. Zero keeps every trace. */
-  private static final Pattern SAMPLED = Pattern.compile("(^|,)\\s*ot=([^,]*;)?th:0*[1-9a-f]");
+  /** A sampler's threshold, or the older p-value, in the trace state. Zero keeps every trace. */
+  private static final Pattern SAMPLED = Pattern.compile("(^|,)\\s*ot=([^,]*;)?(th|p):0*[1-9a-f]");
 
   private final String source;
   private final ImportDoubts doubts;
@@ -106,13 +106,14 @@ final class SpanReader {
 
   private OtlpSpan span(
       SpanOrigin origin, String id, String parent, Span span, Function<ByteString, String> idText) {
-    if (SAMPLED.matcher(span.getTraceState()).find()) {
+    Map<String, Object> attributes = attributes(span.getAttributesList());
+    boolean byState = SAMPLED.matcher(span.getTraceState()).find();
+    if (byState || namesASampler(attributes)) {
       doubts.add(
           DoubtKind.LOST_EVENTS,
-          "by its traceState, %s samples its traces, so the run is not sealed; keep them all"
-              .formatted(origin.service()));
+          "by its %s, %s samples its traces, so the run is not sealed; keep them all"
+              .formatted(byState ? "traceState" : "sampler.type", origin.service()));
     }
-    Map<String, Object> attributes = attributes(span.getAttributesList());
     StatusCode status = span.getStatus().getCode();
     return new OtlpSpan(
         origin,
@@ -146,6 +147,15 @@ final class SpanReader {
             || span.getDroppedAttributesCount() != 0
             || span.getDroppedLinksCount() != 0
             || span.getEventsList().stream().anyMatch(it -> it.getDroppedAttributesCount() != 0));
+  }
+
+  /** Whether one of Jaeger's clients says that it does not keep every trace. */
+  private static boolean namesASampler(Map<String, Object> attributes) {
+    return switch (String.valueOf(attributes.get("sampler.type"))) {
+      case "ratelimiting", "lowerbound" -> true;
+      case "probabilistic" -> !String.valueOf(attributes.get("sampler.param")).matches("1(\\.0*)?");
+      default -> false;
+    };
   }
 
   /** Older SDKs set no flags, and then only the kind tells. */

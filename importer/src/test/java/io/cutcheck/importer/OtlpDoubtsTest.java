@@ -33,6 +33,9 @@ class OtlpDoubtsTest {
         arguments(DoubtKind.LOST_EVENTS, with("gone", "2", ",'flags':257")),
         arguments(DoubtKind.LOST_EVENTS, with("", "1", ",'droppedLinksCount':1")),
         arguments(DoubtKind.LOST_EVENTS, with("", "1", ",'traceState':'a=b,ot=rv:1;th:c'")),
+        arguments(DoubtKind.LOST_EVENTS, with("", "1", ",'traceState':'ot=r:9;p:4'")),
+        arguments(DoubtKind.LOST_EVENTS, sampled("probabilistic", "0.01")),
+        arguments(DoubtKind.LOST_EVENTS, sampled("ratelimiting", "2")),
         arguments(DoubtKind.LOST_EVENTS, "{\"status\":\"PARTIAL\",\"trace\":" + SOUND + "}"),
         arguments(DoubtKind.ABSENT_CALLERS, with("gone", "2", "")),
         arguments(DoubtKind.ABSENT_CALLERS, with("gone", "1", ",'flags':769")),
@@ -101,6 +104,9 @@ class OtlpDoubtsTest {
     for (String input :
         List.of(
             SOUND,
+            sampled("probabilistic", "1.0"),
+            sampled("const", "1"),
+            with("", "1", ",'traceState':'ot=p:0;r:9'"),
             with("0000000000000000", "2", ",'traceState':'ot=th:0','unknown':[]"),
             with("a", "1", "").replace("service.instance.id", "team"))) {
       assertThat(trace(read(input)).warnings()).as(input).isEmpty();
@@ -176,5 +182,14 @@ class OtlpDoubtsTest {
 
   static String pair(String key, String type, String value) {
     return "{\"key\":\"%s\",\"value\":{\"%sValue\":%s}}".formatted(key, type, value);
+  }
+
+  /** As Jaeger's clients mark the first span of a trace. */
+  private static String sampled(String type, String rate) {
+    String marks =
+        pair("sampler.type", "string", "\"" + type + "\"")
+            + ","
+            + pair("sampler.param", "double", rate);
+    return with("", "1", ",'attributes':[" + marks + "]");
   }
 }

@@ -154,6 +154,15 @@ class OtlpProducersTest {
     assertThat(trace.variables().get("errors").valueAt(0, 2)).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"connection refused, 1", "500, 1", "False, 0", "0, 0", "'', 0"})
+  void zipkinsErrorAttributeIsTheMessage(String text, int errors) throws Exception {
+    String marked =
+        ",\"attributes\":[" + OtlpDoubtsTest.pair("error", "string", "\"" + text + "\"") + "]";
+    var trace = trace(read(export("web", timed("a", "", "1", 1, 2, marked))));
+    assertThat(trace.variables().get("errors").valueAt(0, 2)).isEqualTo(errors);
+  }
+
   @Test
   void aServerMayShareItsSpansIdWithTheCall() throws Exception {
     String web =

@@ -110,6 +110,13 @@ class ShiVizFilesTest {
   }
 
   @Test
+  void zeroBytesStandWhereEventsWereLost() throws Exception {
+    for (String end : List.of("\0".repeat(16), "b {'b':1}\n" + "\0".repeat(16))) {
+      assertThat(trace(read(A + end)).sealed()).isFalse();
+    }
+  }
+
+  @Test
   void aClockThatNamesAHostTwiceIsRefused() {
     assertThatThrownBy(() -> read("a {'a':2,'a':1}\nx\n")).hasMessageContaining("Duplicate field");
   }
