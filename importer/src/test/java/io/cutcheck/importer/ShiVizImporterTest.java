@@ -187,7 +187,7 @@ class ShiVizImporterTest {
     for (String lost :
         List.of("b {\"b\":2}", "c {\"c\":1, \"b\":1}", "leaveb {\"b\":2}", "[b] {\"b\":2}")) {
       ImportResult imported = read(start + lost + "\nenter\n", ShiVizImporter.GOVECTOR_PATTERN);
-      assertThat(imported.warnings()).first().asString().startsWith("app.log:3:");
+      assertAnEntryIsSwallowed(imported);
       assertThat(trace(imported).sealed()).isFalse();
     }
     for (String text : List.of("got b {\"b\":1}", "put {\"x\":1}", "put x {\"x\":5}")) {
@@ -201,7 +201,7 @@ class ShiVizImporterTest {
   void alsoWhereNoGroupCapturesThatText() throws Exception {
     String log = "b {\"b\":1}\nenter\na {\"a\":1}\nb {\"b\":2}\nenter\n";
     ImportResult imported = read(log, "(?<host>\\S*) (?<clock>{.*})\\n((?<state>enter|leave)$|.*)");
-    assertThat(imported.warnings()).first().asString().startsWith("app.log:3:");
+    assertAnEntryIsSwallowed(imported);
     assertThat(trace(imported).sealed()).isFalse();
   }
 
@@ -250,6 +250,14 @@ class ShiVizImporterTest {
     ShiVizImporter importer = new ShiVizImporter(Optional.of(pattern), Optional.empty());
     importer.add("app.log", text.getBytes(UTF_8));
     return importer.finish(new ImportOptions(values, Set.of()));
+  }
+
+  /** On line 3. Its own text, on line 5, is then left over. */
+  private static void assertAnEntryIsSwallowed(ImportResult imported) {
+    assertThat(imported.warnings())
+        .satisfiesExactly(
+            text -> assertThat(text).startsWith("app.log:3:").endsWith("(lost-events)"),
+            text -> assertThat(text).startsWith("app.log:5:").endsWith("(skipped-input)"));
   }
 
   static Trace trace(ImportResult imported) throws Exception {
