@@ -92,8 +92,13 @@ public final class IssueService {
 
   public void unmute(Call call, String suite, String id) throws Unavailable, InterruptedException {
     Listing listing = lister.list(suite);
-    String shown = listing.known().shownAs(find(listing, id));
+    String named = find(listing, id);
+    String shown = listing.known().shownAs(named);
     catalog.execute(new MuteIssue(call, suite, shown, parts(listing, shown), null));
+    // A mute from before its merge would count again once it is taken out.
+    if (!named.equals(shown) && listing.known().mute(named).isPresent()) {
+      catalog.execute(new MuteIssue(call, suite, named, Map.of(), null));
+    }
   }
 
   public void merge(Call call, String suite, String id, String into, String note)

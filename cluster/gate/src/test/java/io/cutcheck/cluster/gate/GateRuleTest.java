@@ -163,6 +163,16 @@ class GateRuleTest {
   }
 
   @Test
+  void anIssueThatIsUnmutedWhileMergedStaysSo() throws Exception {
+    played.night("mon", 5).add("tue", 5, "nh");
+    issues.mute(played.now(), "s", X, null);
+    issues.merge(played.now(), "s", X, new Fingerprint("y", "set").id(), null);
+    issues.unmute(played.now(), "s", X);
+    issues.unmerge(played.now(), "s", X);
+    assertThat(played.gate("mon", Baseline.NONE)).isOne();
+  }
+
+  @Test
   void aLateMuteDoesNotUndoAnUnmute() throws Exception {
     played.night("mon", 5);
     Call late = played.now();
