@@ -39,6 +39,7 @@ The fourth at first got past 300 histories, since the nodes' own positions alway
 | real processes | all keepers came back blank beside two nodes that had run on. Those needed seconds to give up their sessions, and meanwhile **the keepers answered from empty rows.** The simulation missed it, since its nodes join at once | a node that gets no answer shows its position at the keepers' last addresses, without a session, and a blank leader first listens for 600 ms. Waiting out a session instead would cost every new cluster 6 s or more |
 | real processes | a rebuild just after that found no archive, and offered `--force` | while there are doubts, it waits three session timeouts from its election |
 | both | a rebuild's call was repeated, and the answer was "nothing was changed" | a request has a number, and the leader remembers the last |
+| real processes | a rebuild's caller joined the new ZooKeeper while it waited, which broke its call, and its 8 s for repeating were used up | time in which a keeper was at work does not count |
 | the simulation | beside the operator's ZooKeeper, a restarted node led on its old session's seat, and lost it in the middle of a rebuild | only the present session's seat counts |
 | the simulation | one flipped byte in the file of the keepers' addresses ended the reminders | it is checked as it is read |
 | real nodes | with the archive restored from an old copy, nothing named the rebuild. And while holders were only starting, the message did, which `cluster up` acts on | the advice comes after three session timeouts |

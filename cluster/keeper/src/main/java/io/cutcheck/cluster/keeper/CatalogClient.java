@@ -19,6 +19,9 @@ final class CatalogClient implements Catalog {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(50);
 
+  private static final Duration AT_WORK_AFTER = Duration.ofSeconds(2);
+  private static final int MOST_ROUNDS = 4;
+
   private final LogContext context;
   private final KeeperChoice keepers;
   private final HeardPosition heard;
@@ -118,9 +121,33 @@ final class CatalogClient implements Catalog {
     return poller.watch(prefix, listener);
   }
 
-  /** For the rare calls that may take long. */
+  /**
+   * For the rare calls that may take long. Time in which a keeper was at work costs no patience.
+   */
   <Q, A> A call(LogCall<Q, A> call, Q question) throws Unavailable {
-    return persist(_ -> keepers.call(call, question));
+    Clock clock = context.clock();
+    for (int round = 1; ; round++) {
+      var wasAtWork = new AtomicBoolean();
+      try {
+        return persist(
+            _ -> {
+              long start = clock.nanoTime();
+              try {
+                return keepers.call(call, question);
+              } finally {
+                wasAtWork.compareAndSet(false, clock.hasElapsed(AT_WORK_AFTER, start));
+              }
+            });
+      } catch (Unavailable e) {
+        boolean broken = !(e.getCause() instanceof NotServing why && why.isLasting());
+        if (!broken
+            || !wasAtWork.get()
+            || round == MOST_ROUNDS
+            || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+    }
   }
 
   private <T> T persist(Attempt<T> attempt) throws Unavailable {

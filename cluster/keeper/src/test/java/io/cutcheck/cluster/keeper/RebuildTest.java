@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +198,24 @@ class RebuildTest {
           log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
           assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
               .isInstanceOf(RebuildRefused.class);
+        });
+  }
+
+  @Test
+  void aRebuildIsAnsweredThoughItsCallerJoinsAnewMeanwhile() {
+    play(
+        4,
+        Home.BUCKET,
+        log -> {
+          blank(log, log.keepers());
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n3"));
+          Future<RebuildResult> rebuild =
+              log.cluster.clients().submit(() -> log.rebuild("n3", false, NO_BACKUP));
+          log.cluster.clock().sleep(Duration.ofSeconds(12));
+          log.cluster.zooKeeper().endSessions();
+          assertThat(rebuild.get().changed()).isTrue();
+          assertThat(names(log, "n3")).containsExactly("a", "b");
         });
   }
 
