@@ -50,15 +50,32 @@ A history failed to repeat once, under Maven, with logging on. I take the test r
 
 ## Measured
 
-`bench/catalog-log`, with TLS, on disks: three keepers on one core each, and two more nodes. A run is one `Upload` and one `Publish` with their real rows, in a batch, under a random name.
-The machine was busy with other work, also on the keepers' cores.
+`bench/catalog-log`, with TLS, on disks: three keepers on one core each with a heap of 1 GiB, and two more nodes. A run is one `Upload` and one `Publish` with their real rows, in a batch, under a random name.
+**The machine was overloaded by other work, also on the keepers' cores and disk,** so these are lower bounds, and the rows can't be compared closely. Each rate is of 15 s with 512 clients.
 
-| stored runs | runs a second, 512 clients | one client, a run |
-| --- | --- | --- |
-| 100,000 | 1,021, 960, 1,055 | 30 ms |
-| 3 million | 387, 469, 479 | 27 to 54 ms |
+| stored runs | | runs a second | the leader's share of its core | one client, a run |
+| --- | --- | --- | --- | --- |
+| 100,000 | | 1,021, 960, 1,055 | 97% | 30 ms |
+| 3 million | just after loading them | 387, 469, 479 | 92 to 100% | 54 ms |
+| 3 million | the same processes, warmer | 442, 495, 543 | 71 to 94% | 27 ms |
+| 3 million | started again, with faster keys | 848, 823, 572 | 77 to 98% | 41 ms |
 
-That is far from the 2,000 of the trial, which had one small row a run.
+That is well under the 2,000 of the trial, which had one small row a run and no TLS or archive. Six million were not tried. Three million take 4.7 GB of rows and a snapshot of 2.1 GB, and a keeper 1.1 GiB of memory at most,
+or 1.5 GiB for the one that first wrote them.
+
+I expected RocksDB or the archive to be the limit. Four fifths of the leader's samples are in the commands: of all, 36% in Jackson, 22% in `Key`, 12% in RocksDB's reads. `Key` wrote through a synchronized stream, and no longer does;
+on that machine its gain could not be measured alone. What is left is JSON: every command parses and writes its batch's row and totals again. Keeping decoded rows for the length of a block, and uploads in lists, come next.
+
+The longest time in which no run finished, with 32 clients on a node that is no keeper, while one keeper is paused. There were 3 million runs, and no call failed.
+
+| the paused keeper | seconds |
+| --- | --- |
+| only follows, and is the one that this node calls or a holder | 2.8 |
+| leads the catalog | 2.5, 2.6, 2.7, 3.1, 3.1, 3.2, 3.2 |
+| leads ZooKeeper | 3.5, 3.7, 3.8, 4.1, 4.2, 4.3, 4.4, 5.5 |
+| leads both | 5.9 |
+
+The last is the sum of two timeouts. So a keeper that leads ZooKeeper tries last, and hands over if it comes to lead both, but at most once a minute.
 
 ## Limits
 
