@@ -1,6 +1,6 @@
 # Long jobs pile up, and each turn discards the checker's work
 
-Status: fixed in 3.0 for the turns within a suite. It cost only time. It is what was left of bugs 14 and 17 in [faults.md](../faults.md).
+Status: fixed in 3.0 for the turns within a suite, and open on an overloaded node. It costs only time. It is what is left of bugs 14 and 17 in [faults.md](../faults.md).
 
 ## How it showed
 
@@ -23,7 +23,18 @@ and these 22, 31 and 27. It had taken 5,225 runs by then, and this one 3,971. It
 
 A question [keeps its thread and its memory](../dealing-out-jobs.md#turns-that-lose-nothing) between its turns.
 
-It still begins again if other work needs that memory, and so does a whole job that is preempted or moved. That loss keeps [its bound](long-job-restarts-for-ever.md). The overloaded run above was not repeated.
+It still begins again if other work needs that memory, and so does a whole job that is preempted or moved. That loss keeps [its bound](long-job-restarts-for-ever.md).
+
+## What is left
+
+A long audit of 3.0 (seed 50201, five nodes on eight cores that were shared at a load of 80 to 140) had 42 searches unfinished three minutes after the last fault.
+It was mostly lack of CPU. The clients began 165 long jobs in 18 minutes, twice as many as in run 87. About four a minute ended while they kept coming, and eleven a minute afterwards.
+Every node saved checkpoints in nearly every minute, so none was idle.
+
+Work was lost too. Of 515 resumptions, 133 began at a checkpoint that the job had resumed before, 65 of them on the same node. With more long jobs than places, a whole job is preempted when its turn ends,
+and nothing is suspended while other work waits. Letting a job that is being confirmed finish ahead of other long jobs might help. That was not tried.
+
+In the same audit a compression bomb got no answer in 120 s. Its node took a dozen other uploads in every ten seconds meanwhile, so it was not being read there. It probably waited for all of a node's memory behind protected jobs; the logs don't say.
 
 ## Test
 
