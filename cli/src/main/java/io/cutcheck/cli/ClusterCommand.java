@@ -96,13 +96,13 @@ final class ClusterCommand {
                 nodeArguments);
         LocalCluster cluster = LocalCluster.up(plan);
         out().println(cluster.urls().stream().map(URI::toString).collect(Collectors.joining(",")));
-        if (cluster.awaitsRebuild()) {
-          spec.commandLine()
-              .getErr()
-              .printf(
-                  "cutcheck: the nodes are running, but their catalog is lost; run \"cutcheck"
-                      + " cluster rebuild --server %s\"%n",
-                  cluster.urls().getFirst());
+        if (cluster.whyAwaitsRebuild().orElse(null) instanceof String reason) {
+          // An older version's catalog must be rebuilt by that version, and the node says so.
+          String advice =
+              reason.replaceFirst(
+                  "cluster rebuild( --server URL)?",
+                  "cluster rebuild --server " + cluster.urls().getFirst());
+          spec.commandLine().getErr().println("cutcheck: the nodes are running, but " + advice);
         }
         return ExitCode.OK.number();
       } catch (IllegalArgumentException e) {

@@ -202,7 +202,7 @@ public final class CatalogService implements AutoCloseable {
     Clock clock = context.clock();
     for (long start = clock.nanoTime(); whyNotReady().orElse(null) instanceof String why; ) {
       if (clock.hasElapsed(SERVES_AFTER_REBUILD, start)) {
-        throw new Unavailable("the catalog was rebuilt, but does not serve yet: " + why);
+        throw new Unavailable("the catalog does not serve yet:  " + why);
       }
       clock.sleep(CHECK_ARCHIVE_EVERY);
     }

@@ -49,7 +49,7 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
 
   /**
    * Starts the nodes that aren't running, and returns once each is ready or {@linkplain
-   * #awaitsRebuild awaits a rebuild}. A folder that holds a cluster keeps its data and its
+   * #whyAwaitsRebuild awaits a rebuild}. A folder that holds a cluster keeps its data and its
    * ZooKeeper servers, and may be given more nodes.
    */
   public static LocalCluster up(ClusterSpec plan) throws IOException, InterruptedException {
@@ -120,15 +120,15 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
         : Optional.of(Credentials.read(Path.of(credentials)));
   }
 
-  /** Whether a node holds runs whose catalog was lost. The rebuild needs all nodes running. */
-  public boolean awaitsRebuild() throws IOException, InterruptedException {
+  /** Empty unless a node says that the catalog was lost. The rebuild needs all nodes running. */
+  public Optional<String> whyAwaitsRebuild() throws IOException, InterruptedException {
     try (ReadinessProbe probe = new ReadinessProbe(readCredentials())) {
       for (URI node : urls()) {
-        if (probe.awaitsRebuild(node)) {
-          return true;
+        if (probe.whyAwaitsRebuild(node).orElse(null) instanceof String reason) {
+          return Optional.of(reason);
         }
       }
-      return false;
+      return Optional.empty();
     }
   }
 
@@ -166,7 +166,7 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
     long deadline = System.nanoTime() + limit.toNanos();
     try (ReadinessProbe probe = new ReadinessProbe(readCredentials())) {
       for (LocalNode node : nodes) {
-        while (!probe.isReady(node.url()) && !probe.awaitsRebuild(node.url())) {
+        while (!probe.isReady(node.url()) && probe.whyAwaitsRebuild(node.url()).isEmpty()) {
           for (var entry : started.entrySet()) {
             if (!entry.getValue().isAlive()) {
               throw failure(nodes.get(entry.getKey()), "has ended");

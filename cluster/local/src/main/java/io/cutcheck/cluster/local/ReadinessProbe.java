@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.local;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cutcheck.cluster.security.Credentials;
 import java.io.IOException;
 import java.net.URI;
@@ -29,9 +30,16 @@ public final class ReadinessProbe implements AutoCloseable {
     return ask(node).filter(answer -> answer.statusCode() == 200).isPresent();
   }
 
-  /** Whether the node says that it will not be ready until an operator rebuilds the catalog. */
-  public boolean awaitsRebuild(URI node) throws InterruptedException {
-    return ask(node).filter(answer -> answer.body().contains("cluster rebuild")).isPresent();
+  /**
+   * What the node says, if that is that it will not be ready until an operator rebuilds the
+   * catalog.
+   */
+  public Optional<String> whyAwaitsRebuild(URI node) throws IOException, InterruptedException {
+    Optional<String> body =
+        ask(node).map(HttpResponse::body).filter(it -> it.contains("cluster rebuild"));
+    return body.isEmpty()
+        ? body
+        : Optional.of(new ObjectMapper().readTree(body.get()).path("detail").asText());
   }
 
   private Optional<HttpResponse<String>> ask(URI node) throws InterruptedException {

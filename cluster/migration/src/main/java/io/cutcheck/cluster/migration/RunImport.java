@@ -31,6 +31,9 @@ record RunImport(String name, Run run, List<Znode> checks) {
   private static final String CHECKPOINT = "~";
   private static final long FIRST_BLOCK = 1;
 
+  /** A failure that expired before its report was read would stay ungrouped for good. */
+  private static final long REPRIEVE_MILLIS = 3_600_000;
+
   /** Those against a suite. The others' names begin with a mark. */
   List<Znode> suiteChecks() {
     return checks.stream().filter(it -> Character.isLetterOrDigit(it.name().charAt(0))).toList();
@@ -48,7 +51,7 @@ record RunImport(String name, Run run, List<Znode> checks) {
             run.uploaded(),
             run.nonce(),
             0,
-            Math.min(run.clock(), ClusterState.clock(tx)),
+            Math.min(run.clock(), ClusterState.clock(tx) - REPRIEVE_MILLIS) + REPRIEVE_MILLIS,
             false,
             Setting.initially(run.said().pinned()),
             Tags.of(run.said().tags()),
