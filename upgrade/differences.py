@@ -13,8 +13,9 @@ BEFORE_2_1 = "d6bdd11|0a21eca|54240ace"
 MEANT = [
     # The check was open at the stop, so another engine has finished it.
     (ALL, r"/runs/unfinished/checks/slow$", r"/engine$|/stats/|/reason/"),
-    (BEFORE_2_1, r"/runs/cancelled/checks/slow$", r"/engine$"),
     (BEFORE_2_1, r"/batches/searches/checks/slow/digest$", r"/groups/0/key$"),
+    # A report with no verdict names the engine that is running.
+    (ALL, r"/runs/cancelled/checks/slow$", r"/engine$"),
     # These two batches share a run. A check that only the other has asked for no longer counts.
     (ALL, r"/batches/(tuesday/checks/(other|nightly@v1)|monday/checks/nightly@v2)", r"/body/"),
     (BEFORE_2_1, r"/batches/(monday|tuesday)$", r"/suites"),

@@ -73,7 +73,7 @@ public final class IssueService {
       throws Unavailable, InterruptedException {
     Listing listing = lister.list(suite);
     String shown = listing.known().shownAs(find(listing, id));
-    IssueRow.Mute mute = measure(listing, shown, note);
+    IssueRow.Mute mute = measure(listing, shown, note, true);
     if (mute.failures().isEmpty() && listing.known().mute(shown).isEmpty()) {
       throw missing(listing, "batch with the issue " + shown + " any more");
     }
@@ -81,11 +81,11 @@ public final class IssueService {
   }
 
   /** What an earlier mute has, and no batch has any more, stays. */
-  private static IssueRow.Mute measure(Listing listing, String shown, String note) {
+  private static IssueRow.Mute measure(Listing listing, String shown, String note, boolean seen) {
     var failures = new LinkedHashMap<List<String>, IssueRow.MutedFailure>();
     Stream.concat(
             listing.known().mute(shown).stream().flatMap(old -> old.failures().stream()),
-            MuteRates.measure(prints(listing, shown), listing.batches()).stream())
+            MuteRates.measure(prints(listing, shown), listing.batches(), seen).stream())
         .forEach(it -> failures.put(List.of(it.question(), it.wording(), it.key()), it));
     return new IssueRow.Mute(note, List.copyOf(failures.values()));
   }
@@ -133,7 +133,7 @@ public final class IssueService {
         String note = listing.known().mute(id).map(IssueRow.Mute::note).orElse(null);
         catalog.execute(
             new MuteIssue(
-                call, suite.getKey(), id, parts(listing, id), measure(listing, id, note)));
+                call, suite.getKey(), id, parts(listing, id), measure(listing, id, note, false)));
       }
     }
   }

@@ -33,7 +33,7 @@ final class MuteRates {
 
   /** Each fingerprint in each wording that some batch has it in. The oldest batch comes first. */
   static List<IssueRow.MutedFailure> measure(
-      List<Fingerprint> prints, List<BatchFailures> batches) {
+      List<Fingerprint> prints, List<BatchFailures> batches, boolean seen) {
     var muted = new ArrayList<IssueRow.MutedFailure>();
     for (Fingerprint print : prints) {
       var byWording = new LinkedHashMap<String, List<Rate>>();
@@ -48,7 +48,7 @@ final class MuteRates {
       }
       byWording.forEach(
           (wording, rates) -> {
-            Rate rate = recent(rates);
+            Rate rate = recent(rates, seen);
             muted.add(
                 new IssueRow.MutedFailure(
                     print.question(), wording, print.key(), rate.failed(), rate.runs()));
@@ -59,13 +59,13 @@ final class MuteRates {
 
   /**
    * Over the last few batches up to the last that has it. If that one is beyond the others, it is
-   * what the person has seen and means.
+   * what a person who has {@code seen} it means. An older mute was not meant for it.
    */
-  private static Rate recent(List<Rate> rates) {
+  private static Rate recent(List<Rate> rates, boolean seen) {
     List<Rate> latestFirst =
         rates.reversed().stream().dropWhile(it -> it.failed() == 0).limit(POOLED_BATCHES).toList();
     Rate last = latestFirst.getFirst();
     Rate others = latestFirst.stream().skip(1).reduce(new Rate(0, 0, false), Rate::plus);
-    return last.exceeds(others, CHANCE) ? last : last.plus(others);
+    return !last.exceeds(others, CHANCE) ? last.plus(others) : seen ? last : others;
   }
 }

@@ -201,6 +201,22 @@ class GateRuleTest {
   }
 
   @Test
+  void butNotAnEscalationThatCameBeforeTheUpgrade() throws Exception {
+    played.night("mon", 2).night("tue", 20);
+    var old = IssueRow.of(X, List.of(X), new IssueRow.Mute("known", List.of()), null);
+    played.catalog.commit(
+        tx -> {
+          IssueTable.put(tx, "s", old);
+          return null;
+        });
+
+    issues.rateOldMutes();
+
+    assertThat(played.gate("mon", Baseline.NONE)).isZero();
+    assertThat(played.gate("tue", Baseline.NONE)).isOne();
+  }
+
+  @Test
   void aFailureWithoutAFingerprintNeverPasses() throws Exception {
     played.night("mon", 10).gate("mon", MAIN);
     assertThat(played.night("tue", 10).add("tue", 1, "hn", false).gate("tue", MAIN)).isEqualTo(3);

@@ -29,19 +29,22 @@ import java.util.Set;
 /**
  * Writes one batch's rows. The old versions did not store which versions of a suite a batch has
  * asked. It is taken to have asked those that it has bound, and those that a run got while this was
- * its latest batch. Where nothing was bound, as before 2.0, any other suite of its runs counts too.
+ * its latest batch. Any other suite of its runs counts too, unless another batch has bound it and
+ * this one has bound anything, as in 2.1.
  */
 final class BatchImport {
   private static final Map<Character, Status> DECIDED =
       Map.of('h', Status.HELD, 'n', Status.NEVER_HELD, 'a', Status.AVOIDABLE, 'm', Status.MEASURED);
 
   private final OldBatch old;
+  private final OldSuites suites;
   private final long id;
   private final Set<String> own;
 
   /** One that is being deleted gets a row only if something of it stays. */
-  BatchImport(Transaction tx, OldBatch old) {
+  BatchImport(Transaction tx, OldBatch old, OldSuites suites) {
     this.old = old;
+    this.suites = suites;
     id = ClusterState.newId(tx);
     own = new HashSet<>(old.bindings().values());
     if (old.deletion() == null) {
@@ -95,11 +98,11 @@ final class BatchImport {
   }
 
   /** For each check of each member, once all have joined. */
-  void follow(Transaction tx, CheckRow check) {
+  void follow(Transaction tx, CheckRow check, boolean boundByAny) {
     String version = check.id().name();
     String suite = SuiteVersion.bareName(version);
     if (own.contains(version)
-        || old.bindings().isEmpty()
+        || (!boundByAny || old.bindings().isEmpty())
             && own.stream().map(SuiteVersion::bareName).noneMatch(suite::equals)) {
       ResultTable.ask(tx, old.name(), check);
     }
@@ -119,7 +122,7 @@ final class BatchImport {
                     (SuiteRow it) ->
                         it.version()
                             .equals(old.bindings().get(SuiteVersion.bareName(it.version()))))
-                .thenComparingInt(it -> OldSuites.version(it.version()).number())
+                .thenComparingInt(it -> SuiteVersion.parse(it.version()).orElseThrow().number())
                 .thenComparingLong(SuiteRow::id)
                 .reversed())
         .forEach(suite -> BatchTable.bind(tx, old.name(), suite, false));
@@ -168,9 +171,9 @@ final class BatchImport {
   }
 
   /** For each suite, the entry has all the letters that some expired run had for each question. */
-  private static boolean mayHaveFailed(Transaction tx, JsonNode expired) {
+  private boolean mayHaveFailed(Transaction tx, JsonNode expired) {
     for (var suite : expired.path("statuses").properties()) {
-      String version = OldSuites.version(suite.getKey()).exactName();
+      String version = suites.version(suite.getKey()).exactName();
       List<Question> questions =
           OldSuites.questions(version, SuiteTable.text(tx, version).orElse(""));
       String[] seen = suite.getValue().asText().split(",", -1);

@@ -24,7 +24,7 @@ record OldBatch(String name, Instant start, Deletion deletion, Map<String, Strin
   record Deletion(long earliest, long latest) {}
 
   /** The oldest first. One began after all that the tree had then, unless a rebuild dates it. */
-  static SequencedMap<String, OldBatch> readAll(OldTree tree) {
+  static SequencedMap<String, OldBatch> readAll(OldTree tree, OldSuites suites) {
     var roots = new ArrayList<>(tree.children("/batches").toList());
     roots.sort(Comparator.comparingLong(root -> root.stat().getCzxid()));
     var places = new TreeMap<String, Instant>();
@@ -54,7 +54,7 @@ record OldBatch(String name, Instant start, Deletion deletion, Map<String, Strin
               List<String> key = List.of(binding.name().split(","));
               if (all.get(key.getFirst()) instanceof OldBatch batch) {
                 String stored = binding.as(JsonNode.class).path("stored").asText();
-                batch.bindings.put(key.getLast(), OldSuites.version(stored).exactName());
+                batch.bindings.put(key.getLast(), suites.version(stored).exactName());
               }
             });
     return all;

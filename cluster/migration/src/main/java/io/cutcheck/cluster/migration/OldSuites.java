@@ -6,23 +6,49 @@ import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable.BareName;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.query.Question;
-import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
+import io.cutcheck.query.SuiteReader;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * The old versions kept each version of a suite as a text of its own: the first under the bare
  * name, and a deletion as an empty one.
  */
 final class OldSuites {
-  private OldSuites() {}
+  /** Version 1.0 knew no versions, so it may have had {@code s@v1} beside {@code s}. */
+  private final Map<String, SuiteVersion> drafted = new HashMap<>();
 
-  static SuiteVersion version(String storedName) {
-    return SuiteVersion.parse(storedName).orElseGet(() -> SuiteVersion.numbered(storedName, 1));
+  OldSuites(OldTree tree) {
+    Set<String> names = Set.copyOf(tree.names("/suites"));
+    boolean hadNoVersions = tree.read("/store").isEmpty();
+    for (String name : names) {
+      SuiteVersion.parse(name)
+          .filter(it -> names.contains(it.suite()) && (hadNoVersions || it.number() == 1))
+          .ifPresent(
+              it ->
+                  drafted.put(
+                      name,
+                      SuiteVersion.draft(
+                          it.suite(),
+                          name + tree.read("/suites/" + name, String.class).orElseThrow())));
+    }
+  }
+
+  /**
+   * A suite that only looks like a version of another becomes a draft of that, and so hides
+   * nothing.
+   */
+  SuiteVersion version(String storedName) {
+    return drafted.getOrDefault(
+        storedName,
+        SuiteVersion.parse(storedName).orElseGet(() -> SuiteVersion.numbered(storedName, 1)));
   }
 
   /** In any order. Drafts come in that of their creation, since the newest is preferred. */
-  static void add(Transaction tx, String storedName, String text) {
+  void add(Transaction tx, String storedName, String text) {
     SuiteVersion version = version(storedName);
     if (!text.isEmpty()) {
       SuiteTable.add(tx, version, text, questions(storedName, text).size());
@@ -35,9 +61,10 @@ final class OldSuites {
     }
   }
 
+  /** Older versions have stored texts that would be refused today. */
   static List<Question> questions(String name, String text) {
     try {
-      return Suite.parse(text).questions();
+      return SuiteReader.beyondLimits().read(text, null).questions();
     } catch (SuiteError e) {
       throw UpgradeRefused.unsound("the suite " + name + " can't be read: " + e.getMessage());
     }

@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Writes one run's rows, and those of its checks. Its files stay where they are. */
-record RunImport(String name, Run run, List<Znode> checks) {
+record RunImport(String name, Run run, List<Znode> checks, OldSuites suites) {
   private static final String CHECKPOINT = "~";
   private static final long FIRST_BLOCK = 1;
 
@@ -79,7 +79,7 @@ record RunImport(String name, Run run, List<Znode> checks) {
         new CheckId(
             row.id(),
             name,
-            old.question() == null ? OldSuites.version(storedName).exactName() : storedName);
+            old.question() == null ? suites.version(storedName).exactName() : storedName);
     int questions =
         id.isAdHoc()
             ? 1

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.migration;
 
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -32,22 +34,24 @@ final class TreeImport {
   private final OldCatalog catalog;
   private final OldTree tree;
   private final Target target;
+  private final OldSuites suites;
   private final Map<String, BatchImport> batches = new LinkedHashMap<>();
 
   TreeImport(OldCatalog catalog, Target target) {
     this.catalog = catalog;
     this.tree = catalog.tree();
     this.target = target;
+    suites = new OldSuites(tree);
   }
 
   void run(String id) throws IOException, InterruptedException {
     var shared = new SharedImport(catalog);
     target.write(tx -> shared.addCluster(tx, id));
     write(shared.issues(), shared::addIssue);
-    write(suitesInOrder(), (tx, suite) -> OldSuites.add(tx, suite.name(), suite.as(String.class)));
+    write(suitesInOrder(), (tx, suite) -> suites.add(tx, suite.name(), suite.as(String.class)));
     write(
-        OldBatch.readAll(tree).values().stream(),
-        (tx, it) -> batches.put(it.name(), new BatchImport(tx, it)));
+        OldBatch.readAll(tree, suites).values().stream(),
+        (tx, it) -> batches.put(it.name(), new BatchImport(tx, it, suites)));
     for (String shard : tree.paths("/runs").toList()) {
       write(
           OldTree.concurrently(tree.names(shard).stream(), this::read).flatMap(Optional::stream),
@@ -86,7 +90,8 @@ final class TreeImport {
     }
     String path = OldCatalog.runPath(name);
     long changed = tree.read(path).orElseThrow().stat().getMzxid();
-    return new Read(new RunImport(name, run, tree.children(path).toList()), changed, joined);
+    return new Read(
+        new RunImport(name, run, tree.children(path).toList(), suites), changed, joined);
   }
 
   /** A batch's deletion spares a run that is pinned and in no other, or was written since. */
@@ -113,7 +118,7 @@ final class TreeImport {
       askerOf(read, check.stat().getCzxid())
           .filter(stays::contains)
           .ifPresent(
-              batch -> batches.get(batch).noteAsked(OldSuites.version(check.name()).exactName()));
+              batch -> batches.get(batch).noteAsked(suites.version(check.name()).exactName()));
     }
   }
 
@@ -128,9 +133,12 @@ final class TreeImport {
 
   private void giveChecksToBatches(Transaction tx, String name) {
     if (RunTable.RUNS.get(tx, name).orElse(null) instanceof RunRow run) {
-      CheckTable.of(tx, run.id())
-          .filter(check -> check.id().isSuite())
-          .forEach(check -> run.batches().forEach(batch -> batches.get(batch).follow(tx, check)));
+      List<BatchImport> sharers = run.batches().stream().map(batches::get).toList();
+      for (CheckRow check : CheckTable.of(tx, run.id()).filter(it -> it.id().isSuite()).toList()) {
+        boolean bound =
+            sharers.stream().anyMatch(it -> it.old().bindings().containsValue(check.id().name()));
+        sharers.forEach(batch -> batch.follow(tx, check, bound));
+      }
     }
   }
 

@@ -25,7 +25,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.ZKUtil;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -149,6 +151,17 @@ final class Fixture implements AutoCloseable {
         };
     new TreeImport(catalog, target).run(id());
     return rows;
+  }
+
+  void create(String path, Object value) throws Exception {
+    catalog
+        .tree()
+        .session()
+        .create(
+            OldTree.ROOT + path,
+            JSON.writeValueAsBytes(value),
+            ZooDefs.Ids.OPEN_ACL_UNSAFE,
+            CreateMode.PERSISTENT);
   }
 
   void delete(String path) throws Exception {

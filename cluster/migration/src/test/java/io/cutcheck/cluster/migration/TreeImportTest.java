@@ -19,10 +19,12 @@ import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.simulation.Recount;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rows against the old version's answers. {@code upgrade/} does that through real nodes. */
 class TreeImportTest {
@@ -130,6 +132,63 @@ class TreeImportTest {
 
       assertThat(run.isPinned()).isTrue();
       assertThat(run.tags().values()).containsEntry("build", "7");
+    }
+  }
+
+  @Test
+  void aSuiteThatWouldBeRefusedTodayIsKept() throws Exception {
+    try (var fixture = new Fixture("54240ace-disks", folder)) {
+      fixture.create(
+          "/suites/lax", "[define]\n'unused(p)' = '1 < p.x < 3'\n[q]\nquery = 'possibly true'\n");
+
+      assertThat(SuiteTable.resolve(fixture.imported(), "lax").orElseThrow().questions()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nightly@v1", "nightly@v2"})
+  void aSuiteOfVersionOneThatLooksLikeAVersionHidesNoOther(String name) throws Exception {
+    try (var fixture = new Fixture("d6bdd11-disks", folder)) {
+      fixture.create("/suites/" + name, "[q]\nquery = 'possibly false'\n");
+      fixture.create(OldCatalog.runPath("monday-1") + "/" + name, Map.of("statuses", "r"));
+
+      Rows rows = fixture.imported();
+
+      assertThat(SuiteTable.resolve(rows, "nightly").orElseThrow().questions()).isEqualTo(3);
+      assertThat(
+              CheckTable.ofSuite(
+                      rows, RunTable.RUNS.get(rows, "monday-1").orElseThrow().id(), "nightly")
+                  .map(it -> it.statuses()))
+          .containsExactly("r", "hnh");
+      assertThat(
+              BatchTable.BINDINGS
+                  .get(rows, idOf(rows, "monday"), "nightly")
+                  .orElseThrow()
+                  .version())
+          .isEqualTo("nightly@v1");
+    }
+  }
+
+  @Test
+  void aSharedRunsCheckThatNoBatchHasBoundCountsInEach() throws Exception {
+    try (var fixture = new Fixture("5939ae0c-disks", folder)) {
+      Rows before = fixture.imported();
+      assertThat(ResultTable.versions(before, idOf(before, "tuesday")))
+          .containsExactly("nightly@v2");
+      for (String binding :
+          fixture
+              .catalog
+              .tree()
+              .paths("/bindings")
+              .filter(it -> it.contains("monday,other"))
+              .toList()) {
+        fixture.delete(binding);
+      }
+
+      Rows rows = fixture.imported();
+
+      assertThat(ResultTable.versions(rows, idOf(rows, "tuesday")))
+          .containsExactly("nightly@v2", "other@v1");
     }
   }
 
