@@ -1,0 +1,45 @@
+# Trying to get past the gate
+
+**The problem.** [The gate](gate.md) and [the importers' doubts](../docs/importing.md#doubts) were tested by those who wrote them. Somebody who wrote neither tried for exit code 0 where it is not due.
+That took about half an hour, and not the hour that was meant: a third of it reading the documents and the code, a fifth on the importers. All clusters had one node. The live page was not opened.
+
+## What was tried
+
+| how | on what | how much |
+| --- | --- | --- |
+| scripts | lines, bases, `--since`, repeated gates, mutes and merges, shared runs, `--only`, `--param`, `--skew`, drafts, deleted suites and batches, expiry, pins, read tokens, lost output, ten odd file names, two suites, rejected, empty, short and cancelled batches, JUnit files and saved pages | about 130 commands |
+| random histories, against a model of sets | three versions of a suite, lines, bases, `--since`, shards, deletions and JUnit files; no mutes and no statistics | 136 gates in 9 histories, after the fixes; no difference |
+| inputs written by hand | ShiViz files that are cut, recoded or divided; OTLP with other producers' errors, samplers and names | 37 |
+
+Each finding in the gate was first guessed from the code.
+
+## Fixed
+
+| what passed | cause |
+| --- | --- |
+| `digest --fail-on-new`, for a batch that was asked a draft and then failed the suite's first version | the batch listed that version by the bare name, which there stands for the draft. The draft was judged twice |
+| an issue that was muted at 1 run in 10, and then failed 5 and 10 of 10 | the night of 5 was within chance of the mute, but new to its line, and was taken for the one alarm |
+| an issue that was unmuted while merged, and then taken out again | only the other issue was unmuted |
+| a ShiViz file that ends in zero bytes, with `--strict` | only text with a letter or a digit counted as skipped |
+| traces that Jaeger's clients or an older p-value say are sampled | only the current threshold was read |
+| a span whose attribute `error` is a message, as in Zipkin | only `true` counted in `errors` |
+
+## Open
+
+- **A run can count twice.** `r1@B` expires, while a pin keeps its batch. Sent again, it is stored as `r1`, which is free by now, and a batch of two runs that declares three is whole.
+- **A deleted batch's pinned runs pass for the batch,** unless it has a size, a line or a base.
+- **Without `--fail-on-new`, the JUnit file and the saved page of a short batch don't say that it is short,** even when `submit` asks the whole batch.
+- **The page knows nothing of `--since`,** which no batch stores. By the code, it judges by the line, and so may excuse what that gate did not.
+- **A ShiViz file that is cut off within its last event's text passes `--strict`.** Only a missing line break would show it, and a whole file may lack that too.
+
+These follow from the rule, but may surprise, and [the rule](../docs/issues.md) now says so:
+
+- With `CUTCHECK_LINE=main` in its environment, a pull request that gives only `--since` is recorded as a night of main, and excuses its bug there.
+- A failed night that is deleted and sent again passes. Finding nights by a batch's name would stop that, but a job that reuses one name every night would then never have an old failure.
+- A failure that a line has only ever seen muted is old once it is unmuted.
+- Merging a muted issue into one that is not muted suspends its mute.
+
+## The importers' edited tests
+
+Their inputs changed where the old ones are now read, such as keys in snake case and pods with one id, and other tests cover those. Notes became warnings.
+Two assertions on a swallowed entry had gone from "the only warning" to "the first". They now name both warnings.
