@@ -52,3 +52,18 @@ Not yet measured.
 - `FreePorts` gave another test a port of a fixture, twice. It now stays below them.
 - I expected an old rebuild to be refused in an upgraded bucket. `0a21eca` answers 200 with a list of problems, changes nothing there, and stays not ready.
 - A node of `0a21eca` that has a bucket and no ZooKeeper server leaves only `lock` and `tmp`, which `DataFolder` can't tell from a user's files. 2.1 refused those too. The docs say to empty `tmp`.
+
+## Tried beyond the fixtures
+
+On real processes, on disks, with the reads compared before and after. Three faults came up, and are mended:
+
+- A suite of 2.0 with a syntax error in an unused definition blocked the upgrade for good, since the import parsed it as a new one.
+- 1.0's `safety@v1` took the place of its `safety`, and so turned a failed verdict into a pass.
+- An old mute took in the rate of a night that was escalating, which then passed.
+
+Two remnants are open. If a later batch has the muted failure too, the night that was escalating still passes when it is gated again.
+And a suite of 1.0 called `api@v2`, beside `api`, reads only under a draft's name, while `safety@v1` now answers with the verdicts of `safety`.
+
+These lost nothing: five nodes through all four versions in turn, with names of 128 characters, `kill -9` amid uploads and deletions, and one node upgraded late; 4,000 runs on one node with jobs open;
+six kills during one upgrade; `cluster up` with one node, and with three and `--secure`; `--retention 50s`; 2.1's `submit`, `digest`, `list` and Python client.
+Seven catalogs that each lacked one call were refused, with the store unchanged.
