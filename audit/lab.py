@@ -113,10 +113,12 @@ class Lab:
         self.await_ready([new])
         new.flags = []
 
-    def await_ready(self, machines=None, probe="/readyz"):
+    def await_ready(self, machines=None, probe="/readyz", or_saying=None):
         start = now()
         for machine in machines or self.machines:
             while (answer := self.transport.send(machine.url, "GET", probe, timeout=3))[0] != 200:
+                if or_saying and or_saying in answer[2]:
+                    break
                 if now() > start + PATIENCE_SECONDS:
                     self.record.write(op="stuck", start=start, end=now(), machine=machine.name, answer=answer[2].decode())
                     raise Stuck

@@ -1,19 +1,19 @@
 """The races' faults that an operator or a stranger causes: drains, wrong flags, wrong disks, edited backups and floods."""
 import contextlib
-import hashlib
 import json
 import shutil
 import signal
 import socket
 import time
 
+import backups
 import lab
 import race_nights
 from api import Transport
 from machine import CLIENTS_ADDRESS, HTTP_PORT
 from race_clients import Client, now
 from race_faults import Faults, each, is_running
-from race_samples import LONG, toml
+from race_samples import LONG
 
 DECK = """late_drain drained_nodes_destroyed other_id_at_an_address other_flags machine_of_three_nodes_lost keeper_once_alone edited_backup
 large_night flood_of_queries flood_of_strangers long_check_in_little_memory""".split()
@@ -181,7 +181,7 @@ class OperatorFaults(Faults):
         machine.replace_disk(with_old_copy=False)
         machine.block([CLIENTS_ADDRESS], "refusing_calls")
         self._restart([machine], {"--keepers": None})
-        self.lab.await_ready([machine])
+        self.lab.await_ready([machine], or_saying=b"cluster rebuild")  # The others may have told it that there is a cluster.
         time.sleep(3)
         self._restart([machine], {})
         self._heal()
@@ -206,35 +206,28 @@ class OperatorFaults(Faults):
             self.census(self._kept(), 3, "after a disk of the lost catalog came back")
 
     def edited_backup(self):
-        """The file deletes one pinned run, unpins another, edits a suite and mutes an issue. It has only their records."""
+        """The file lacks one pinned run, has another unpinned, a suite with another text, and an issue muted. It is given with force."""
         me, stem = self.me, self.world.fresh("backed") + "-"
         doomed, unpinned, suite = (stem + name for name in ("doomed", "unpinned", "suite"))
-        for run in doomed, unpinned:
-            me.upload(run, "s0", "quick")
-            me.on_run("pin", run)
+        me.upload(unpinned, "s0", "quick")
         me.on_suite("put_suite", suite, "t0")
         team = race_nights.Team(me, stem + "nightly")
         team.upload(stem + "night", race_nights.SYMPTOMS[0])
-        issues = team.issues().values()
-        backup = me.call("backup", "GET", "/v1/cluster/backup", wait=20)["body"]
-        head, *records = [json.loads(line.partition(" ")[2]) for line in backup.rstrip("\n").split("\n")]
-        shared = head["shared"] = {kind: {key: value for key, value in table.items() if stem in key} for kind, table in head["shared"].items()}
-        shared["suites"]["quick"], shared["suites"][suite + "@v2"] = self.world.samples.suites["quick"], toml(["credit"])
-        for issue in issues:
-            muted = dict(id=issue, fingerprints=[issue], muted=True, muteNote="forged")
-            shared.setdefault("issues", {})[f"{team.suite},{issue}.mute"] = dict(changed=1, issue=muted)
-        manifests = {it["manifest"]["run"]: it["manifest"] for it in records if it.get("manifest")}
-        manifests[doomed]["deletedBefore"] = [manifests[doomed]["record"]["nonce"]]
-        manifests[doomed]["record"].update(nonce=1, trace={**manifests[doomed]["record"]["trace"], "hash": "0" * 64})
-        manifests[unpinned]["record"]["annotations"] = dict(pinned=False, pinChanges=9)
-        lines = map(json.dumps, [head, {"manifest": manifests[doomed]}, {"manifest": manifests[unpinned]}, {"runs": 2}])
-        edited = "".join(f"{hashlib.sha256(line.encode()).hexdigest()} {line}\n" for line in lines).encode()
-        entry = self.admin.call("restore", "POST", "/admin/rebuild", edited, wait=120)
-        self.record.write(op="rebuild", lost=False, exit=0 if entry["status"] == 200 else entry["status"], start=entry["start"], end=now())
+        team.triage("mute", ids := team.issues(), race_nights.SYMPTOMS[0])
+        path = self.lab.folder / "catalog.backup"
+        self.lab.cluster_command(self.lab.machines[0], self.lab.urls, "backup", "--out", path)
+        team.triage("mute", ids, race_nights.SYMPTOMS[0], undo=True)
+        me.upload(doomed, "s0", "quick")
+        for run in doomed, unpinned:
+            me.on_run("pin", run)
+        path.write_bytes(backups.edited(path.read_bytes(), {b"[credit]": b"[forged]"}))
+        start, code = now(), self.lab.cluster_command(self.lab.machines[0], self.lab.urls, "rebuild", "--force", "--backup", path)
+        self.record.write(op="rebuild", lost=False, exit=code, start=start, end=now())
         time.sleep(3)
         for run in doomed, unpinned:
             me.on_run("describe", run)
-        me.on_suite("get_suite", suite)
+        for name in suite, "quick":
+            me.on_suite("get_suite", name)
         team.issues()
 
     def large_night(self):

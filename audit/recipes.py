@@ -1,4 +1,4 @@
-"""Carries out the recipes under "Recover" in docs/operations.md as they are written, while clients upload and ask.
+"""Carries out the recipes of docs/recovery.md as they are written, while clients upload and ask.
 
 Each waits for what the log is said to say, and then does what the table tells the operator. Clients go on calling throughout.
 """
@@ -84,7 +84,7 @@ class Recipes(RecoveryFaults):
         self._old_reports = {path: self._get(path, server.url) for path in paths[:COMPARED_REPORTS]}
 
     def _run_rebuild(self):
-        self._rebuild(now(), False, self._backup, self._old_reports)
+        self._rebuild(now(), self._backup, self._old_reports)
 
     def _delete_again(self, history):
         """Only looks. The clients are at work, and one may be about to use a deleted name again."""
@@ -152,7 +152,7 @@ class Recipes(RecoveryFaults):
         machine.block([lab.CLIENTS_ADDRESS], "refusing_calls")  # What it acknowledged would be another cluster's.
         self.lab.alone = (machine,)
         machine.start()
-        self.lab.await_ready([machine])
+        self.lab.await_ready([machine], or_saying=b"cluster rebuild")  # The others may have told it that there is a cluster.
         self.lab.alone = ()
         stop_at_once(self.lab.machines)
         self._heal_network()
@@ -269,7 +269,7 @@ class Recipes(RecoveryFaults):
         self._run_rebuild()
 
     def two_gone_for_good(self, _):
-        """Uploads pause for the moment of the loss, or one might have its only two copies on them."""
+        """They are two of the archive's holders. Uploads pause for the moment of the loss, or one might have its only two copies on them."""
         gone = [Machine(self.lab, self.lab.next_number(), False, 0) for _ in range(2)]
         everybody = [*self.lab.machines, *gone]
         for machine in gone:
@@ -286,12 +286,13 @@ class Recipes(RecoveryFaults):
             machine.scrap()
         for machine in self.lab.machines:
             machine.start()
-        self.lab.await_ready()
-        self.restore("after two machines were lost")
         asked = self.lab.machines[0]
-        for flags, wanted in ((), 4), (("--force",), 0), ((), 0):
+        self._await("word of the holders", asked, lambda: b"the catalog can't start" in self.lab.transport.send(asked.url, "GET", "/readyz", timeout=3)[2])
+        for flags, wanted in ((), 2), (("--force",), 0), ((), 0), (("--accept", ""), 0):
             code = self.lab.cluster_command(asked, self.lab.urls, "rebuild", *flags, patience_seconds=0)
             self._await(f"exit with {wanted}", asked, lambda: code == wanted, 0)
+        self.lab.await_ready()
+        self.restore("after two machines were lost")
 
     def lost_thread(self, machine):
         self._cannot_go_on(machine, "thread")
