@@ -84,3 +84,42 @@ Of the 26 reproductions of recovery, 16 keep their promise as they are. These do
 | `scripts/test-image` built its base from Debian's essential packages alone | RocksDB needs libstdc++, so the node did not start. The default base, Debian's slim image, has it for apt | the test's base has that one package more, and the build refuses a base without it |
 | `open-bugs/old-node-cannot-read-newer-forms` | no older node runs beside a new one | the upgrade's tests show that a node waits beside one |
 | `bench/Catalogs.java` | it filled ZooKeeper's tree | `bench/catalog-log` |
+
+## Review
+
+These findings are model-reviewed, by somebody who wrote none of the changes. They come from reading, unless a row says that it was run.
+
+| change | finding |
+| --- | --- |
+| `RebuildCommandTest` | **it did not run**: it still waited for a variable that nothing sets. It now does. It is stricter than `RecoveryTest` about answers, but compares no mute and no gate; `IssuesTest` has the mute. It now also asks that a drain gets 503 |
+| four cases of `BatchGateTest`: `norIfTheEarlierNightHasNoRecord…`, `norIfTonightIsDeleted…`, `norIfItIsAskedOnlyOnce…`, `norDoesDeletingTonight…` | **weaker**: the older batch was never gated, so exit code 1 could not fail. Each now gates it |
+| the gate's other rows, and the races' judge and nights | as strict, under section 11 of the contract. The judge skips a gate whose earlier one exited with 4 or was not recorded |
+| `scripts/test-drain-after-restore` | **it could no longer set up**, and is deleted. That 503 stands in its place |
+| the audit's `checker.py`, `history.py` and `protocol.py` | stricter: a rebuild is excused nothing, all 20 reports must be identical, and clients are no longer kept away |
+| the audit's count of runs that are set aside | **a little weaker**: it looks once, at runs that got 201 at the first try, and misses those that a node has compressed. The long forms' count of copies in use covers those |
+| the audit's forged backup, and `RestoredVerdictsTest` | **narrower**: the cluster serves, so no backup is read, and the other test calls the command directly. An edited backup was given to real nodes with no archive by hand: the false `never_held` came back as `held` |
+| `FullCatalogTest`, `DurabilityTest`, `ObjectStoreTest`, `SpreadSearchTest`, `RetryingSenderTest`, `ArchitectureTest`, `scripts/test-launcher`, `.ci/run` | as strict or stricter. `.ci/run` has every part that it had |
+| `aRefusalThatComesLateStopsTheNextBlock` | sound. The 200 ms are simulated, and only let the refusal arrive, which is the case of its name. The assertion is exact |
+| the same wait in `DiskHistory` | sound. It comes after the faults, before the election whose progress is asked for. Every answer is still held against the list meanwhile |
+| the archive's planted bugs, in up to 400 seeds | sound, since only a wrong answer counts. It shows less than it seems to: the build's 40 histories would miss a bug that shows in one of 20 about one time in eight |
+| `SpreadTest` | as strict, but its case of reports accepts any failure, where the old one named it. The case of older nodes can't arise |
+| the slow writer, and the late move, in `CleanUpTest` | sound. The first asserts that the write took 44 s and that the fence rose, and the second fails with its planted bug |
+| the lost report, in `RepairTest` | as strict. The longer wait is in its set-up, and asserts three copies. Its limit of 25 s is unchanged |
+| the tests that used jqwik | as strict: the same bodies and counts, with fresh seeds. Only jqwik's replay of the last failing seed is gone |
+
+**Reproductions that count files.** With names of exactly 64 characters, `files()` finds nothing on a node's disk.
+
+- None of those passes only for that. It makes `one-disk-counted-as-two-replicas` and `node-confirms-copy-for-another` see no copy, so they would report any 201 as a bug.
+- The second half of `one-disk-counted-as-two-replicas` does pass vacuously, for another reason: its node, under a new `--id`, never became ready, which it accepts. That hid [a bug](promise-checks.md#on-one-history).
+- `restore-forgets-renewed-retention`, `edited-backup-destroys-runs` and `rebuild-forgets-acknowledged-calls` use it only to wait or to print, and `drain-releases-set-aside-runs` to set up. None of the four gets that far or further.
+- Those that count objects in a bucket don't go by the length.
+
+The copy in `open-bugs/lib` now takes longer names.
+
+**Changed by that reviewer,** and still to be checked by somebody else:
+
+| was | why it can't be set up | now |
+| --- | --- | --- |
+| the races' `keeper_once_alone`, and the recipe `cluster_of_one_among_others`, waited for the lone node to be ready | the others tell it that there is a cluster, and it stops | it must be ready or name the rebuild, within the same time. The rest is unchanged |
+| the races' `edited_backup` edited lines of text | a backup is a snapshot | one from before the pins and the unmuting, with a suite's text edited, is given with `--force`. The same things must stay, and one more suite |
+| the recipe `two_gone_for_good` came back by itself, and a rebuild exited with 4, 0 and 0 | those two are holders | `/readyz` must say so. The rebuild exits with 2, with `--force` 0, again 0, and with `--accept` 0. Still nothing may be lost |
