@@ -347,6 +347,8 @@ class BatchGateTest {
     Path shared = run("bare-a", "y");
     submit(suite("other", "z"), "bare-1", shared);
     api.put("/v1/runs/bare-a/checks/bare", "").is(202);
+    api.get("/v1/runs/bare-a/checks/bare?wait=60").is(200);
+    report("bare-1");
 
     assertThat(submit(suite("bare", "x", "y"), "bare-2", shared, GATE).exit()).isOne();
     assertThat(suitesOf("bare-1")).as("only what it has asked for itself").containsExactly("other");
@@ -369,6 +371,7 @@ class BatchGateTest {
     submit(suite("former", "z"), "resent-1", shared);
     assertThat(submit(suite, "resent-2", shared).exit()).isOne();
     api.persist("DELETE", "/v1/batches/resent-2", new byte[0]).is(200);
+    report("resent-1");
 
     assertThat(submit(suite, "resent-2", shared, GATE).exit()).isOne();
   }
@@ -410,7 +413,9 @@ class BatchGateTest {
       }
       if (name.equals("asked-alone")) {
         api.put("/v1/runs/%s-b/checks/%1$s".formatted(name), "").is(202);
+        api.get("/v1/runs/%s-b/checks/%1$s?wait=60".formatted(name)).is(200);
       }
+      report(name + "-1");
 
       assertThat(submit(suite, name + "-2", failing, GATE).exit()).as(name).isOne();
     }
@@ -462,7 +467,8 @@ class BatchGateTest {
     var bound = new Nights("rebound").ask("pass", "old").ask("fail", "tue").add("fail", "old");
     var unbound = new Nights("unbound").add("pass", "old").add("fail", "tue").add("fail", "old");
     for (Nights nights : List.of(bound, unbound.ask("fail", "tue"))) {
-      assertThat(nights.delete("tue").ask("fail", "tue").gate("tue")).as(nights.name()).isOne();
+      nights.delete("tue").gate("old");
+      assertThat(nights.ask("fail", "tue").gate("tue")).as(nights.name()).isOne();
     }
   }
 

@@ -83,6 +83,8 @@ class RebuildCommandTest {
         assertThat(api.get("/v1/" + path).is(503).text()).contains("cluster rebuild");
       }
       assertThat(api.put("/v1/runs/deleted", tar(true)).is(503).text()).contains("cluster rebuild");
+      assertThat(api.put("/v1/cluster/drain", "{\"nodes\": [\"n0\"]}").is(503).text())
+          .contains("cluster rebuild");
       assertThat(api.get("/v1/cluster/backup").is(503).text()).contains("cluster rebuild");
       assertThat(api.get("/metrics").text()).contains("cutcheck_catalog_stopped 1");
 
