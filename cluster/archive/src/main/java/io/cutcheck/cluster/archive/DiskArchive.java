@@ -229,7 +229,12 @@ public final class DiskArchive implements LogArchive {
 
   @Override
   public LongestChain survey(OptionalLong cluster) throws InterruptedException {
-    return new DiskSurvey(holders, this::fetchSound).run(cluster);
+    LongestChain found = new DiskSurvey(holders, this::fetchSound).run(cluster);
+    // The new history lists only the holders that are here, so a lone one would do from then on.
+    List<String> listed = found.last().map(last -> last.home().holders()).orElse(List.of());
+    return choice.suffice(holders.all(), listed)
+        ? found
+        : found.withDoubt("later calls would be on one disk, where the holders were " + listed);
   }
 
   /** A chain that has grown meanwhile takes this block's slot, so holders refuse it. */

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.archive;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a rebuild can replay: the snapshot, or empty rows, and every block from there to the last.
@@ -17,4 +18,9 @@ public record LongestChain(
     Optional<LogBlock> last,
     long highest,
     List<String> doubts,
-    Set<String> answered) {}
+    Set<String> answered) {
+  LongestChain withDoubt(String doubt) {
+    List<String> all = Stream.concat(doubts.stream(), Stream.of(doubt)).toList();
+    return new LongestChain(snapshot, last, highest, all, answered);
+  }
+}

@@ -64,6 +64,24 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void aChainThatWouldGoOnWithOneOfTwoHoldersIsDoubted() {
+    playMany(
+        HISTORIES,
+        cluster -> {
+          var nodes = new DiskNodes(cluster, 2, "a", "b");
+          var leader = new ScriptedLeader(nodes.archive("a")).write(3);
+          assertThat(leader.archive.survey(ANY).doubts()).isEmpty();
+          nodes.stop("b");
+          cluster.clock().sleep(Duration.ofSeconds(30));
+
+          assertThat(leader.archive.survey(ANY).doubts())
+              .singleElement()
+              .asString()
+              .contains("one disk");
+        });
+  }
+
+  @Test
   void aMemberThatKnowsBetterIsWaitedFor() {
     playMany(
         HISTORIES,
