@@ -42,8 +42,35 @@ Here the order is hard to find and easy to test, so the proof has it, as hashes 
 
 ## For each
 
-One join at the full cut lists the bindings that are false there. Each of those is written out with literals, and is a question for the usual rules. Not built: one join for all keys
-by Garg and Waldecker's condition, which would spare a question for each.
+One join at the full cut lists the bindings that are false there. A second lists, for all bindings at once, the cuts at which the predicate is true; every schedule passes those if each event that they
+need is before each that they lack (Garg and Waldecker). Each binding that is left is written out with literals, and is a question for the usual rules.
+
+## A victim on no cycle
+
+`any(not reaches(…) for …)` was at first left to the walk, which made the cookbook's phantom victim useless beyond a few dozen events. A path at the least cut of a binding is there until one of its edges
+ends, so only the cuts with such an end need another path. That is exact, and for a true deadlock it is one search.
+
+## Measurements
+
+`bench/graphs.py --seed 47`: 512 processes, one core of a busy machine, a fresh process, one run each. Times are seconds, and "decide" includes the checker. All verdicts were confirmed in full.
+
+| run and question | events | read | decide | ratio | decide, on a tenth of the events |
+| --- | --- | --- | --- | --- | --- |
+| `ordered`, no deadlock | 2 million | 1.4 | 4.7 | 3.2 | 0.6 |
+| the same with a skew | 2 million | 1.7 | 6.3 | 3.8 | 0.7 |
+| `wait_die`, no deadlock | 2 million | 1.5 | 3.7 | 2.4 | |
+| `ordered --needle`, one deadlock | 2 million | 1.4 | 2.7 | 1.9 | |
+| `primary`, linearizable | 2 million | 1.6 | 7.9 | 4.8 | 0.8 |
+| the same with a skew | 2 million | 1.4 | 12.7 | 8.9 | 1.1 |
+| `primary --keys 1000`, linearizable | 3 million | 1.9 | 12.7 | 6.9 | |
+| `transactions`, serializable | 2 million | 4.7 | 31.4 | 6.7 | 3.3 |
+| `transactions --needle`, read committed | 2 million | 1.4 | 22.4 | 15.7 | |
+
+The aim was three times the reading. Deadlock is near it; linearizability and isolation miss it. Ten times the events took eight to twelve times as long, but the small runs include the JVM's warming up.
+Porcupine takes 3 seconds on two cores for one order of a million operations on 1,000 keys, so all orders with a second opinion cost more than its one, and not half, as we had hoped.
+
+Two questions without a skew end `incomplete`, since the concurrent pairs of a call and an answer exceed `EngineLimits.CONCURRENT_WORDS`: `primary --keys 1` at 3 million events, and `clients_only` at 2 million.
+With a skew both are decided.
 
 ## Left out
 

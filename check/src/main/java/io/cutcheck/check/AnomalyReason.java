@@ -47,9 +47,19 @@ record AnomalyReason(Trace trace, Question question, Anomaly anomaly) {
             .toList();
     List<Reason.Binding> bindings =
         new ArrayList<>(List.of(new Reason.Binding("key", "key", key.inWords(), Optional.empty())));
-    for (Anomaly.Access operation : shown) {
-      bind("call", operation, operation.call(), bindings);
-      bind("answer", operation, operation.answer(), bindings);
+    for (int at = 0; at < shown.size(); at++) {
+      Anomaly.Access operation = shown.get(at);
+      boolean isAnswer =
+          anomaly.kind() == Anomaly.Kind.OUT_OF_ORDER ? at % 2 == 0 : operation.answer() >= 0;
+      int event = isAnswer ? operation.answer() : operation.call();
+      if (event >= 0) {
+        bindings.add(
+            new Reason.Binding(
+                isAnswer ? "answer" : "call",
+                "state",
+                isAnswer ? "the key holds " + operation.found() : describe(operation),
+                Optional.of(Reason.Place.of(trace, event))));
+      }
     }
     return new Reason(
         "not linearizable: " + summary(),
@@ -59,18 +69,6 @@ record AnomalyReason(Trace trace, Question question, Anomaly anomaly) {
         List.of(),
         List.of(),
         List.of());
-  }
-
-  private void bind(
-      String name, Anomaly.Access operation, int event, List<Reason.Binding> bindings) {
-    if (event >= 0) {
-      bindings.add(
-          new Reason.Binding(
-              name,
-              "state",
-              "of " + describe(operation),
-              Optional.of(Reason.Place.of(trace, event))));
-    }
   }
 
   private String summary() {

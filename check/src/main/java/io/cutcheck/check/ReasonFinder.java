@@ -135,8 +135,11 @@ final class ReasonFinder {
 
   private Reason reason(List<String> sentences, Optional<Culprit> culprit) {
     SortedSet<Integer> leadUp = new TreeSet<>(inOrder);
-    Stream.of(search.changesBetweenReads(), search.interruptions(), search.commonSources())
-        .forEach(leadUp::addAll);
+    // The edges of a path are its story, and what busy servers do between them is noise.
+    if (path.isEmpty()) {
+      Stream.of(search.changesBetweenReads(), search.interruptions(), search.commonSources())
+          .forEach(leadUp::addAll);
+    }
     culprit.ifPresent(it -> leadUp.remove(it.event()));
     // One line can tip a query after different bugs: a second vote, with or without a restart.
     String after =

@@ -32,7 +32,7 @@ class EngineNameTest {
   private static final Map<String, Long> CHECKSUMS_OF_SEARCHES =
       Map.of("2.1", 2055267270L, "3.0", 2055267270L);
 
-  private static final Map<String, Long> CHECKSUMS_OF_GRAPHS = Map.of("3.0", 538395972L);
+  private static final Map<String, Long> CHECKSUMS_OF_GRAPHS = Map.of("3.0", 357794684L);
 
   private static final int RUNS = 150;
   private static final int QUESTIONS_A_RUN = 8;

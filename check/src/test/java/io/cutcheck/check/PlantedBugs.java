@@ -244,7 +244,7 @@ public final class PlantedBugs {
         addShift(out, test, -1);
       } else if (OF_ORDER.contains(test)) {
         addSite(out, "plusOne", "I");
-      } else if (test == Opcode.GOTO) {
+      } else if (test == Opcode.GOTO || OF_EQUALITY.contains(test)) {
         // A loop may have no site of its own, and yet be made endless by one elsewhere.
         out.invokestatic(hooks(), "count", MethodTypeDesc.ofDescriptor("()V"));
       }

@@ -8,6 +8,7 @@ import io.cutcheck.generate.Recipe;
 import io.cutcheck.generate.Shape;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.RunSource;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -44,6 +46,36 @@ class ServiceWorkloadsTest {
       run.queries().forEach(query -> truths.add(query.held()));
     }
     assertThat(truths).contains(true);
+  }
+
+  /** Thousands of bindings are false at the full cut. */
+  @Test
+  void aForOverEveryRequestIsDecidedByOneJoin() throws Exception {
+    Checker checker = checkerOf(Recipe.of(1, 24, 12_000).service(Shape.PRIMARY, 100, false));
+    String query =
+        "for r in sent if r.kind == \"ok\": definitely any(a.op == r.op and a.kind == \"ok\" for a"
+            + " in inflight)";
+    Verdict verdict = checker.check(Question.adHoc(query).withBudget(0), CheckOptions.DEFAULT);
+    assertThat(verdict.outcome()).isEqualTo(new Outcome.Held("each+join", Outcome.Witness.NONE));
+    assertThat(Certification.in(verdict)).contains("confirmed in full");
+  }
+
+  /** A client that waits does so for a lock that has a holder, who is never itself. */
+  @ParameterizedTest
+  @CsvSource({"p.holder[p.waits[t]], NEVER_HELD", "t, HELD"})
+  void aMissingPathIsDecidedWithoutVisitingCuts(String end, Status truth) throws Exception {
+    String query =
+        "possibly any(not reaches(t, %s, ((u, q.waits[u]) for q in procs for u in q.waits), ((k, q.holder[k]) for q in procs for k in q.holder)) for p in procs for t in p.waits)"
+            .formatted(end);
+    Verdict verdict =
+        checkerOf(Recipe.of(1, 24, 12_000).service(Shape.ORDERED, 100, false))
+            .check(Question.adHoc(query).withBudget(0), CheckOptions.DEFAULT);
+    assertThat(verdict.status()).isEqualTo(truth);
+    assertThat(Certification.in(verdict)).contains("confirmed in full");
+  }
+
+  private static Checker checkerOf(Recipe recipe) throws Exception {
+    return new Checker(Traces.read(RunSource.ofFiles("run", Generator.generate(recipe).logs())));
   }
 
   @Test

@@ -99,7 +99,7 @@ public final class RandomGraphQueries {
   }
 
   private String graph() {
-    return switch (random.between(0, 15)) {
+    return switch (random.between(0, 17)) {
       case 0, 1, 2 -> "cycle(" + edges() + ")";
       case 3, 4 -> "reaches(%s, %s, %s)".formatted(node(), node(), edges());
       case 5 ->
@@ -127,6 +127,7 @@ public final class RandomGraphQueries {
       case 13 ->
           "%s(r.up for r in procs if reaches(r.waits['a'], %s, %s))"
               .formatted(random.of("any", "not all"), node(), edges());
+      case 16, 17 -> missingPath();
       case 14 ->
           "(1 if cycle(%s) else 0) + proc('n1').x > %d".formatted(edges(), random.between(0, 3));
       default ->
@@ -135,10 +136,28 @@ public final class RandomGraphQueries {
     };
   }
 
+  private String missingPath() {
+    return random
+        .of(
+            "any(not reaches(k, r.waits[k], %s) for r in procs for k in r.waits)",
+            "any(r.up and not reaches(k, prev(r).holds[k], %s) for r in procs for k in r.holds if k"
+                + " in prev(r).holds)",
+            "any(not reaches(n.u, n.v, %s) for n in inflight if n.kind == 'edge' and not lost(n))",
+            "any(not reaches(k, f.waits[k], %s) and not ended for f in events('n0') if seq(f) > 1"
+                + " for k in f.waits)")
+        .formatted(
+            random.of(
+                    "(" + GENERATORS.getFirst() + "), ",
+                    "(" + GENERATORS.get(1) + "), (" + GENERATORS.get(4) + "), ")
+                + edges());
+  }
+
   private String forEach() {
     return random.of(
         "for k in keys('waits'): definitely count(k in p.waits for p in procs) "
             + random.of("== 1", ">= 2"),
+        "for k in keys('holds'): definitely all(k in p.holds or p.x == 1 for p in procs('n0')) and"
+            + " (proc('n1').up or k in proc('n1').waits)",
         "for k in keys('holds') if k != %s: definitely any(k in p.holds and p.up for p in procs)"
             .formatted(node()),
         "for i in keys('next') if i < 3: definitely any(p.next[i] > i or i == p.waits['a'] or i in"

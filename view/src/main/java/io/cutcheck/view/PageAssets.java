@@ -25,7 +25,7 @@ public final class PageAssets {
   static final List<String> SAVED_MODULES =
       List.of(
           ("api arrows batch cancel cluster diagnosis diagram diagram-tools dom drawing geometry"
-                  + " groups home issues keyboard main query-box run spread standing status"
+                  + " groups home issues keyboard main path query-box run spread standing status"
                   + " tooltips verdict")
               .split(" "));
 

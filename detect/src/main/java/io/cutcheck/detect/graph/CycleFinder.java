@@ -183,12 +183,7 @@ final class CycleFinder {
     int on = edges.ons.getInt(other);
     return off != EdgeList.NO_EVENT
         && on != EdgeList.NO_EVENT
-        && (off == on
-            || order.isBefore(
-                events.processOf(off),
-                events.numberOf(off),
-                events.processOf(on),
-                events.numberOf(on)));
+        && GraphContext.isNoLater(order, events, off, on);
   }
 
   private void push(int edge) {

@@ -2,14 +2,17 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.join.algebra.StringCodes;
+import io.cutcheck.detect.join.scan.RowCursor;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.CutSchedules;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
-import io.cutcheck.query.Span;
 import io.cutcheck.query.Tabular;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,17 +24,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Decides {@code for ...: definitely P}. One join at the full cut lists the bindings for which P is
- * false there; the others hold, since every schedule ends at that cut. Each that is left is a
- * question of its own.
+ * false there; the others hold, since every schedule ends at that cut. Another finds those whose
+ * true cuts every schedule must pass. Each that is left is a question of its own.
  */
 public final class EachBindingSolver {
   private static final String METHOD = "each";
 
   /** What a question costs before its rules count anything. */
   private static final int STEPS_PER_BINDING = 2_000;
+
+  private static final int STEPS_PER_MATCH = 40;
 
   private final Query query;
   private final GraphContext context;
@@ -56,7 +62,8 @@ public final class EachBindingSolver {
   /** The method, for {@code explain}. */
   public static String summary() {
     return METHOD
-        + ": lists the bindings that are false at the full cut, and decides each of them alone";
+        + ": lists the bindings that are false at the full cut, joins those that every schedule"
+        + " makes true, and decides each other alone";
   }
 
   private WholeQueryAnswer decide() {
@@ -64,7 +71,11 @@ public final class EachBindingSolver {
     List<Derivation.OfBinding> proofs = new ArrayList<>();
     Set<String> methods = new LinkedHashSet<>(List.of(METHOD));
     Decision.Incomplete open = null;
-    for (IntList members : openBindings()) {
+    Set<IntList> unsettled = openBindings();
+    if (removeThoseWithBottlenecks(unsettled)) {
+      methods.add("join");
+    }
+    for (IntList members : unsettled) {
       context.meter().charge(STEPS_PER_BINDING);
       Members scope = scopeOf(members);
       Decision decision =
@@ -123,35 +134,14 @@ public final class EachBindingSolver {
   /** Those that are false at the full cut, each as a {@link Derivation.OfBinding} names it. */
   private Set<IntList> openBindings() {
     Set<IntList> open = new TreeSet<>();
-    Span span = bindings.span();
-    Expr isFalse = new Expr.Not(bindings.body(), span);
-    List<Expr.Clause> clauses = new ArrayList<>(bindings.clauses());
-    Expr.Clause last = clauses.removeLast();
-    clauses.add(
-        new Expr.Clause(
-            last.domain(),
-            Optional.of(
-                last.filter()
-                    .<Expr>map(it -> new Expr.And(List.of(it, isFalse), span))
-                    .orElse(isFalse))));
-    // A state's number is asked for, so that a row has no range of them.
-    List<Expr> numbers =
-        clauses.stream()
-            .map(Expr.Clause::domain)
-            .filter(
-                it ->
-                    it instanceof Expr.Domain.EventStates || it instanceof Expr.Domain.StateHistory)
-            .<Expr>map(
-                it ->
-                    new Expr.StateProperty(
-                        new Expr.StateRef.Bound(it.names().getFirst()), Expr.Property.SEQ, span))
-            .toList();
+    List<Expr.Clause> clauses =
+        Filters.added(bindings.clauses(), List.of(new Expr.Not(bindings.body(), bindings.span())));
     int[] end = context.order().greatest();
     if (!context
         .joins()
         .list(
             clauses,
-            numbers,
+            stateNumbers(),
             end,
             end,
             new StringCodes(context.trace()),
@@ -174,6 +164,70 @@ public final class EachBindingSolver {
           });
     }
     return open;
+  }
+
+  /**
+   * One more join lists where P is true. Every schedule passes a match if each event that it needs
+   * is before each that it excludes.
+   */
+  private boolean removeThoseWithBottlenecks(Set<IntList> open) {
+    int before = open.size();
+    Meter meter = context.meter().share(context.meter().remaining() / 4);
+    EventOrder order = context.order();
+    Reachability reachability = context.reachability(meter);
+    IntArrayList needed = new IntArrayList();
+    IntArrayList excluded = new IntArrayList();
+    Consumer<RowCursor> settle =
+        row -> {
+          IntArrayList members = new IntArrayList();
+          row.addMembers(members);
+          row.limits(order.events(), needed, excluded);
+          meter.charge(STEPS_PER_MATCH + (long) needed.size() * excluded.size());
+          if (open.contains(members)
+              && needed
+                  .intStream()
+                  .allMatch(
+                      first ->
+                          excluded
+                              .intStream()
+                              .allMatch(
+                                  last ->
+                                      first != last
+                                          && GraphContext.isNoLater(
+                                              reachability, order.events(), first, last)))) {
+            open.remove(members);
+          }
+        };
+    try {
+      if (before > 1) {
+        context
+            .joins()
+            .list(
+                Filters.added(bindings.clauses(), List.of(bindings.body())),
+                stateNumbers(),
+                order.least(),
+                order.greatest(),
+                new StringCodes(context.trace()),
+                meter,
+                settle);
+      }
+    } catch (OutOfSteps _) {
+      // Those that it has not come to are decided one by one.
+    }
+    return open.size() < before;
+  }
+
+  /** These columns keep a row from standing for a range of states. */
+  private List<Expr> stateNumbers() {
+    return bindings.clauses().stream()
+        .map(Expr.Clause::domain)
+        .filter(
+            it -> it instanceof Expr.Domain.EventStates || it instanceof Expr.Domain.StateHistory)
+        .<Expr>map(
+            it ->
+                new Expr.StateProperty(
+                    new Expr.StateRef.Bound(it.names().getFirst()), Expr.Property.SEQ, it.span()))
+        .toList();
   }
 
   private static void add(IntList members, Set<IntList> open) {

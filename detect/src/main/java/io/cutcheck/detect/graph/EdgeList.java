@@ -15,7 +15,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
 
 /**
@@ -81,17 +80,7 @@ final class EdgeList {
   }
 
   private void add(int generator, Tabular.Row shape, RowCursor row) {
-    needed.clear();
-    excluded.clear();
-    for (int window = 0; window < row.windows(); window++) {
-      int process = row.process(window);
-      if (row.firstState(window) > 0) {
-        keepOneOnEachProcess(needed, events.event(process, row.firstState(window)), Math::max);
-      }
-      if (row.lastState(window) < events.countOf(process)) {
-        keepOneOnEachProcess(excluded, events.event(process, row.lastState(window) + 1), Math::min);
-      }
-    }
+    row.limits(events, needed, excluded);
     int origin = members.size();
     members.add(generator);
     row.addMembers(members);
@@ -108,16 +97,6 @@ final class EdgeList {
           origin);
       tail = next;
     }
-  }
-
-  private void keepOneOnEachProcess(IntArrayList list, int event, IntBinaryOperator tighter) {
-    for (int at = 0; at < list.size(); at++) {
-      if (events.processOf(list.getInt(at)) == events.processOf(event)) {
-        list.set(at, tighter.applyAsInt(list.getInt(at), event));
-        return;
-      }
-    }
-    list.add(event);
   }
 
   private int add(int tail, int head, int on, int off, int origin) {

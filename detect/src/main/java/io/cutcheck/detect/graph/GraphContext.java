@@ -9,6 +9,7 @@ import io.cutcheck.detect.plan.Planner;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Trace;
 import java.util.function.Function;
 
@@ -64,5 +65,15 @@ public record GraphContext(
             ? "not all: the budget ran out"
             : "not all: its generators took all the steps that planning gets, whatever the budget",
         moreHelps ? more : 0);
+  }
+
+  /** Whether one event is another, or is before it. */
+  static boolean isNoLater(Reachability order, Events events, int event, int other) {
+    return event == other
+        || order.isBefore(
+            events.processOf(event),
+            events.numberOf(event),
+            events.processOf(other),
+            events.numberOf(other));
   }
 }

@@ -167,6 +167,20 @@ public final class GraphSolver {
                 Stream.concat(it.tuple().stream(), rows.stream()).toList()));
       }
     }
+    if (MissingPathFinder.Demand.of(predicate).orElse(null)
+            instanceof MissingPathFinder.Demand demand
+        && listed.containsKey(demand.graph())
+        && !demand.graph().standsAlone()) {
+      try {
+        return MissingPathFinder.decide(
+            demand,
+            listed.get(demand.graph()),
+            context,
+            context.meter().share(context.meter().remaining() / 2));
+      } catch (OutOfSteps | TooManyRows _) {
+        return Optional.empty();
+      }
+    }
     if (predicate instanceof Expr.And and
         && and.operands().stream().anyMatch(Expr.Ended.class::isInstance)) {
       return Optional.of(

@@ -148,4 +148,10 @@ public sealed interface Derivation {
    * order of the key's values allows all that.
    */
   record AnsweredBefore(int[] answers, int[] calls) implements Derivation {}
+
+  /**
+   * The predicate asks for some binding whose {@code reaches} is false. At the cuts of each, it is
+   * true.
+   */
+  record PathKept() implements Derivation {}
 }

@@ -22,6 +22,7 @@ import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TextTypes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,30 @@ public final class FormulaBuilder {
         members,
         values.stream().map(it -> build(it, scope)).toList(),
         values.stream().map(it -> isText(it, scope)).toList());
+  }
+
+  /**
+   * The same, with two values for each name: its process, message or key, and the number of an
+   * earlier state or else 0.
+   */
+  public Projection projectNames(List<Expr.Clause> clauses) {
+    Map<String, Name> scope = new HashMap<>();
+    Block members = enter(clauses, scope);
+    List<JoinFormula> values =
+        clauses.stream()
+            .flatMap(it -> it.domain().names().stream())
+            .map(scope::get)
+            .flatMap(
+                name ->
+                    name instanceof Name.States it
+                        ? Stream.of(
+                            new Position(StatePath.of(it), Axis.PROCESS),
+                            it.isCurrent()
+                                ? Constant.FALSE
+                                : new Position(StatePath.of(it), Axis.STATE))
+                        : Stream.of(JoinFormula.member(name), Constant.FALSE))
+            .toList();
+    return new Projection(members, values, Collections.nCopies(values.size(), false));
   }
 
   /** A number that no name has yet. */

@@ -6,11 +6,16 @@ import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnboundNames;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.CutEvaluator;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What one check of one verdict works with. */
 public record CheckScope(JoinChecker joins, ClockSkew skew, Meter meter) {
@@ -24,6 +29,12 @@ public record CheckScope(JoinChecker joins, ClockSkew skew, Meter meter) {
 
   CutEvaluator at(int[] cut) {
     return new CutEvaluator(run(), cut, skew, meter);
+  }
+
+  int[] leastCutWith(IntList events) {
+    return Arrays.copyOf(
+        CutInterval.whole(order()).with(meter, events.toIntArray()).orElseThrow().lower(),
+        run().processes());
   }
 
   CheckScope within(long steps) {
@@ -49,5 +60,18 @@ public record CheckScope(JoinChecker joins, ClockSkew skew, Meter meter) {
   static boolean isJoinable(Expr.Aggregate generator) {
     return generator.descendants().noneMatch(Tabular.Graph.class::isInstance)
         && UnboundNames.of(generator).isEmpty();
+  }
+
+  /** The clauses, with more conditions on their bindings. */
+  static List<Expr.Clause> restricted(List<Expr.Clause> clauses, List<Expr> conditions) {
+    Expr.Clause last = clauses.getLast();
+    Expr all =
+        new Expr.And(
+            Stream.concat(last.filter().stream(), conditions.stream()).toList(),
+            last.domain().span());
+    return Stream.concat(
+            clauses.stream().limit(clauses.size() - 1),
+            Stream.of(new Expr.Clause(last.domain(), Optional.of(all))))
+        .toList();
   }
 }

@@ -3,26 +3,33 @@ package io.cutcheck.verify.graph;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Tabular;
+import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.witness.CutEvaluator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Settles claims about {@code for ...: definitely P}. The checker lists the bindings itself. Every
  * schedule ends at the full cut, so only those for which P is false there need more.
  */
 public final class EachBindingCheck {
-  private static final int STEPS_PER_BINDING = 500;
+  private static final int STEPS_PER_BINDING = 200;
+  private static final int STEPS_PER_ROW = 40;
 
+  private final Tabular.ForEach form;
   private final Expr predicate;
   private final CutClaims claims;
   private final CheckScope scope;
@@ -33,6 +40,7 @@ public final class EachBindingCheck {
 
   public EachBindingCheck(Tabular.ForEach form, CutClaims claims, CheckScope scope) {
     this.predicate = form.bindings().body();
+    this.form = form;
     this.claims = claims;
     this.scope = scope;
     this.atTheEnd = scope.at(scope.run().fullCut());
@@ -71,11 +79,53 @@ public final class EachBindingCheck {
     if (derivation.orElse(null) instanceof Derivation.EachBinding each) {
       each.bindings().forEach(it -> steps.put(IntList.of(it.members()), it.steps()));
     }
+    Set<IntList> passed = steps.keySet().containsAll(open.keySet()) ? Set.of() : withBottlenecks();
     return open.entrySet().stream()
+        .filter(it -> !passed.contains(it.getKey()))
         .allMatch(
             it ->
                 isUnavoidable(
                     it.getValue(), steps.getOrDefault(it.getKey(), Derivation.END_OF_RUN)));
+  }
+
+  /**
+   * Some bindings whose predicate is true throughout cuts that every schedule passes: each event
+   * that those need is before each that they lack.
+   */
+  private Set<IntList> withBottlenecks() {
+    Set<IntList> passed = new HashSet<>();
+    CheckScope share = scope.within(scope.meter().remaining() / 4 * 3);
+    CheckScope.EventOrdering ordering = share.ordering();
+    try {
+      if (CheckScope.isJoinable(form.bindings())) {
+        share
+            .joins()
+            .listBindings(
+                CheckScope.restricted(form.bindings().clauses(), List.of(predicate)),
+                CutInterval.whole(share.order()),
+                share.meter(),
+                row -> {
+                  IntList members =
+                      IntArrayList.toList(LongStream.of(row.values).mapToInt(Math::toIntExact));
+                  share.meter().charge(STEPS_PER_ROW);
+                  if (open.containsKey(members)
+                      && row.needed
+                          .intStream()
+                          .allMatch(
+                              first ->
+                                  row.excluded
+                                      .intStream()
+                                      .allMatch(
+                                          last ->
+                                              first != last && ordering.isNoLater(first, last)))) {
+                    passed.add(members);
+                  }
+                });
+      }
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
+      // The others are tried one by one.
+    }
+    return passed;
   }
 
   /**

@@ -34,6 +34,10 @@ public record GraphClaims(CutClaims plain, CheckScope scope, List<Binding> hints
     if (!left.hasTabularForm()) {
       return plain.trueCut(left, rest);
     }
+    if (rest.orElse(new Derivation.PathKept()) instanceof Derivation.PathKept
+        && KeptPathCheck.Shape.of(left).orElse(null) instanceof KeptPathCheck.Shape shape) {
+      return KeptPathCheck.trueCut(shape, scope);
+    }
     boolean isAboutTheEnd =
         left instanceof Expr.And and
             && and.operands().stream().anyMatch(Expr.Ended.class::isInstance);

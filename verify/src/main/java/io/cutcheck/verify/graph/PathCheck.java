@@ -6,12 +6,10 @@ import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
-import io.cutcheck.verify.order.CutInterval;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -60,16 +58,14 @@ final class PathCheck {
     if (!check.findsCycle(added, scope)) {
       return Optional.empty();
     }
-    int[] births =
-        check
-            .path
-            .intStream()
-            .map(edges.births::getInt)
-            .filter(it -> it != TimedEdges.NEVER)
-            .toArray();
-    return CutInterval.whole(scope.order())
-        .with(scope.meter(), births)
-        .map(cuts -> Arrays.copyOf(cuts.lower(), scope.run().processes()));
+    return Optional.of(
+        scope.leastCutWith(
+            IntArrayList.toList(
+                check
+                    .path
+                    .intStream()
+                    .map(edges.births::getInt)
+                    .filter(it -> it != TimedEdges.NEVER))));
   }
 
   private static int nodeOf(Tabular.NodeExpr literals, TimedEdges edges) {

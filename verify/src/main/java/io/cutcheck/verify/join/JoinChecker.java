@@ -56,10 +56,28 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
    */
   public void list(
       Expr.Aggregate generator, CutInterval box, Meter meter, Consumer<YieldedRow> action) {
+    list(
+        formulas ->
+            formulas.project(generator.clauses(), ((Tabular.Row) generator.body()).columns()),
+        box,
+        meter,
+        action);
+  }
+
+  /** The same for the {@linkplain FormulaBuilder#projectNames bindings} of some clauses. */
+  public void listBindings(
+      List<Expr.Clause> clauses, CutInterval box, Meter meter, Consumer<YieldedRow> action) {
+    list(formulas -> formulas.projectNames(clauses), box, meter, action);
+  }
+
+  private void list(
+      Function<FormulaBuilder, Projection> source,
+      CutInterval box,
+      Meter meter,
+      Consumer<YieldedRow> action) {
     var order = new Precedence(box.order(), List.of(), meter);
     var formulas = new FormulaBuilder(columns, meter);
-    Projection projection =
-        formulas.project(generator.clauses(), ((Tabular.Row) generator.body()).columns());
+    Projection projection = source.apply(formulas);
     for (Block block : new BlockExpander(meter).of(JoinFormula.any(projection.members()))) {
       var context = new BlockContext(columns, order, order, sizes, formulas::newNumber, meter);
       context.box = box;

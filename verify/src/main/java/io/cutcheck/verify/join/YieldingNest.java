@@ -59,6 +59,11 @@ final class YieldingNest extends LoopNest {
 
   private long[] examine(RowBatch batch) {
     batch.ordered = true;
+    for (RangeSlot range : batch.ranges) {
+      if (range.kind() == RangeSlot.Kind.NAME && batch.ranges.length > 1) {
+        cuts.narrow(batch, range.slot());
+      }
+    }
     cuts.load(batch);
     int count = 0;
     for (int row = 0; row < batch.size; row++) {
@@ -68,6 +73,7 @@ final class YieldingNest extends LoopNest {
     batch.keep(kept, count);
     filter.accept(batch);
     values.forEach(value -> value.evaluate(batch));
+    cuts.load(batch);
     count = 0;
     for (int row = 0; row < batch.size; row++) {
       long hint = filter.hints[row];
@@ -79,9 +85,10 @@ final class YieldingNest extends LoopNest {
       }
       if (isDecided) {
         pass(batch, row);
-      } else if (hint == SplitHint.NONE) {
-        throw new CheckerLimitReached("the checker's join can't tell a generator's values apart");
-      } else {
+      } else if (SplitHint.isOwnValue(hint) || cuts.mayHaveCut(row, true)) {
+        if (hint == SplitHint.NONE) {
+          throw new CheckerLimitReached("the checker's join can't tell a generator's values apart");
+        }
         filter.hints[count] = hint;
         kept[count++] = row;
       }

@@ -5,10 +5,16 @@ import { workButton } from 'page/cancel.js';
 import { diagnosisPanel } from 'page/diagnosis.js';
 import { diagram } from 'page/diagram.js';
 import { button, errorNote, copyButton, html, number, path, pointAt, refill, table } from 'page/dom.js';
+import { pathFigure } from 'page/path.js';
 import { aboutRun, loadReport } from 'page/run.js';
 import { description, isExpected, kindOf, partlyConfirmed, verdictBadge, warningNotes } from 'page/status.js';
 
 function sentences(verdict) {
+  if (verdict.status === 'held' && !verdict.witness) return ['For each binding, every schedule passes a cut where this is true.'];
+  if (verdict.method === 'registers' && !verdict.reason && ['held', 'never_held', 'avoidable'].includes(verdict.status)) {
+    return [verdict.witness ? `The key ${JSON.stringify(verdict.witness.key)} is not linearizable.`
+      : `Each key is linearizable in ${verdict.status === 'avoidable' ? 'some' : 'every'} schedule.`];
+  }
   switch (verdict.status) {
     case 'held':
       return verdict.reason?.sentences ?? ['The predicate is true at the cut that is drawn below.'];
@@ -17,7 +23,8 @@ function sentences(verdict) {
     case 'measured':
       return [`It is ${number(verdict.value)} at the cut that is drawn below, and goes beyond that at no consistent cut.`];
     case 'avoidable':
-      return ['Some schedule never passes a cut where this is true.'];
+      return [`${verdict.bindings ? `For ${verdict.bindings.map(({ name, value }) => `${name} = ${value}`).join(' and ')}, some` : 'Some'}`
+        + ' schedule never passes a cut where this is true.'];
     case 'incomplete':
       if (!verdict.suggested_budget) return [`Undecided, so this is NOT a pass. It covered ${verdict.coverage}`];
       return [`The budget ran out, so this is NOT a pass: ${verdict.coverage}`,
@@ -113,6 +120,7 @@ export async function verdictScreen({ show, signal, options, from }, run, { suit
         sentences(verdict).map((sentence, at) => (at === 0 && verdict.reason?.culprit
           ? [html('p.sentence.lead', sentence), html('pre.guilty')]
           : html(sentence.includes('\n') ? 'pre.query' : 'p.sentence', sentence))),
+        verdict.reason?.path && pathFigure(verdict.reason.path),
         verdict.expanded && html('details', html('summary', 'With its definitions written out'), html('pre.query', verdict.expanded)),
         !running && diagnosisPanel(verdict, source('diagnosis'), (found) => draw(figure, evidence, found?.nearest_miss))),
       partlyConfirmed(verdict) && html('p.note.warned', `The independent checker: ${verdict.certified}`),

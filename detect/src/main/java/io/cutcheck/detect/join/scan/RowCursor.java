@@ -7,10 +7,12 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.Selection;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -80,21 +82,35 @@ public final class RowCursor {
     return selection.areText().get(column);
   }
 
-  public int windows() {
-    return batch.windows().length;
+  /**
+   * Fills the lists with the events that the match's cuts must have, and those that they must lack;
+   * at most one on each process.
+   */
+  public void limits(Events events, IntArrayList needed, IntArrayList excluded) {
+    needed.clear();
+    excluded.clear();
+    for (int window : batch.windows()) {
+      int process = batch.column(window)[row];
+      int from = batch.column(window + 1)[row];
+      int to = batch.column(window + 2)[row];
+      if (from > 0) {
+        tighten(needed, events, events.event(process, from), Math::max);
+      }
+      if (to < events.countOf(process)) {
+        tighten(excluded, events, events.event(process, to + 1), Math::min);
+      }
+    }
   }
 
-  /** The process whose states a window limits. */
-  public int process(int window) {
-    return batch.column(batch.windows()[window])[row];
-  }
-
-  public int firstState(int window) {
-    return batch.column(batch.windows()[window] + 1)[row];
-  }
-
-  public int lastState(int window) {
-    return batch.column(batch.windows()[window] + 2)[row];
+  private static void tighten(
+      IntArrayList list, Events events, int event, IntBinaryOperator tighter) {
+    for (int at = 0; at < list.size(); at++) {
+      if (events.processOf(list.getInt(at)) == events.processOf(event)) {
+        list.set(at, tighter.applyAsInt(list.getInt(at), event));
+        return;
+      }
+    }
+    list.add(event);
   }
 
   /** Adds two numbers for each name of the clauses, as a {@link Binding} has them. */
