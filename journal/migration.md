@@ -44,10 +44,23 @@ The price is fixed ports, since the ZooKeeper servers' addresses are part of the
 
 ## What it costs
 
-Not yet measured.
+50,000 runs of 2.1 with one check each, on disks; three nodes with one core and 384 MiB of heap each; one run, at a load of 60.
+
+| step | s |
+| --- | --- |
+| start, and the first check | 34 |
+| lock, and the second check | 52 |
+| import, and the snapshot | 35 |
+| copy of the tree, marks, block 1, and the nodes' catching up | 42 |
+| fingerprints and deleting the tree, while it serves | 79 |
+
+Nearly all of it is single requests to ZooKeeper, 64 at a time. Reading by `multi` was not tried. The module has about 2,500 lines.
 
 ## What failed, and wrong guesses
 
+- A review on real clusters found four faults that the fixtures lacked, and each now has a test. 2.0 had stored suites that today's parser refuses, which blocked the upgrade for good.
+  1.0 allowed `safety@v1` beside `safety`, and one replaced the other's verdicts. An old mute took an escalation in the last batch for its rate. A check that no batch had bound was dropped from a batch.
+  Left: a mute does not know its time, so its rate can still include an escalation in an earlier batch.
 - The first fixtures never showed the issues of one suite before the kill, so none was stored, and its ids depended on who sorted them.
 - `FreePorts` gave another test a port of a fixture, twice. It now stays below them.
 - I expected an old rebuild to be refused in an upgraded bucket. `0a21eca` answers 200 with a list of problems, changes nothing there, and stays not ready.
