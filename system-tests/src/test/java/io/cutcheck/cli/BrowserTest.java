@@ -220,6 +220,35 @@ class BrowserTest {
   }
 
   @Test
+  void drawsACycleAndSaysWhichBindingIsAvoidable() throws IOException {
+    String quoted = Json.quote(HOSTILE);
+    Path run =
+        run(
+            "stuck",
+            "{\"set\":{\"waits\":{\"t1\":%s}}}\n".formatted(quoted),
+            "{\"set\":{\"waits\":{%s:\"t1\"}}}\n".formatted(quoted));
+    Path suite =
+        Files.writeString(
+            folder.resolve("stuck.toml"),
+            """
+            [ring]
+            query = 'possibly cycle((t, p.waits[t]) for p in procs for t in p.waits)'
+            [each]
+            query = 'for t in keys("waits") if t == "t1": definitely all(t in p.waits for p in procs)'
+            """);
+    Path file = folder.resolve("stuck.html");
+    assertThat(cutcheck("check", run, "--suite", suite, "--html", file).exit()).isOne();
+    browser.open(URI.create(file.toUri() + "#/runs/stuck/checks/suite/ring"));
+    browser.awaitText(".path-ring", "t1");
+    assertThat(browser.texts(".path-ring text"))
+        .hasSize(2)
+        .anyMatch(it -> it.startsWith("</script>"));
+    browser.assertAccessible();
+    browser.open(URI.create(file.toUri() + "#/runs/stuck/checks/suite/each"));
+    browser.awaitText("main", "For t = \"t1\", some schedule");
+  }
+
+  @Test
   void theHomePageShowsEverySuiteOfABatch() throws IOException {
     Path run = run("twice", "{\"set\":{\"x\":true}}\n", "{}\n");
     String suite = "[q]\nquery = 'possibly any(p.x for p in procs)'\n";
