@@ -75,3 +75,23 @@ Each has its file in [bugs](bugs). Where a case can't be set up any more, its te
 | open below the catalog | replaced-tree-is-believed-for-a-moment | no batch is read from ZooKeeper any more, but a session can still outlast a tree that an older version had split off (two cases of `SessionEndTest`). A leader in such a session is not tested |
 | mended apart from the design | lost-witness-is-not-found-again, slowest-nodes-miss-a-stops-limit, misread-upload-leaves-no-rejection, turns-discard-the-checkers-work | see their files |
 | a [stated limit](../docs/promises.md#what-is-not-promised) | held-back-call-undoes-later-ones, blank-nodes-pass-for-a-new-cluster, loss-is-unknown-until-a-disk-shows-it | the last is narrower: it now needs a change of holders as well |
+
+## The runs around the switch
+
+All shared a machine with other clusters, at a load of 50 to 140. They were made by the author of the commands; [promise-checks](promise-checks.md) has the independent ones.
+
+| run | result |
+| --- | --- |
+| short audit, twice | the first stopped at 2.1's format of a backup. The second kept all 28, but nothing logged that a run was released, so the protocol's suite failed |
+| short recovery audit, three times | two broke `summaries_are_whole`, as told above. The third broke `deleted_runs_stay_deleted` by its own fault: its operator deleted a name that a client, no longer kept away, then used again. That deletion is gone |
+| the contract's check of promises, seed 50101, three times | the first showed the summary and the late tag, and the second the unpin. With those mended, the third broke none |
+| `run --seed 50201 --recovery --expiry`, first deck, 30 faults | **34 of 37**, so its recovery deck was left out. `only_delete_cancels`: a position that was only guessed gave a wrong 200, which is mended. `no_job_is_lost`: 42 long searches were late, [partly by our fault](bugs/turns-discard-the-checkers-work.md). `attacks_are_repelled`: a bomb had no answer within 120 s, for a reason that is not proved. The last two are open |
+| `large --seed 50301`, 294 full-size runs on five nodes, 11 faults with a killed leader | every verdict was the local one, but **it broke two limits, and is open**. Reads of a damaged run happened to go through other nodes, so only the scrubber found that copy, after 131 s where 120 are allowed. The audit deletes nothing while it counts copies, so its disks then filled, and seven uploads got 503 to the end |
+| `run --ceph --seed 50401 --faults 10 --pace 2.5 --recovery` | 39 of 39, over 17 faults, with a lost catalog, a restored one and a bucket that was taken |
+
+The second and third decks have not run.
+
+## Size
+
+The aim for `cluster/` was 38,000 lines of main code, and it is missed: there are about 52,000, where 2.1 had 50,300. `store` fell from 12,800 to 6,100 and `catalog` from 10,300 to 6,200.
+But the log and its archive took 9,900, and the migration 2,500. The estimate had left little for either.
