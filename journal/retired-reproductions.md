@@ -59,7 +59,7 @@ Of the 26 reproductions of recovery, 16 keep their promise as they are. These do
 | --- | --- | --- |
 | in `BatchGateTest`, `IssuesTest` and `PageCallsTest`, an earlier batch excused a failure by existing | only a recorded night does | the gates have `--line main`, and the earlier batches are gated. In `BatchGateTest` each batch declares one run, so that none is short by accident. The expected codes are the same, but for the next five rows |
 | `BatchGateTest.norIfTonightIsDeletedAndSentAgain` and `anotherRunsUploadDoesNotGiveAnOlderBatchTonightsFailure`: a gated batch was deleted and sent again, and had to fail again; asking the older batch then made the failure old | a deletion changes no night, so what its gate had reported stays reported. A later check changes no night either | the first deletes a batch that was not gated, and the second repeats its gate. `LinesTest.deletingABatchChangesNoNight` and `aDoubtThatWasCountedEndsOnceTheRunIsAskedByName` have the rest |
-| `BatchGateTest.aCleanNightCountsThoughTheBatchThatCheckedItsRunsIsDeleted`, `andItsFailuresStayListed`, `failuresInDoubtDoNotMakeAReturnLookRare`: a batch took over checks that only another had asked for | a batch has only its own checks. Such runs are unchecked in it, which gives 3 | the batch asks for them itself. The last is `runsThatARetryHasCheckedCountForANightOnceItAsksThem`, and first sees them unchecked. A night that is gated without them has only the rate of its other runs |
+| `BatchGateTest.aCleanNightCountsThoughTheBatchThatCheckedItsRunsIsDeleted`, `andItsFailuresStayListed`, `failuresInDoubtDoNotMakeAReturnLookRare`: a batch took over checks that only another had asked for | a batch has only its own checks. Such runs are unchecked in it, which gives 3 | the batch asks for them itself. The last first sees them unchecked, and has both cases: the night is gated with them, and without |
 | `BatchGateTest.aSuiteThatOneRunOfManyWasAskedIsInTheDigestAndHasIssues`, `aRunThatWasCheckedAgainstSeveralVersionsHasTheIssuesOfAllAndCountsOnce`, `norIfTheEarlierNightHasNoRecordOfWhatItWasAsked`: a check of one run counted for its batch | the same | the first two ask through the batch, and the third expects that the batch does not list that suite |
 | `NightlyHabitsTest.aNightIsNotPassedByAskingAgainOnceItsFailureHasExpired` expected 3 | the expired run keeps its statuses | it expects 1 |
 | `PageCallsTest.aHurriedDigestStillCountsEveryFailure` expected one ungrouped failure at first | no digest reads a report | it expects none. `GateRuleTest.aFailureWithoutAFingerprintNeverPasses` has the case that an upgrade leaves |

@@ -11,7 +11,7 @@ That took about half an hour, and not the hour that was meant: a third of it rea
 | random histories, against a model of sets | three versions of a suite, lines, bases, `--since`, shards, deletions and JUnit files; no mutes and no statistics | 136 gates in 9 histories, after the fixes; no difference |
 | inputs written by hand | ShiViz files that are cut, recoded or divided; OTLP with other producers' errors, samplers and names | 37 |
 
-Each finding in the gate was first guessed from the code.
+Each finding in the gate was first guessed from the code, but for that of the undecided runs, which the gate's author suspected.
 
 ## Fixed
 
@@ -19,6 +19,7 @@ Each finding in the gate was first guessed from the code.
 | --- | --- |
 | `digest --fail-on-new`, for a batch that was asked a draft and then failed the suite's first version | the batch listed that version by the bare name, which there stands for the draft. The draft was judged twice |
 | an issue that was muted at 1 run in 10, and then failed 5 and 10 of 10 | the night of 5 was within chance of the mute, but new to its line, and was taken for the one alarm |
+| a bug in 5 runs of 10 that came back, if its first night had 1 failing run and 4 undecided | the absence was held against 1 in 6. A test of 2.1 had been changed to avoid this case, and has it again. Undecided runs now count as failing there. To count them all raised a false alarm for a night that was split between two versions, since its record has only the larger version's count. So as many as failed are left out; a more even split may still alarm once |
 | an issue that was unmuted while merged, and then taken out again | only the other issue was unmuted |
 | a ShiViz file that ends in zero bytes, with `--strict` | only text with a letter or a digit counted as skipped |
 | traces that Jaeger's clients or an older p-value say are sampled | only the current threshold was read |

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -956,9 +957,9 @@ class BatchGateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {9, 4})
-  void runsThatARetryHasCheckedCountForANightOnceItAsksThem(int doubted) throws Exception {
-    String name = "diluted" + doubted;
+  @CsvSource({"9, false", "4, false", "9, true", "4, true"})
+  void failuresInDoubtDoNotMakeAReturnLookRare(int doubted, boolean areAsked) throws Exception {
+    String name = "diluted" + doubted + areAsked;
     Path suite = suite(name, "x");
     for (int i = 0; i < 10; i++) {
       Path run = i <= doubted ? run(name + "-1-" + i, "x") : run(name + "-1-" + i);
@@ -978,7 +979,9 @@ class BatchGateTest {
       submit(suite, name + "-" + night, runs.toArray());
     }
     assertThat(digest(name + "-1").out()).contains("**unchecked** in " + doubted + " runs");
-    submit(suite, name + "-1");
+    if (areAsked) {
+      submit(suite, name + "-1");
+    }
     report(name + "-1", name + "-2");
     assertThat(digest(name + "-3", GATE).exit()).isOne();
   }

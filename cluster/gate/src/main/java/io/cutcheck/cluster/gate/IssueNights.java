@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,7 +54,7 @@ final class IssueNights {
       return Set.of();
     }
     boolean isStray = nights.getLast().rate(prints).isRare();
-    if (telling(prints).isBack() && (!isStray || telling(present).isBack())) {
+    if (atWorst(prints).isBack() && (!isStray || atWorst(present).isBack())) {
       return Set.copyOf(present);
     }
     return Stream.concat(
@@ -88,15 +89,35 @@ final class IssueNights {
     return new NightlyRates(telling(part, nights));
   }
 
-  /** The same, of the nights that have any of the issue. */
+  /** The same, as if an earlier night's undecided runs had failed too, as they may have. */
+  private NightlyRates atWorst(List<Fingerprint> part) {
+    return new NightlyRates(
+        telling(
+            nights,
+            night -> {
+              Rate rate = night.rate(part);
+              // A night has the count of the version that decided most. Another may have found
+              // these.
+              int undecided = Math.max(0, night.runs() - rate.runs() - rate.failed());
+              return rate.failed() == 0 || night == nights.getLast()
+                  ? rate
+                  : new Rate(rate.failed() + undecided, rate.runs() + undecided, rate.news());
+            }));
+  }
+
+  /** As {@link #telling(List)}, of the nights that have any of the issue. */
   private NightlyRates beside(List<Fingerprint> part) {
     return new NightlyRates(telling(part, having));
   }
 
   private List<Rate> telling(List<Fingerprint> part, List<NightCounts> among) {
+    return telling(among, night -> night.rate(part));
+  }
+
+  private List<Rate> telling(List<NightCounts> among, Function<NightCounts, Rate> rateOf) {
     var rates = new ArrayList<Rate>();
     for (NightCounts night : among) {
-      Rate rate = night.rate(part);
+      Rate rate = rateOf.apply(night);
       if (rate.failed() > 0 || !rates.isEmpty() && closing.contains(night)) {
         rates.add(rate);
       }

@@ -113,6 +113,13 @@ class GateRuleTest {
   }
 
   @Test
+  void undecidedRunsDoNotMakeAReturnLookRare() throws Exception {
+    played.add("mon", 1, "hn").add("mon", 4, "in").add("mon", 5, "nn").gate("mon", MAIN);
+    played.add("tue", 10, "nn").gate("tue", MAIN);
+    assertThat(played.add("wed", 5, "hn").add("wed", 5, "nn").gate("wed", MAIN)).isOne();
+  }
+
+  @Test
   void aRepeatedGateTakesBackAnEndingOnlyByReportingTheIssue() throws Exception {
     played.night("mon", 10).gate("mon", MAIN);
     played.night("tue", 0).gate("tue", MAIN);
