@@ -1,6 +1,6 @@
 # Checks of the promises
 
-[The list](../audit/PROMISE-LIST.md) has the 98 promises of `54240ace`, and is frozen. [The races](../audit/README.md#races) hold a record against it, and were written and run by
+[The list](../audit/PROMISE-LIST.md) has the 98 promises of `54240ace` and those that 3.0 added, and is frozen. [The races](../audit/README.md#races) hold a record against it, and were written and run by
 somebody who wrote none of the product. Their first form, with 16 faults and 32 rules, found P5, P8, P9, P52, P54, P66 and P84 broken at `54240ace`. It is kept unchanged outside the
 repository, and is `check` below. `python3 audit race` has all its faults and rules, and more of each.
 
@@ -417,3 +417,34 @@ At `d0c66166`, after the last change to either, on new seeds. None of these fail
 | `midsize.py --seed 660001 --runs 200` | 63,640 |
 
 `scripts/plant-checker-bugs 670001` [added two claims](bugs/checker-tests-miss-planted-bugs.md).
+
+## On one history
+
+Somebody who wrote none of it made these runs, on ten cores at a load of 50 to 90, one or two at a time. The list now has P99 to P114 too.
+
+| commit | command | calls, faults | result |
+| --- | --- | --- | --- |
+| `32827298` | `race --seed 60201`, with 15 faults | 5,528, 3 | **P80 broken**, which ended it, by the set-up of `keeper_once_alone`: the lone node rightly stopped. That step was [replaced](retired-reproductions.md#review) |
+| `32827298` | twelve cases by hand, below | | **two bugs**, one found by a later case. Two cases failed by their own mistakes |
+| `8beb7955` | `race --seed 60202 --only keeper_once_alone edited_backup drained_nodes_destroyed machine_of_three_nodes_lost other_id_at_an_address other_flags late_drain`, and the five last faults | 16,839, 12 | none broken |
+| `8beb7955` | `race --seed 60206 --only long_pause hung_disk power_loss_of_all loss_and_rolling_restart large_night flood_of_queries flood_of_strangers long_check_in_little_memory` | 6,727, 8 | none broken |
+| `8beb7955` | `check --seed 60203` | 9,962, 16 | none broken |
+| `8beb7955` | `check --seed 60205` | 12,865, 16 | none broken |
+| `8beb7955` | `recover --seed 60204 --recipes cluster_of_one_among_blank_ones cluster_of_one_among_others full_disk_of_one full_disks_of_all most_servers_gone other_history two_gone_for_good` | 11,311, 7 | its 29 checks kept |
+| `8beb7955` | `recover --seed 60207 --recipes disk_may_be_old server_gone_for_good damaged_disk damaged_disks_mended damaged_disks_moved_away no_sound_copy different_histories replaced_server_returns lost_thread` | | **no pass**: stopped for lack of time in recipe 8 of 9. Those before it had worked, but the record was not judged |
+
+The cases by hand had real nodes on disks. Most ran under uploads, and then read every acknowledged run and verdict back.
+
+| case | result |
+| --- | --- |
+| one node, or all three, come back under other ids with their own folders | **never ready, and only `--force` helped**; 2.1 serves. Holders were known by id. Fixed, and kept at `8beb7955` |
+| of two nodes one is down, and the operator rebuilds; then the other's disk is lost | **P99 and P106 broken**: a suite got 201 from one disk, and the next rebuild exited 0 without it. Since `1cf8278d` the first rebuild exits 2. That was seen, but the case was cut short there |
+| the leader's `archive`, `rows` or `heard` damaged or removed, in turn; `archive` and `rows` removed while it runs | kept |
+| all keepers rolled back, on four and five nodes; rebuilds with one and with two nodes missing | kept: exit 0 with one missing, 2 with two |
+| 27 MB of suites, snapshots and trimming; then an old disk, a damaged archive, and a rebuild | kept |
+| an edited backup, with no archive left | kept: the true verdict, doubt, and the later run set aside |
+| a batch of 2,500 runs is deleted, and the leader is killed in the middle | no half batch was seen, and just the pinned and shared runs stayed. The script first expected 404 for a batch with pinned runs, and then tripped over folders as they went, so the disks were not counted |
+| two nodes, each disk emptied in turn; two holders of five stopped in turn; a full disk on one node | kept. The first failed once, since the script waited for three copies |
+| one node with one copy is killed, and bits flip in its archive | it refuses, and `--force` loses calls: `rows` lagged by 41 blocks. One copy promises no more |
+
+Not tried: a bucket, expiry, and the recipes `unreadable_disk`, `lastingly_unreadable_disk` and `exhausted_heap`. No run has had all the races' faults, and none of these came after the last fixes.
