@@ -34,7 +34,7 @@ class Part:
 
     @property
     def needs_build(self):
-        return not {"module", "slice"}.isdisjoint(self.name.split())
+        return not {"module", "slice", "upgrade"}.isdisjoint(self.name.split())
 
     def start(self):
         processors = min(self.processors, CORES) or ""
