@@ -28,3 +28,8 @@ resources have separates nothing, since an SDK may detect it late; that stays a 
 
 **The price.** Skipped text is a doubt, so of five real ShiViz logs one now needs `--accept skipped-input`, for a line of Akka's own. `ts` keeps its
 fraction, so `ts()` warns of rounding; `--ts-unit ns` avoids that. Nanoseconds as the default would have changed the meaning of every existing `skew`.
+
+**A last line without a line break** may be whole, or cut inside an event's text, which passed `--strict`. Doubting every such file would
+fail whole ones for nothing, and `lost-events` could not be accepted. Sparing a text that an earlier event has too would pass `enter` for `enter twice`.
+So `unended-line` is raised where the matcher touched the end of the input, unless the pattern's last group is the clock, which is whole if it parses;
+and where an unmatched last line may be the start of one more event. All five real logs end with a line break.

@@ -31,7 +31,6 @@ Each finding in the gate was first guessed from the code, but for that of the un
 - **A deleted batch's pinned runs pass for the batch,** unless it has a size, a line or a base.
 - **Without `--fail-on-new`, the JUnit file and the saved page of a short batch don't say that it is short,** even when `submit` asks the whole batch.
 - **The page knows nothing of `--since`,** which no batch stores. By the code, it judges by the line, and so may excuse what that gate did not.
-- **A ShiViz file that is cut off within its last event's text passes `--strict`.** Only a missing line break would show it, and a whole file may lack that too.
 
 These follow from the rule, but may surprise, and [the rule](../docs/issues.md) now says so:
 

@@ -13,7 +13,9 @@ public enum DoubtKind {
   MERGED_INSTANCES,
   DIVIDED_RUN,
   CHANGED_ATTRIBUTES,
-  SKIPPED_INPUT;
+  SKIPPED_INPUT,
+  /** A file's last line has no line break, so it may be whole or cut short. */
+  UNENDED_LINE;
 
   /** Whether a run with this doubt can't be sealed. */
   boolean lacksEvents() {

@@ -50,7 +50,7 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
       Collection<String> notes)
       throws ImportException {
     String raw = LosslessText.of(new Decompressor(name, MOST_BYTES).decompress(content));
-    String text = raw.contains("\n") ? raw.replace("\r\n", "\n") : raw.replace('\r', '\n');
+    String text = raw.contains("\n") ? raw.replaceAll("\r(\n|\\z)", "\n") : raw.replace('\r', '\n');
     Matcher settings = SETTINGS.matcher(text);
     boolean hasSettings = settings.lookingAt() || settings.usePattern(DELIMITER_ALONE).lookingAt();
     String ownPattern = hasSettings ? settings.group("pattern") : "";

@@ -62,7 +62,7 @@ public final class ShiVizImporter {
     files.stream()
         .flatMap(file -> file.sections().stream())
         .filter(section -> section.events().isEmpty())
-        .forEach(section -> doubtSkipped(section, inputDoubts));
+        .forEach(section -> doubtUnread(section, inputDoubts));
 
     List<ImportResult.ImportedRun> runs = new ArrayList<>();
     List<RunBuilder> builders = new ArrayList<>();
@@ -92,7 +92,7 @@ public final class ShiVizImporter {
       }
     }
     for (LogSection section : execution) {
-      doubtSkipped(section, doubts);
+      doubtUnread(section, doubts);
       if (section.cutOff()) {
         doubts.add(
             DoubtKind.LOST_EVENTS,
@@ -114,7 +114,7 @@ public final class ShiVizImporter {
     return events.toRun(doubts, files.size() > 1);
   }
 
-  private static void doubtSkipped(LogSection section, ImportDoubts doubts) {
+  private static void doubtUnread(LogSection section, ImportDoubts doubts) {
     if (!section.skippedLines().isEmpty()) {
       doubts.add(
           DoubtKind.SKIPPED_INPUT,
@@ -123,6 +123,13 @@ public final class ShiVizImporter {
                   section.file(),
                   section.skippedLines().getFirst(),
                   section.skippedLines().size()));
+    }
+    if (section.unendedLine().isPresent()) {
+      doubts.add(
+          DoubtKind.UNENDED_LINE,
+          ("%s:%d: the last line has no line break, so the file may be cut off inside an event;"
+                  + " if it is whole, end it with one")
+              .formatted(section.file(), section.unendedLine().getAsInt()));
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.StringJoiner;
@@ -46,6 +47,7 @@ final class ShiVizParser {
    * @param skippedLines where text starts that the pattern does not match
    * @param withClocks the text of each event that has a further clock, by its line
    * @param cutOff whether the file ends before its last event's text
+   * @param unendedLine the file's last line, if it has no line break and may be part of an event's
    */
   record LogSection(
       String file,
@@ -53,7 +55,8 @@ final class ShiVizParser {
       List<ClockedEvent> events,
       List<Integer> skippedLines,
       SortedMap<Integer, String> withClocks,
-      boolean cutOff) {
+      boolean cutOff,
+      OptionalInt unendedLine) {
     Set<String> hosts() {
       return events.stream().map(ClockedEvent::host).collect(Collectors.toSet());
     }
@@ -150,10 +153,12 @@ final class ShiVizParser {
     List<Integer> skippedLines = new ArrayList<>();
     SortedMap<Integer, String> withClocks = new TreeMap<>();
     boolean cutOff = false;
+    boolean mayGoOn = false;
     int read = start;
     for (Matcher match = pattern.matcher(text).region(start, end);
         match.find();
         read = match.end()) {
+      mayGoOn = match.hitEnd() && !endsWithClock();
       skip(read, match.start(), skippedLines);
       ClockedEvent entry = entry(match);
       events.add(entry);
@@ -166,7 +171,26 @@ final class ShiVizParser {
       }
     }
     skip(read, end, skippedLines);
-    return new LogSection(file, title, events, skippedLines, withClocks, cutOff);
+    OptionalInt unendedLine =
+        end == text.length() ? unendedLine(read, mayGoOn) : OptionalInt.empty();
+    return new LogSection(file, title, events, skippedLines, withClocks, cutOff, unendedLine);
+  }
+
+  /** A clock that can be read is whole, and so is all that was captured before it. */
+  private boolean endsWithClock() {
+    return List.copyOf(pattern.groupNames()).getLast().equals("clock");
+  }
+
+  /**
+   * A whole file may lack its last line break too, so that counts only if the last match might have
+   * been longer, or if the line might have become one more.
+   */
+  private OptionalInt unendedLine(int read, boolean mayGoOn) {
+    int lastLine = text.lastIndexOf('\n') + 1;
+    boolean mayBeAnother = read <= lastLine && !text.substring(lastLine).isBlank();
+    return lastLine < text.length() && (mayGoOn || mayBeAnother)
+        ? OptionalInt.of(lineEnds.length + 1)
+        : OptionalInt.empty();
   }
 
   /**

@@ -30,7 +30,11 @@ class ShiVizFilesTest {
         TEXT_FIRST + "\n" + EVENTS,
         "\n\n" + EVENTS,
         EVENTS,
-        "(?<host>\\w) (?<clock>{.*}) (?<event>.*?)\n\na {'a':1} enter\nb {'b':1} leave",
+        "(?<host>\\w) (?<clock>{.*}) (?<event>.*?)\n\na {'a':1} enter\nb {'b':1} leave\n",
+        "(?<host>\\w) (?<event>.*) (?<clock>{.*})\n\na enter {'a':1}\nb leave {'b':1}",
+        "enter\na {'a':1}\nleave\nb {'b':1}",
+        "a {'a':1}\r\nenter\r\nb {'b':1}\r\nleave\r",
+        A + B + "  ",
         "17 a {'a':1}\nenter\n18 b {'b':1}\nleave\n",
         MARK + A + MARK + B,
         "a {'a':1} \renter\rb {'b':1}\rleave\r",
@@ -95,9 +99,9 @@ class ShiVizFilesTest {
         .asString()
         .contains("skipped-input", "0.log:3");
     assertThat(trace(read(A + "b {'b':1")).warnings())
-        .singleElement()
-        .asString()
-        .contains("0.log:3");
+        .satisfiesExactly(
+            skipped -> assertThat(skipped).contains("skipped-input", "0.log:3"),
+            unended -> assertThat(unended).contains("unended-line", "0.log:3"));
     for (String start : List.of("", "\n", MARK)) {
       assertThat(trace(read(start + A + "b {'b':1}\n")).sealed()).isFalse();
     }
@@ -107,6 +111,32 @@ class ShiVizFilesTest {
         .singleElement()
         .asString()
         .contains("divided-run");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        A + "b {'b':1}\nlea",
+        A + "b {'b':1}\n ",
+        "(?<host>\\w) (?<clock>{.*}) (?<event>.*?)\n\na {'a':1} enter\nb {'b':1} lea",
+        "(?<host>\\w) (?<clock>{.*}) n=(?<n>\\d+)\n\na {'a':1} n=10\nb {'b':1} n=1",
+        "(?<host>\\w) (?<clock>{.*})( (?<event>.+))?\n\na {'a':1} enter\nb {'b':1}",
+        "- (?<host>\\w) (?<event>.*) (?<clock>{.*})\n\n- a enter {'a':1}\n-"
+      })
+  void aLastLineThatMayBeCutShortIsDoubted(String file) throws Exception {
+    assertThat(trace(read(file)).warnings())
+        .singleElement()
+        .asString()
+        .contains("unended-line", "0.log:4", "no line break");
+  }
+
+  @Test
+  void aTextThatThePatternClosesNeedsNoLineBreak() throws Exception {
+    ShiVizImporter importer =
+        new ShiVizImporter(
+            Optional.of("(?<host>\\w) (?<clock>{[^}]*}) <(?<event>[^>]*)>"), Optional.empty());
+    importer.add("app.log", "a {\"a\":1} <enter>\nb {\"b\":1} <leave>".getBytes(UTF_8));
+    assertThat(importer.finish(ImportOptions.NONE).warnings()).isEmpty();
   }
 
   @Test
