@@ -85,7 +85,7 @@ tests:
             exp_annotations: {summary: "Runs have too few copies, or their logs are missing from the bucket"}
   - interval: 1m
     input_series:
-      - {series: 'cutcheck_store_damaged{job="cutcheck",instance="n1"}', values: '0 0 1+0x30'}
+      - {series: 'cutcheck_store_damaged_total{job="cutcheck",instance="n1"}', values: '0 0 1+0x30'}
     alert_rule_test:
       - {eval_time: 1m, alertname: CutcheckDamagedFiles}
       - eval_time: 10m

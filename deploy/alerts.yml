@@ -70,7 +70,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Runs have too few copies, or their logs are missing from the bucket"}
       - alert: CutcheckDamagedFiles
-        expr: increase(cutcheck_store_damaged[1h]) > 0
+        expr: increase(cutcheck_store_damaged_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "A disk or the object store returned wrong bytes"}
       - alert: CutcheckDiskNearlyFull

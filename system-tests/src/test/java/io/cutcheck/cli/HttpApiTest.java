@@ -406,7 +406,10 @@ class HttpApiTest {
             .map(MatchResult::group)
             .toList();
 
-    assertThat(a.get("/metrics").text()).contains(names);
+    assertThat(a.get("/metrics").text())
+        .contains(names)
+        .contains("# TYPE cutcheck_store_damaged_total counter")
+        .doesNotContainPattern("(?m)^# HELP cutcheck\\S* *$");
   }
 
   @Test

@@ -94,7 +94,9 @@ record Gauges(MeterRegistry metrics) {
         "store.under.replicated",
         "runs that may lack a copy",
         () -> store.status().underReplicated().size());
-    add("store.damaged", "bad copies found since the start", () -> store.status().damaged());
+    FunctionCounter.builder("cutcheck.store.damaged", store, it -> it.status().damaged())
+        .description("bad copies found since the start")
+        .register(metrics);
   }
 
   void watch(Credentials credentials) {

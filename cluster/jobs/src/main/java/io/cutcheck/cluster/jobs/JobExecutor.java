@@ -17,6 +17,7 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Trace;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -79,7 +80,11 @@ public final class JobExecutor {
     this.options = options;
     this.owners = owners;
     this.metrics = metrics;
-    failures = metrics.counter("cutcheck.job.failures"); // An alert must see it rise from 0.
+    // An alert must see it rise from 0.
+    failures =
+        Counter.builder("cutcheck.job.failures")
+            .description("attempts at a check that have failed")
+            .register(metrics);
     this.tasks = tasks;
     this.clock = tasks.clock();
   }
@@ -187,11 +192,17 @@ public final class JobExecutor {
       amendClaim(
           attempt, owners::next, claim -> claim.withAttempts(claim.attempts(), attempt.failure()));
     } else if (attempt.continuesAs().isPresent()) {
-      metrics.counter("cutcheck.job.preemptions").increment();
+      Counter.builder("cutcheck.job.preemptions")
+          .description("checks that have given way to others")
+          .register(metrics)
+          .increment();
       amendClaim(attempt, STAYS, RetryPolicy::excused);
     } else if (report.filter(Report::isFinal).isPresent()
         || attempt.hasDoneItsShare() && !attempt.job().assists()) {
-      metrics.timer("cutcheck.jobs").record(attempt.elapsed());
+      Timer.builder("cutcheck.jobs")
+          .description("checks that this node has finished")
+          .register(metrics)
+          .record(attempt.elapsed());
       LOG.info("checked {} in {} ms", attempt.id(), attempt.elapsed().toMillis());
     } else if (stopping) {
       amendClaim(attempt, STAYS, RetryPolicy::excused);

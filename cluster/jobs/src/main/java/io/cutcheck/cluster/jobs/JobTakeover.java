@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -144,7 +145,10 @@ public final class JobTakeover {
       int moved = changes.isEmpty() ? 0 : catalog.execute(new ChangeClaims(changes)).size();
       if (moved > 0) {
         LOG.info("moved {} jobs away from {}", moved, node);
-        metrics.counter("cutcheck.takeovers").increment(moved);
+        Counter.builder("cutcheck.takeovers")
+            .description("checks that were taken from nodes that have gone")
+            .register(metrics)
+            .increment(moved);
       }
     }
   }

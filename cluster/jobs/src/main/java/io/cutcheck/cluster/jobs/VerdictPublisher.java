@@ -19,6 +19,7 @@ import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -41,12 +42,16 @@ public final class VerdictPublisher {
   private final Catalog catalog;
   private final RunStore store;
   private final MeterRegistry metrics;
+  private final Counter alarms;
 
   public VerdictPublisher(Catalog catalog, RunStore store, MeterRegistry metrics) {
     this.catalog = catalog;
     this.store = store;
     this.metrics = metrics;
-    metrics.counter("cutcheck.alarms");
+    alarms =
+        Counter.builder("cutcheck.alarms")
+            .description("checks of one run that have disagreed")
+            .register(metrics);
   }
 
   /** The verdicts so far. One that failed, and has been asked for again, is {@code running}. */
@@ -126,7 +131,7 @@ public final class VerdictPublisher {
       logFinal(check.id(), job.run().logs().blob(), report, file.blob());
       count(check.statuses(), report);
     } else if (outcome == Publish.Outcome.CONTRADICTS) {
-      metrics.counter("cutcheck.alarms").increment();
+      alarms.increment();
     }
     return outcome == Publish.Outcome.RECORDED || outcome == Publish.Outcome.CONTRADICTS;
   }
@@ -170,7 +175,7 @@ public final class VerdictPublisher {
         "%s: a second result (%s) differs from the verdict of \"%.80s\" (%s), which stands"
             .formatted(id, second.status().word(), second.name(), first.word());
     LOG.error("ALARM {}; the second is {}", message, second);
-    metrics.counter("cutcheck.alarms").increment();
+    alarms.increment();
     catalog.execute(new RaiseAlarm(id, message));
   }
 
@@ -196,7 +201,11 @@ public final class VerdictPublisher {
     for (int i = 0; i < report.verdicts().size(); i++) {
       Status status = report.verdicts().get(i).status();
       if (status != Status.RUNNING && status != StatusLetters.status(before, i)) {
-        metrics.counter("cutcheck.verdicts", "status", status.word()).increment();
+        Counter.builder("cutcheck.verdicts")
+            .tag("status", status.word())
+            .description("verdicts that this node has published, by status")
+            .register(metrics)
+            .increment();
       }
     }
   }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.scheduling;
 
 import io.cutcheck.cluster.common.Clock;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -60,7 +61,11 @@ public final class StageTimes {
   /** Records a stage that ends now, and returns the time at which the next one begins. */
   public synchronized long end(Stage stage, long beganAtNanos) {
     Duration time = clock.since(beganAtNanos);
-    metrics.timer("cutcheck.stage", "stage", stage.label()).record(time);
+    Timer.builder("cutcheck.stage")
+        .tag("stage", stage.label())
+        .description("the time that runs have spent in each stage")
+        .register(metrics)
+        .record(time);
     Deque<Duration> last = recent.computeIfAbsent(stage, _ -> new ArrayDeque<>());
     last.addLast(time);
     if (last.size() > REMEMBERED) {
