@@ -18,6 +18,24 @@ An issue's row only *names* failures. In 2.1 a fingerprint that had joined a sto
 
 The list of issues replays all batches through the same classes, and writes nothing. The cost: for batches without a line, the digest and the list may group one fingerprint differently, until a mute or a merge stores the issue. Either id finds an issue.
 
+## What the page knows of a gate
+
+The page judged a batch by its line, and so could pass what a gate with `--since` had failed.
+
+| design | why not |
+| --- | --- |
+| the batch keeps its first `--since`, as it keeps its line | 2.1 lets one batch be held against several |
+| it keeps the latest | anybody's later try with a laxer one would turn a failed night green |
+| it keeps each one's name | the other batch may be deleted, or get the failure later |
+| **it keeps what each `--since` had at the time, and readers get the gravest answer** | |
+
+The cost is that a mistaken `--since` keeps the page red. A token that may only read can store nothing, and to let it would let any reader turn any batch red. Its gate compares its answer with the page's, and gives a link if they differ.
+
+## The rate of an older version's mute
+
+2.1 stored no rate. The first upgrade took that of the last seven batches, less a last one that had escalated. After 2 runs in 40, a mute, and twice 30 in 40, the mute thus excused 30 in 40.
+2.1 did store when the mute was set, so only earlier batches count now. That alone fails where those have expired, which is usual, or where the escalation came first. So the pooling also stops at the first batch that goes beyond it.
+
 ## The statistics
 
 `MonthsOfNightsTest` plays three flaky bugs that are never fixed, about twelve new or reverted bugs a month in pull requests, of which half are merged, and a harness that dies on one night in twelve. Each bug fails in seven ways, each half as common as the one before.

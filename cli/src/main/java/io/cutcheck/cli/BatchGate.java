@@ -36,6 +36,13 @@ final class BatchGate {
     answer.night().ifPresent(night -> nights.put(suite, night));
 
     answer.shortfall().ifPresent(this::say);
+    if (!answer.isStored()
+        && new GateAnswer(client.read(suite, Reference.NONE)).code() != answer.code()) {
+      say(
+          "this gate could not be stored, as with a token that may only read, so the batch's page"
+              + " gives another answer; this one is at "
+              + answer.link());
+    }
     if (!answer.hasBaseline() && !answer.alarmingIssues().isEmpty()) {
       say("with no --line, --base or --since, nothing but a mute excuses a failure");
     }
@@ -78,12 +85,12 @@ final class BatchGate {
 
   /**
    * Adds what a batch has besides the runs that it lists, such as those that have expired. No
-   * failure is excused.
+   * failure is excused. Returns its digest.
    */
-  void addUnlisted(String suite, boolean strict, ExitTally exit)
+  JsonNode addUnlisted(String suite, boolean strict, ExitTally exit)
       throws IOException, InterruptedException {
     ExitCode listed = exit.code();
-    var answer = new GateAnswer(client.judge(suite, Reference.NONE));
+    var answer = new GateAnswer(client.read(suite, Reference.NONE));
     exit.add(answer.isOnlyShort() ? ExitCode.OK : answer.code());
     exit.add(answer.digest().path("failed").asInt() > 0 ? ExitCode.UNEXPECTED : ExitCode.OK);
     exit.add(strict && answer.isDoubted() ? ExitCode.INVALID : ExitCode.OK);
@@ -92,6 +99,12 @@ final class BatchGate {
       say("the batch has runs that did not pass, and are not listed, as when they have expired");
       answer.digest().path("notices").forEach(notice -> say(notice.path("key").asText()));
     }
+    return answer.digest();
+  }
+
+  /** The batch's name and shortfall, for a command that has sent only some of its runs. */
+  JsonNode describe() throws IOException, InterruptedException {
+    return client.describe();
   }
 
   /**

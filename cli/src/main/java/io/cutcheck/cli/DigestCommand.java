@@ -50,7 +50,7 @@ final class DigestCommand extends ClientCommand {
     } else {
       Reference reference = options.referenceToRead(about.has("line") || about.has("base"));
       for (String name : suites) {
-        var answer = new GateAnswer(client.judge(name, reference));
+        var answer = new GateAnswer(client.read(name, reference));
         out.println(answer.markdown());
         exitWith(answer.isWhole() ? ExitCode.OK : ExitCode.INCOMPLETE);
       }

@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.cutcheck.view.digest.BatchState;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.HashMap;
@@ -19,6 +20,24 @@ final class GateAnswer {
     for (JsonNode one : report.path("excused")) {
       excused.put(new Fingerprint(one.path("question").asText(), one.path("key").asText()), one);
     }
+  }
+
+  /** What is known of a batch that is not being gated: its digest, or a part of that. */
+  static GateAnswer ungated(JsonNode digest) {
+    return new GateAnswer(JsonNodeFactory.instance.objectNode().set("digest", digest));
+  }
+
+  boolean isGated() {
+    return report.has("excused");
+  }
+
+  /** Whether the batch's page knows of this gate. */
+  boolean isStored() {
+    return report.path("stored").asBoolean();
+  }
+
+  String link() {
+    return report.path("link").asText();
   }
 
   JsonNode digest() {

@@ -20,7 +20,8 @@ import java.util.Optional;
 
 /**
  * Results for CI servers: a test suite for each run, a test case for each query. Whatever would not
- * exit 0 is a failure or an error. Only a failure that the gate excuses is skipped.
+ * exit 0 is a failure or an error. Skipped are only a failure that the gate excuses and, without a
+ * gate, the runs that a short batch lacks.
  */
 final class JUnitXmlOutput implements ResultPrinter.Sink {
   private static final String UNREACHED = "never held, expected sometimes";
@@ -30,6 +31,7 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
   private final JUnitCases cases;
   private List<Coverage.Count> coverage = List.of();
   private GateAnswer gate;
+  private Optional<String> shortfall = Optional.empty();
 
   /** For so many verdicts in all. It opens the file at once, so that a bad path fails first. */
   JUnitXmlOutput(Path path, boolean strict, long verdicts) throws IOException {
@@ -80,7 +82,8 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
 
   @Override
   public void addGate(GateAnswer answer) {
-    gate = answer;
+    gate = answer.isGated() ? answer : null;
+    shortfall = answer.shortfall();
   }
 
   private JUnitCase caseOf(String run, Verdict verdict) {
@@ -121,8 +124,8 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
     }
     if (gate != null) {
       all.replaceAll(this::judged);
-      gate.shortfall().ifPresent(why -> all.add(ofAll("batch", ExitCode.INCOMPLETE, "short", why)));
     }
+    shortfall.map(this::missingRuns).ifPresent(all::add);
     // What other commands have sent to the batch counts too.
     if (code != ExitCode.OK && all.stream().allMatch(it -> it.code().compareTo(code) < 0)) {
       all.add(ofAll("cutcheck", code, "exit code " + code.number(), reason()));
@@ -130,6 +133,13 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
     try (file) {
       JUnitXmlWriter.write(all, file);
     }
+  }
+
+  /** Only a gate fails for them: each of a night's shards but the last finds its batch short. */
+  private JUnitCase missingRuns(String why) {
+    return gate == null
+        ? ofAll("batch", ExitCode.OK, "short", why).excusedBy(why)
+        : ofAll("batch", ExitCode.INCOMPLETE, "short", why);
   }
 
   private JUnitCase judged(JUnitCase one) {

@@ -41,6 +41,10 @@ final class ResultOptions {
     return json;
   }
 
+  boolean writesFiles() {
+    return junit != null || html != null;
+  }
+
   boolean strict() {
     return strict;
   }

@@ -354,9 +354,11 @@ final class SubmitCommand implements Callable<Integer> {
       return Optional.of(gate.judge(suite, gateOptions.reference(), output.strict(), exit));
     }
     if (runs.isEmpty() && await) {
-      gate.addUnlisted(suite, output.strict(), exit);
+      return Optional.of(GateAnswer.ungated(gate.addUnlisted(suite, output.strict(), exit)));
     }
-    return Optional.empty();
+    return batch != null && output.writesFiles()
+        ? Optional.of(GateAnswer.ungated(gate.describe()))
+        : Optional.empty();
   }
 
   private static ExecutorService pool(int threads) {

@@ -83,6 +83,45 @@ class LinesTest {
   }
 
   @Test
+  void soDoItsFilesWithoutAGate() throws Exception {
+    Team team = team("shard", Role.WRITE);
+    Path junit = folder.resolve("shard.xml");
+    Path page = folder.resolve("shard.html");
+    for (String runs : List.of("..", "")) {
+      assertThat(team.submit("mon", runs, "--runs=3", "--junit", junit, "--html", page).exit())
+          .isZero();
+      assertThat(junit)
+          .content()
+          .contains("<skipped message=\"shard-mon is short: it has 2 of the 3")
+          .doesNotContain("<error");
+      assertThat(page).content().contains("it has 2 of the 3 runs");
+    }
+    team.submit("mon", ".", "--junit", junit, "--html", page);
+    assertThat(junit).content().doesNotContain("short");
+    assertThat(page).content().doesNotContain("of the 3 runs");
+  }
+
+  @Test
+  void theDigestKnowsOfAGatesSinceOrElseThatGateSaysSo() throws IOException {
+    Team team = team("strict", Role.WRITE);
+    team.submit("release", "....");
+    team.night("mon", "xxx.");
+    team.night("tue", "xxx.");
+    Ran read =
+        team("strict", Role.READ).command("digest", "strict-tue", GATE, "--since=strict-release");
+    assertThat(read.exit()).isOne();
+    assertThat(read.err())
+        .contains(
+            "page gives another answer",
+            "/#/batches/strict-tue/checks/strict?alone=true&line=main&since=strict-release");
+
+    Ran written = team.command("digest", "strict-tue", GATE, "--since=strict-release");
+    assertThat(written.err()).doesNotContain("another answer");
+    assertThat(team.command("digest", "strict-tue").out()).isEqualTo(written.out());
+    assertThat(team("strict", Role.READ).command("digest", "strict-tue", GATE).exit()).isZero();
+  }
+
+  @Test
   void aTokenThatMayOnlyReadIsAnsweredAndRecordsNothing() throws IOException {
     Team team = team("reader", Role.WRITE);
     team.submit("mon", "x");

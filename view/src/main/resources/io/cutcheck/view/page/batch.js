@@ -91,8 +91,8 @@ function unchecked(batch, about) {
     runChips(about.runs, (run) => runLink(batch, run))];
 }
 
-/** Follows one suite's digest. */
-async function suitePanel(batch, suite, signal) {
+/** Follows one suite's digest. The address's `options` may name a gate's baseline. */
+async function suitePanel(batch, suite, signal, options) {
   const url = path('v1', 'batches', batch, 'checks', suite);
   const [head, body] = [html('div'), html('div')];
   const work = workButton(url, update);
@@ -100,7 +100,7 @@ async function suitePanel(batch, suite, signal) {
   let last;
 
   async function update() {
-    const digest = await load(`${url}/digest?limit=${names}`, { key: 'digest', signal });
+    const digest = await load(`${url}/digest?limit=${names}${options.size ? `&${options}` : ''}`, { key: 'digest', signal });
     const expand = !saved && names === FEW_NAMES && (({ currentTarget }) => {
       names = MANY_NAMES;
       last = null;
@@ -119,7 +119,7 @@ async function suitePanel(batch, suite, signal) {
   return [head, work.element, body];
 }
 
-export async function batchScreen({ show, signal }, batch, wanted) {
+export async function batchScreen({ show, signal, options }, batch, wanted) {
   const [tabs, body] = [html('div'), html('div')];
   let [about, suite, last] = [{ runs: [] }, saved ? saved.digest.suite : wanted];
   let isOpen = false;
@@ -141,9 +141,9 @@ export async function batchScreen({ show, signal }, batch, wanted) {
   }
 
   if (!saved) await poll(signal, followSuites);
-  if (suite) refill(body, await suitePanel(batch, suite, signal));
+  if (suite) refill(body, await suitePanel(batch, suite, signal, options));
   isOpen = true;
-  const markdown = async () => (await request('GET', path('v1', 'batches', batch, 'checks', suite, 'digest.md'))).text();
+  const markdown = async () => (await request('GET', `${path('v1', 'batches', batch, 'checks', suite, 'digest.md')}?${options}`)).text();
   show([[batch, link('batches', batch)]],
     html('div.heading', html('h1', batch), suite && (!saved || suite !== 'suite') && html('span.quiet', `against ${suite}`),
       !saved && suite && copyButton('Copy as Markdown', markdown)),

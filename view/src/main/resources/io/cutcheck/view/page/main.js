@@ -60,8 +60,8 @@ async function route() {
 if (saved) {
   document.querySelector('.live').remove();
   // A saved page about one run opens on that run, unless the batch as a whole has more to say.
-  const { runs, some, suite, queries, gate } = saved.digest;
-  if (!location.hash && !gate && runs === 1 && some.length && !queries.some(({ unreached }) => unreached)) {
+  const { runs, some, suite, queries, gate, short } = saved.digest;
+  if (!location.hash && !gate && !short && runs === 1 && some.length && !queries.some(({ unreached }) => unreached)) {
     history.replaceState(null, '', link('runs', some[0], 'checks', suite));
   }
 }

@@ -315,8 +315,8 @@ public final class ClusterClient implements AutoCloseable {
     return json(servers.send("GET", path, noBody()));
   }
 
-  void put(String path, JsonNode body) throws IOException, InterruptedException {
-    json(servers.send("PUT", path, ofString(body.toString())));
+  JsonNode put(String path, JsonNode body) throws IOException, InterruptedException {
+    return json(servers.send("PUT", path, ofString(body.toString())));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.time.Duration;
 public record GateClient(ClusterClient cluster, String batch) {
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final int MOST_IDLE_PAUSES = 30;
+  private static final int FORBIDDEN = 403;
 
   /** What may make a batch's failures old. Each is null if it is not given. */
   public record Reference(String line, String base, String since) {
@@ -18,6 +19,14 @@ public record GateClient(ClusterClient cluster, String batch) {
     public boolean namesALine() {
       return line != null || base != null;
     }
+
+    private QueryString asQuery() {
+      return new QueryString().add("line", line).add("base", base).add("since", since);
+    }
+  }
+
+  private interface ReportCall {
+    JsonNode send() throws IOException, InterruptedException;
   }
 
   /** The batch with at most one run and one rejection: its suites, and what it has declared. */
@@ -32,20 +41,33 @@ public record GateClient(ClusterClient cluster, String batch) {
     cluster.put(path(), body);
   }
 
-  /**
-   * What the gate says. After an upgrade, failures get their fingerprints in the background, and
-   * this waits for as long as that goes on.
-   */
+  /** What a reader is shown. Without a {@code since}, that is the gravest of the batch's gates. */
+  public JsonNode read(String suite, Reference reference) throws IOException, InterruptedException {
+    return onceGrouped(() -> cluster.get(path(suite) + "/gate" + reference.asQuery()));
+  }
+
+  /** What a gate says. The batch keeps its {@code since}, unless the token may only read. */
   public JsonNode judge(String suite, Reference reference)
       throws IOException, InterruptedException {
-    var parameters =
-        new QueryString()
-            .add("line", reference.line)
-            .add("base", reference.base)
-            .add("since", reference.since);
+    String gate = path(suite) + "/gate";
+    try {
+      return onceGrouped(
+          () -> cluster.put(gate + reference.asQuery(), JsonNodeFactory.instance.objectNode()));
+    } catch (ClusterException e) {
+      if (e.status() != FORBIDDEN) {
+        throw e;
+      }
+      return onceGrouped(() -> cluster.get(gate + reference.asQuery().add("alone", "true")));
+    }
+  }
+
+  /**
+   * After an upgrade, failures get their fingerprints in the background. This waits while they do.
+   */
+  private static JsonNode onceGrouped(ReportCall call) throws IOException, InterruptedException {
     int before = Integer.MAX_VALUE;
     for (int idle = 0; ; Thread.sleep(PAUSE)) {
-      JsonNode report = cluster.get(path(suite) + "/gate" + parameters);
+      JsonNode report = call.send();
       int ungrouped = report.at("/digest/ungrouped").asInt();
       idle = ungrouped < before ? 0 : idle + 1;
       if (ungrouped == 0 || idle == MOST_IDLE_PAUSES) {

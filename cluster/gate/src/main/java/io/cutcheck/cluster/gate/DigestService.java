@@ -5,8 +5,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.gate.GateRow;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.RecordGate;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.BatchTally.Counted;
 import io.cutcheck.query.Suite;
@@ -17,6 +21,7 @@ import io.cutcheck.view.digest.Judgement;
 import io.cutcheck.view.digest.Shortfall;
 import io.cutcheck.view.issues.Issue;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,13 +32,28 @@ import java.util.Optional;
 public final class DigestService {
   private static final int MOST_ISSUES = 100;
   private static final long CACHED_BYTES = 24 << 20;
+  private static final Comparator<Judgement> GRAVITY =
+      Comparator.comparing(Judgement::state).thenComparingInt(Judgement::news);
 
   /** A batch's row names the block that last changed anything of it. */
   private record Key(long batchId, long changed, BatchHead.Version version, int names) {}
 
   /** A batch, held against its baseline. */
   record Judged(
-      Counted counted, Baseline baseline, KnownIssues known, Gate gate, BatchDigest digest) {}
+      Counted counted,
+      Baseline baseline,
+      GateRow against,
+      KnownIssues known,
+      Gate gate,
+      BatchDigest digest) {}
+
+  /** Who asks. That matters only if they name no {@code since}. */
+  public enum Asker {
+    /** It goes by its own options, whatever other gates were given. */
+    GATE,
+    /** It gets the gravest answer of the gates that the batch has been through. */
+    READER
+  }
 
   private final Catalog catalog;
   private final SuiteSource suites;
@@ -54,20 +74,35 @@ public final class DigestService {
   }
 
   /** It names so many runs in each group. */
-  public BatchDigest digest(String batch, String suite, Baseline baseline, int names)
+  public BatchDigest digest(String batch, String suite, Baseline baseline, Asker asker, int names)
       throws Unavailable, InterruptedException {
-    return judge(batch, suite, baseline, names).digest;
+    return judge(batch, suite, baseline, asker, names).digest;
   }
 
   public BatchResults results(String batch, String suite) throws Unavailable, InterruptedException {
-    Judged judged = judge(batch, suite, Baseline.NONE, 0);
+    Judged judged = judge(batch, suite, Baseline.NONE, Asker.READER, 0);
     return judged.counted.results().judgedAs(judged.digest);
   }
 
   /** Its links lead to the page at {@code site}. */
-  public GateReport report(String batch, String suite, Baseline baseline, int names, String site)
+  public GateReport report(
+      String batch, String suite, Baseline baseline, Asker asker, int names, String site)
       throws Unavailable, InterruptedException {
-    Judged judged = judge(batch, suite, baseline, names);
+    return report(judge(batch, suite, baseline, asker, names), false, site);
+  }
+
+  /** A gate's report. From now on no reader is shown a better answer than this gate would give. */
+  public GateReport gate(
+      Call call, String batch, String suite, Baseline baseline, int names, String site)
+      throws Unavailable, InterruptedException {
+    Judged judged = judge(batch, suite, baseline, Asker.GATE, names);
+    var record =
+        new RecordGate(
+            call, batch, judged.counted.row().id(), SuiteVersion.bareName(suite), judged.against);
+    return report(judged, catalog.execute(record), site);
+  }
+
+  private static GateReport report(Judged judged, boolean stored, String site) {
     NightComparison answer = judged.gate.answer();
     List<GateReport.Excuse> excused =
         answer.prints().stream()
@@ -85,16 +120,21 @@ public final class DigestService {
                 })
             .toList();
     Night night = judged.baseline.line() == null ? null : judged.gate.night();
-    return new GateReport(judged.digest, judged.digest.markdown(site), excused, night);
+    String link =
+        "%s/#/batches/%s/checks/%s%s"
+            .formatted(
+                site, judged.digest.batch(), judged.digest.suite(), judged.baseline.asQuery());
+    return new GateReport(
+        judged.digest, judged.digest.markdown(site), excused, night, stored, link);
   }
 
-  private Judged judge(String batch, String suite, Baseline asked, int names)
+  private Judged judge(String batch, String suite, Baseline asked, Asker asker, int names)
       throws Unavailable, InterruptedException {
     BatchHead.Find.Found found = reader.find(batch, suite);
-    return judge(found.head().row(), found.version(), asked, names);
+    return judge(found.head().row(), found.version(), asked, asker, names);
   }
 
-  Judged judge(BatchRow batch, BatchHead.Version version, Baseline asked, int names)
+  Judged judge(BatchRow batch, BatchHead.Version version, Baseline asked, Asker asker, int names)
       throws Unavailable, InterruptedException {
     Counted counted = count(batch, version, names);
     BatchRow row = counted.row();
@@ -102,6 +142,23 @@ public final class DigestService {
     ReadRecords.Records records =
         catalog.readRecent(new ReadRecords(version.suite(), baseline.nightsOf(), row.id()));
     var known = new KnownIssues(records.issues());
+    var own =
+        new GateRow(baseline.since() == null ? null : asNight(baseline.since(), version, known));
+    List<GateRow> gates =
+        asker == Asker.READER && own.since() == null ? records.gates() : List.of();
+    return gates.stream()
+        .map(gate -> judge(counted, baseline, gate, records, known))
+        .max(Comparator.comparing(it -> it.digest.gate(), GRAVITY))
+        .orElseGet(() -> judge(counted, baseline, own, records, known));
+  }
+
+  private static Judged judge(
+      Counted counted,
+      Baseline baseline,
+      GateRow against,
+      ReadRecords.Records records,
+      KnownIssues known) {
+    BatchRow row = counted.row();
     Optional<Shortfall> shortfall =
         BatchSize.shortfall(
             counted.failures().size(),
@@ -109,10 +166,8 @@ public final class DigestService {
             records.nights().reversed().stream());
     BatchFailures tonight =
         shortfall.isEmpty() ? counted.failures() : counted.failures().cutShort();
-    Optional<Night> since =
-        baseline.since() == null
-            ? Optional.empty()
-            : Optional.of(asNight(baseline.since(), version, known));
+    Optional<Night> since = Optional.ofNullable(against.since());
+    var used = new Baseline(baseline.line(), baseline.base(), since.map(Night::batch).orElse(null));
     Gate gate = Gate.of(tonight, records.nights(), since, known);
     List<Issue> issues = gate.answer().issues();
     var judgement =
@@ -120,7 +175,7 @@ public final class DigestService {
             BatchState.of(counted.digest(), shortfall.isPresent(), gate.hasUnexcused()),
             baseline.line(),
             baseline.base(),
-            baseline.kind(),
+            used.kind(),
             (int) issues.stream().filter(Issue::alarming).count(),
             counted.doubted(),
             shortfall.isEmpty() && !counted.mayLackRuns());
@@ -139,7 +194,7 @@ public final class DigestService {
                     .limit(MOST_ISSUES)
                     .toList(),
                 gate.answer()::shownIssueOf);
-    return new Judged(counted, baseline, known, gate, digest);
+    return new Judged(counted, used, against, known, gate, digest);
   }
 
   /** What another batch has failed, in every version of the suite that it was asked. */

@@ -9,8 +9,16 @@ import java.util.List;
  *
  * @param excused the failures that are old or muted
  * @param night what the caller sends back once it has reported the rest; null without a line
+ * @param stored whether the batch now knows of this gate, so that its page shows nothing better
+ * @param link to the page with this answer, stored or not
  */
-public record GateReport(BatchDigest digest, String markdown, List<Excuse> excused, Night night) {
+public record GateReport(
+    BatchDigest digest,
+    String markdown,
+    List<Excuse> excused,
+    Night night,
+    boolean stored,
+    String link) {
   /**
    * One fingerprint that raises no alarm.
    *

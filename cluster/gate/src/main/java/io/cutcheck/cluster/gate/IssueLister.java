@@ -3,6 +3,7 @@ package io.cutcheck.cluster.gate;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.NightComparison.Marks;
@@ -11,11 +12,14 @@ import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import io.cutcheck.view.issues.NightFailures;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Lists the failures of all of a suite's batches, gated or not, in all their versions. It writes
@@ -37,6 +41,7 @@ final class IssueLister {
    *
    * @param all null if no batch was asked the suite
    * @param batches each version of each, the oldest first
+   * @param begun by their ids
    * @param ungrouped how many failures have no fingerprint yet
    */
   record Listing(
@@ -44,6 +49,7 @@ final class IssueLister {
       NightComparison all,
       List<Issue> issues,
       List<BatchFailures> batches,
+      Map<Long, Instant> begun,
       int ungrouped) {}
 
   private final Catalog catalog;
@@ -78,7 +84,7 @@ final class IssueLister {
             .batches()
             .reversed();
     if (heads.isEmpty()) {
-      return new Listing(known, null, List.of(), List.of(), 0);
+      return new Listing(known, null, List.of(), List.of(), Map.of(), 0);
     }
     var versions = new ArrayList<BatchFailures>();
     var joined = new ArrayList<BatchFailures>();
@@ -94,6 +100,9 @@ final class IssueLister {
         all,
         all.issues(marks(heads.getLast(), suite, all.marks())),
         versions,
+        heads.stream()
+            .map(BatchHead::row)
+            .collect(Collectors.toMap(BatchRow::id, row -> Instant.parse(row.created()))),
         joined.stream().mapToInt(batch -> batch.runs().unread()).sum());
   }
 
@@ -118,7 +127,9 @@ final class IssueLister {
         new Marks(
             new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
     for (BatchHead.Version version : latest.versionsOf(suite)) {
-      gates.addAll(digests.judge(latest.row(), version, Baseline.NONE, 0).gate().answer().marks());
+      Gate gate =
+          digests.judge(latest.row(), version, Baseline.NONE, DigestService.Asker.READER, 0).gate();
+      gates.addAll(gate.answer().marks());
     }
     if (Baseline.of(latest.row()).nightsOf() != null) {
       return gates;

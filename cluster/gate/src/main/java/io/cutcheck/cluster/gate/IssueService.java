@@ -37,7 +37,10 @@ public final class IssueService {
     public Map<String, List<String>> read(Rows rows) {
       var found = new TreeMap<String, List<String>>();
       IssueTable.all(rows)
-          .filter(it -> it.value().mute().value() != null && it.value().mute().at() == 0)
+          .filter(
+              it ->
+                  it.value().mute().value() instanceof IssueRow.Mute mute
+                      && mute.unratedSince() != null)
           .forEach(
               it -> found.computeIfAbsent(it.text(0), _ -> new ArrayList<>()).add(it.value().id()));
       return found;
@@ -73,7 +76,7 @@ public final class IssueService {
       throws Unavailable, InterruptedException {
     Listing listing = lister.list(suite);
     String shown = listing.known().shownAs(find(listing, id));
-    IssueRow.Mute mute = measure(listing, shown, note, true);
+    IssueRow.Mute mute = measure(listing, shown, note);
     if (mute.failures().isEmpty() && listing.known().mute(shown).isEmpty()) {
       throw missing(listing, "batch with the issue " + shown + " any more");
     }
@@ -81,13 +84,13 @@ public final class IssueService {
   }
 
   /** What an earlier mute has, and no batch has any more, stays. */
-  private static IssueRow.Mute measure(Listing listing, String shown, String note, boolean seen) {
+  private static IssueRow.Mute measure(Listing listing, String shown, String note) {
     var failures = new LinkedHashMap<List<String>, IssueRow.MutedFailure>();
     Stream.concat(
             listing.known().mute(shown).stream().flatMap(old -> old.failures().stream()),
-            MuteRates.measure(prints(listing, shown), listing.batches(), seen).stream())
+            MuteRates.measure(prints(listing, shown), listing.batches()).stream())
         .forEach(it -> failures.put(List.of(it.question(), it.wording(), it.key()), it));
-    return new IssueRow.Mute(note, List.copyOf(failures.values()));
+    return new IssueRow.Mute(note, List.copyOf(failures.values()), null);
   }
 
   public void unmute(Call call, String suite, String id) throws Unavailable, InterruptedException {
@@ -130,10 +133,21 @@ public final class IssueService {
       }
       Listing listing = lister.list(suite.getKey());
       for (String id : suite.getValue()) {
-        String note = listing.known().mute(id).map(IssueRow.Mute::note).orElse(null);
-        catalog.execute(
-            new MuteIssue(
-                call, suite.getKey(), id, parts(listing, id), measure(listing, id, note, false)));
+        IssueRow.Mute old = listing.known().mute(id).orElse(null);
+        if (old != null && old.unratedSince() != null) {
+          var failures =
+              MuteRates.reconstruct(
+                  prints(listing, id),
+                  listing.batches(),
+                  batch -> listing.begun().get(batch.batchId()).isBefore(old.unratedSince()));
+          catalog.execute(
+              new MuteIssue(
+                  call,
+                  suite.getKey(),
+                  id,
+                  parts(listing, id),
+                  new IssueRow.Mute(old.note(), failures, null)));
+        }
       }
     }
   }

@@ -2,6 +2,8 @@ package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.gate.GateRow;
+import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.catalog.gate.Night;
@@ -25,8 +27,10 @@ public record ReadRecords(String suite, String line, long batchId)
   /**
    * @param exists whether the suite has any version
    * @param nights the oldest first
+   * @param gates those that the batch has been through
    */
-  public record Records(boolean exists, List<Night> nights, List<IssueRow> issues) {}
+  public record Records(
+      boolean exists, List<Night> nights, List<IssueRow> issues, List<GateRow> gates) {}
 
   @Override
   public Records read(Rows rows) {
@@ -39,6 +43,9 @@ public record ReadRecords(String suite, String line, long batchId)
       }
     }
     return new Records(
-        SuiteTable.VERSIONS.hasAny(rows, suite), nights.reversed(), IssueTable.of(rows, suite));
+        SuiteTable.VERSIONS.hasAny(rows, suite),
+        nights.reversed(),
+        IssueTable.of(rows, suite),
+        GateTable.of(rows, batchId, suite));
   }
 }

@@ -9,10 +9,12 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.DigestService.Asker;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchState;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +47,7 @@ class GateRuleTest {
   void aBatchKeepsItsLineOrBase() throws Exception {
     played.night("pull", 1).gate("pull", BASE);
     assertThatThrownBy(() -> played.gate("pull", MAIN)).hasMessageContaining("has the base main");
-    assertThatThrownBy(() -> played.batches.digests().digest("pull", "s", MAIN, 1))
+    assertThatThrownBy(() -> played.batches.digests().digest("pull", "s", MAIN, Asker.READER, 1))
         .isInstanceOfSatisfying(GateProblem.class, it -> assertThat(it.status()).isEqualTo(409));
   }
 
@@ -163,7 +165,8 @@ class GateRuleTest {
 
     List<String> versions = played.batches.describe("mon", 1).suites();
     assertThat(versions).hasSize(2);
-    BatchDigest second = played.batches.digests().digest("mon", versions.getLast(), MAIN, 1);
+    BatchDigest second =
+        played.batches.digests().digest("mon", versions.getLast(), MAIN, Asker.READER, 1);
     assertThat(second.failed()).isOne();
     assertThat(second.suite()).isEqualTo("s@v1");
     assertThat(played.batches.describe("tue", 1).suites()).containsExactly("s");
@@ -191,12 +194,7 @@ class GateRuleTest {
   @Test
   void anOldMuteExcusesOnceItHasItsRate() throws Exception {
     played.night("mon", 2);
-    var old = IssueRow.of(X, List.of(X), new IssueRow.Mute("known", List.of()), null);
-    played.catalog.commit(
-        tx -> {
-          IssueTable.put(tx, "s", old);
-          return null;
-        });
+    muteAsOlderVersion(played.time());
     assertThat(played.gate("mon", Baseline.NONE)).isOne();
 
     issues.rateOldMutes();
@@ -210,17 +208,42 @@ class GateRuleTest {
   @Test
   void butNotAnEscalationThatCameBeforeTheUpgrade() throws Exception {
     played.night("mon", 2).night("tue", 20);
-    var old = IssueRow.of(X, List.of(X), new IssueRow.Mute("known", List.of()), null);
-    played.catalog.commit(
-        tx -> {
-          IssueTable.put(tx, "s", old);
-          return null;
-        });
+    muteAsOlderVersion(played.time());
 
     issues.rateOldMutes();
 
     assertThat(played.gate("mon", Baseline.NONE)).isZero();
     assertThat(played.gate("tue", Baseline.NONE)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 4})
+  void norOneThatLaterBatchesHaveFollowed(int batchesBeforeTheMute) throws Exception {
+    Instant start = played.time();
+    played.night("mon", 1).night("tue", 16).night("wed", 16).add("pull", 1, "hn");
+    muteAsOlderVersion(start.plusSeconds(20L * batchesBeforeTheMute));
+    issues.rateOldMutes();
+    assertThat(played.gate("mon", Baseline.NONE)).isZero();
+    assertThat(played.gate("tue", Baseline.NONE)).isOne();
+  }
+
+  @Test
+  void anOldMuteHasTheRateOfTheBatchesBeforeIt() throws Exception {
+    played.night("sun", 0).night("mon", 3);
+    muteAsOlderVersion(played.time());
+    played.night("tue", 8).night("wed", 12).night("thu", 15);
+    issues.rateOldMutes();
+    assertThat(played.gate("mon", Baseline.NONE)).isZero();
+    assertThat(played.gate("thu", Baseline.NONE)).isOne();
+  }
+
+  private void muteAsOlderVersion(Instant when) {
+    var old = IssueRow.of(X, List.of(X), new IssueRow.Mute("known", List.of(), when), null);
+    played.catalog.commit(
+        tx -> {
+          IssueTable.put(tx, "s", old);
+          return null;
+        });
   }
 
   @Test

@@ -318,7 +318,8 @@ class NightComparisonTest {
                         it.question, "w", it.key, it.to - it.from, runsANight))
             .toList();
     List<String> prints = Stream.of(all).map(NightComparisonTest::id).toList();
-    line.issues.add(IssueRow.of(id(all[0]), prints, new IssueRow.Mute("known", failures), null));
+    line.issues.add(
+        IssueRow.of(id(all[0]), prints, new IssueRow.Mute("known", failures, null), null));
   }
 
   private void night(Failing... failing) {

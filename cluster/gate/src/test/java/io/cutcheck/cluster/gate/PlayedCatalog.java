@@ -14,10 +14,12 @@ import io.cutcheck.cluster.catalog.suite.StoreSuite;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.DigestService.Asker;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.issues.Fingerprint;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +60,11 @@ final class PlayedCatalog {
     }
   }
 
+  /** A second passes with each run. */
+  Instant time() {
+    return Instant.parse("2027-01-04T00:00:00Z").plusSeconds(runs);
+  }
+
   Call now() {
     return Call.at(catalog.position());
   }
@@ -80,7 +87,7 @@ final class PlayedCatalog {
     Call call = now();
     catalog.commit(
         tx -> {
-          BatchTable.open(tx, call, batch, "2027-01-04T00:00:00Z");
+          BatchTable.open(tx, call, batch, time().toString());
           BatchTable.bind(tx, batch, SuiteTable.resolve(tx, version).orElseThrow(), false);
           for (int made = 0; made < count; made++) {
             String run = "r" + runs++;
@@ -102,7 +109,7 @@ final class PlayedCatalog {
   /** What the command does: declares, judges, and records. Returns the exit code. */
   int gate(String batch, Baseline baseline) throws Unavailable, InterruptedException {
     batches.declare(now(), batch, baseline, null);
-    GateReport report = batches.digests().report(batch, "s", baseline, 1, "");
+    GateReport report = batches.digests().gate(now(), batch, "s", baseline, 1, "");
     if (report.night() != null) {
       batches.record(now(), batch, "s", report.night());
     }
@@ -110,6 +117,6 @@ final class PlayedCatalog {
   }
 
   BatchDigest digest(String batch) throws Unavailable, InterruptedException {
-    return batches.digests().digest(batch, "s", Baseline.NONE, 1);
+    return batches.digests().digest(batch, "s", Baseline.NONE, Asker.READER, 1);
   }
 }

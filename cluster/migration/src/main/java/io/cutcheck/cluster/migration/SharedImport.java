@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -60,12 +61,17 @@ record SharedImport(OldCatalog catalog) {
   /** Each of an issue's entries is a whole issue, but counts only for its own part. */
   void addIssue(Transaction tx, String key) {
     JsonNode plain = catalog.json("/issues/" + key).path("issue");
-    JsonNode muted = catalog.json("/issues/" + key + ".mute").path("issue");
+    JsonNode muting = catalog.json("/issues/" + key + ".mute");
+    JsonNode muted = muting.path("issue");
     JsonNode merged = catalog.json("/issues/" + key + ".merge").path("issue");
     JsonNode first =
         Stream.of(plain, merged, muted).filter(JsonNode::isObject).findFirst().orElseThrow();
     // A mute gets its rates once the failures have their fingerprints.
-    var mute = new IssueRow.Mute(muted.path("muteNote").textValue(), List.of());
+    var mute =
+        new IssueRow.Mute(
+            muted.path("muteNote").textValue(),
+            List.of(),
+            Instant.ofEpochMilli(muting.path("changed").asLong()));
     var merge =
         new IssueRow.Merge(
             merged.path("mergedInto").textValue(), merged.path("mergeNote").textValue());

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
+import io.cutcheck.cluster.gate.DigestService.Asker;
 import io.cutcheck.view.digest.BatchDigest;
 import java.io.IOException;
 
@@ -20,14 +21,15 @@ record DigestRoutes(BatchService batches, String site) {
     routes.get(CHECK + "/digest", answering(call -> call.reply(200, digest(call))));
     routes.get(CHECK + "/digest.md", answering(this::markdown));
     routes.get(CHECK + "/results", answering(this::results));
-    routes.get(CHECK + "/gate", answering(this::gate));
+    routes.get(CHECK + "/gate", answering(this::report));
+    routes.put(CHECK + "/gate", answering(this::gate));
     routes.put(CHECK + "/night", answering(this::record));
   }
 
   private BatchDigest digest(HttpCall call) throws IOException, InterruptedException {
     return batches
         .digests()
-        .digest(call.name("batch"), call.name("suite"), baseline(call), names(call));
+        .digest(call.name("batch"), call.name("suite"), baseline(call), asker(call), names(call));
   }
 
   private void markdown(HttpCall call) throws IOException, InterruptedException {
@@ -38,12 +40,33 @@ record DigestRoutes(BatchService batches, String site) {
     call.reply(200, batches.digests().results(call.name("batch"), call.name("suite")));
   }
 
+  private void report(HttpCall call) throws IOException, InterruptedException {
+
+    call.reply(
+        200,
+        batches
+            .digests()
+            .report(
+                call.name("batch"),
+                call.name("suite"),
+                baseline(call),
+                asker(call),
+                names(call),
+                site));
+  }
+
   private void gate(HttpCall call) throws IOException, InterruptedException {
     call.reply(
         200,
         batches
             .digests()
-            .report(call.name("batch"), call.name("suite"), baseline(call), names(call), site));
+            .gate(
+                call.asSent(),
+                call.name("batch"),
+                call.name("suite"),
+                baseline(call),
+                names(call),
+                site));
   }
 
   private void record(HttpCall call) throws IOException {
@@ -52,6 +75,10 @@ record DigestRoutes(BatchService batches, String site) {
       throw new HttpProblem(400, "the body must be the night that GET .../gate has given");
     }
     call.reply(200, batches.record(call.asSent(), call.name("batch"), call.name("suite"), night));
+  }
+
+  private static Asker asker(HttpCall call) {
+    return call.flag("alone") ? Asker.GATE : Asker.READER;
   }
 
   private static int names(HttpCall call) {

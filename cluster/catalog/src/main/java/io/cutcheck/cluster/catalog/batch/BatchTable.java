@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
@@ -77,6 +78,7 @@ public final class BatchTable {
   public static void remove(Transaction tx, BatchRow batch) {
     BINDINGS.scan(tx, batch.id()).toList().forEach(entry -> tx.write(entry.key(), null));
     BY_ID.delete(tx, batch.id());
+    GateTable.remove(tx, batch.id());
     BATCHES.delete(tx, batch.name());
   }
 

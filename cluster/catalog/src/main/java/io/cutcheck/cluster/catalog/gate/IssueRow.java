@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog.gate;
 
 import io.cutcheck.cluster.catalog.call.Setting;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -17,8 +18,9 @@ public record IssueRow(
    * A person's excuse for these failures, and no others.
    *
    * @param note may be null
+   * @param unratedSince when an older version stored it, with no failures; null once it has them
    */
-  public record Mute(String note, List<MutedFailure> failures) {}
+  public record Mute(String note, List<MutedFailure> failures, Instant unratedSince) {}
 
   /** One fingerprint of one wording of its question, which {@code failed} of so many runs had. */
   public record MutedFailure(String question, String wording, String key, int failed, int runs) {}
