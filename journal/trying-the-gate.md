@@ -20,6 +20,8 @@ Each finding in the gate was first guessed from the code, but for that of the un
 | `digest --fail-on-new`, for a batch that was asked a draft and then failed the suite's first version | the batch listed that version by the bare name, which there stands for the draft. The draft was judged twice |
 | an issue that was muted at 1 run in 10, and then failed 5 and 10 of 10 | the night of 5 was within chance of the mute, but new to its line, and was taken for the one alarm |
 | a bug in 5 runs of 10 that came back, if its first night had 1 failing run and 4 undecided | the absence was held against 1 in 6. A test of 2.1 had been changed to avoid this case, and has it again. Undecided runs now count as failing there. To count them all raised a false alarm for a night that was split between two versions, since its record has only the larger version's count. So as many as failed are left out; a more even split may still alarm once |
+| a batch of two runs that declared three, once its expired `r1@B` was sent again and stored as `r1` | only rejections knew that both names mean one run. Members now do too, in both directions |
+| the pinned remains of a deleted batch | nothing stored that it had been deleted. Declaring its old size instead would have left a smaller night of that name short for good |
 | an issue that was unmuted while merged, and then taken out again | only the other issue was unmuted |
 | the page, for a batch whose gate had failed with `--since` | no batch stored the option ([what it stores now](gate.md#what-the-page-knows-of-a-gate)) |
 | without `--fail-on-new`, the JUnit file and the saved page of a short batch | only the gate asked how the batch stands |
@@ -27,10 +29,7 @@ Each finding in the gate was first guessed from the code, but for that of the un
 | traces that Jaeger's clients or an older p-value say are sampled | only the current threshold was read |
 | a span whose attribute `error` is a message, as in Zipkin | only `true` counted in `errors` |
 
-## Open
-
-- **A run can count twice.** `r1@B` expires, while a pin keeps its batch. Sent again, it is stored as `r1`, which is free by now, and a batch of two runs that declares three is whole.
-- **A deleted batch's pinned runs pass for the batch,** unless it has a size, a line or a base.
+## Left as it is
 
 These follow from the rule, but may surprise, and [the rule](../docs/issues.md) now says so:
 

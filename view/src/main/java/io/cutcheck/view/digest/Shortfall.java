@@ -1,5 +1,6 @@
 package io.cutcheck.view.digest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Locale;
 
@@ -7,10 +8,19 @@ import java.util.Locale;
  * By how much a batch is short.
  *
  * @param expected the size that it has declared, or else that of its line's largest recent night
+ * @param deleted whether it is what pins have kept of a deleted batch, which had the expected size
  */
-public record Shortfall(int runs, int expected, boolean declared) {
+public record Shortfall(
+    int runs,
+    int expected,
+    boolean declared,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean deleted) {
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public String message() {
+    if (deleted) {
+      return String.format(
+          Locale.ROOT, "it was deleted, and pins have kept %,d of its %,d runs", runs, expected);
+    }
     return String.format(
         Locale.ROOT,
         declared

@@ -8,8 +8,15 @@ import java.util.regex.Pattern;
 public final class NameRule {
   public static final String RULE = "[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}";
   public static final int LONGEST = 128;
+
+  /** So much of a {@linkplain #qualified qualified} name stays, if it is too long. */
+  public static final int KEPT_IF_SHORTENED = 112;
+
+  /** Sorts after every character of a name. */
+  public static final String BEYOND = "\u007f";
+
   private static final Pattern NAME = Pattern.compile(RULE);
-  private static final int HASH_DIGITS = 16;
+  private static final int HASH_DIGITS = LONGEST - KEPT_IF_SHORTENED;
 
   private NameRule() {}
 
@@ -22,7 +29,7 @@ public final class NameRule {
     String name = run + "@" + batch;
     return name.length() <= LONGEST
         ? name
-        : name.substring(0, LONGEST - HASH_DIGITS)
+        : name.substring(0, KEPT_IF_SHORTENED)
             + Sha256.of(name.getBytes(UTF_8)).hash().substring(0, HASH_DIGITS);
   }
 

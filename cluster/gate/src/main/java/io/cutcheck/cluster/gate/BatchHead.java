@@ -86,11 +86,11 @@ public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfal
     Integer declared = row.declared().runs().value();
     String line = Baseline.of(row).nightsOf();
     if (declared != null || line == null) {
-      return BatchSize.shortfall(runs, declared, Stream.of());
+      return BatchSize.shortfall(row, runs, Stream.of());
     }
     return suites
         .map(suite -> NightTable.before(rows, suite, line, row.id()).limit(ReadRecords.MOST_NIGHTS))
-        .flatMap(nights -> BatchSize.shortfall(runs, null, nights).stream())
+        .flatMap(nights -> BatchSize.shortfall(row, runs, nights).stream())
         .findFirst();
   }
 

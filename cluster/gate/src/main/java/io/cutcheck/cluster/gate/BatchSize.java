@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.gate;
 
+import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.view.digest.Shortfall;
 import java.util.Optional;
@@ -11,18 +12,27 @@ final class BatchSize {
 
   private BatchSize() {}
 
+  /** The pinned remains of a deleted batch are never whole. */
+  static Optional<Shortfall> shortfall(BatchRow batch, int runs, Stream<Night> latestFirst) {
+    return batch.formerRuns() > 0
+        ? Optional.of(new Shortfall(runs, batch.formerRuns(), false, true))
+        : shortfall(runs, batch.declared().runs().value(), latestFirst);
+  }
+
   /**
    * @param declared null if the batch declares nothing
    * @param latestFirst the nights of its line or base that precede it
    */
   static Optional<Shortfall> shortfall(int runs, Integer declared, Stream<Night> latestFirst) {
     if (declared != null) {
-      return runs < declared ? Optional.of(new Shortfall(runs, declared, true)) : Optional.empty();
+      return runs < declared
+          ? Optional.of(new Shortfall(runs, declared, true, false))
+          : Optional.empty();
     }
     int largest =
         latestFirst.filter(Night::whole).limit(RECENT_NIGHTS).mapToInt(Night::runs).max().orElse(0);
     return 10L * runs < 9L * largest
-        ? Optional.of(new Shortfall(runs, largest, false))
+        ? Optional.of(new Shortfall(runs, largest, false, false))
         : Optional.empty();
   }
 }

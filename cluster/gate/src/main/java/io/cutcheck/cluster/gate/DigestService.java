@@ -160,10 +160,7 @@ public final class DigestService {
       KnownIssues known) {
     BatchRow row = counted.row();
     Optional<Shortfall> shortfall =
-        BatchSize.shortfall(
-            counted.failures().size(),
-            row.declared().runs().value(),
-            records.nights().reversed().stream());
+        BatchSize.shortfall(row, counted.failures().size(), records.nights().reversed().stream());
     BatchFailures tonight =
         shortfall.isEmpty() ? counted.failures() : counted.failures().cutShort();
     Optional<Night> since = Optional.ofNullable(against.since());

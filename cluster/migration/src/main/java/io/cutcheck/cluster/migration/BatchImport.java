@@ -70,7 +70,8 @@ final class BatchImport {
               BatchRow.Declaration.NONE,
               BatchRow.Counts.NONE,
               0,
-              false));
+              false,
+              0));
     }
     return old.name();
   }
@@ -86,6 +87,10 @@ final class BatchImport {
             run.facts().events(),
             run.tags(),
             List.of()));
+    if (old.deletion() != null) {
+      // As after a deletion of today's, what stays is only the batch's remains.
+      BatchTable.put(tx, BatchTable.BATCHES.get(tx, old.name()).orElseThrow().asRemains());
+    }
   }
 
   private static MemberRow member(

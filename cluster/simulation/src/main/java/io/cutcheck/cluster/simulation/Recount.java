@@ -95,7 +95,8 @@ public final class Recount {
             batch.declared(),
             BatchRow.Counts.NONE,
             batch.order(),
-            batch.deleting()));
+            batch.deleting(),
+            batch.formerRuns()));
     Rejections.REJECTIONS
         .values(rows, batch.id())
         .forEach(it -> Rejections.put(fresh, batch.name(), it));

@@ -12,6 +12,8 @@ import io.cutcheck.cluster.catalog.call.Setting;
  * @param changed the block that last changed anything of it
  * @param order the id of the order that is being worked off on it, or zero
  * @param deleting whether that order removes it
+ * @param formerRuns how many it had when it was deleted, if no run has been uploaded to it since;
+ *     else zero. Until then it is only the pinned remains of that batch
  */
 public record BatchRow(
     String name,
@@ -23,7 +25,8 @@ public record BatchRow(
     Declaration declared,
     Counts counts,
     long order,
-    boolean deleting) {
+    boolean deleting,
+    int formerRuns) {
   /**
    * What its sender says about it.
    *
@@ -49,25 +52,42 @@ public record BatchRow(
   }
 
   public BatchRow with(Declaration said) {
-    return new BatchRow(name, id, created, setAt, clock, changed, said, counts, order, deleting);
+    return new BatchRow(
+        name, id, created, setAt, clock, changed, said, counts, order, deleting, formerRuns);
   }
 
   public BatchRow withOrder(long started, boolean deletes) {
+    int former = deletes ? asRemains().formerRuns : formerRuns;
     return new BatchRow(
-        name, id, created, setAt, clock, changed, declared, counts, started, deletes);
+        name, id, created, setAt, clock, changed, declared, counts, started, deletes, former);
+  }
+
+  public BatchRow asRemains() {
+    int former = Math.max(formerRuns, counts.stored + counts.expired);
+    return new BatchRow(
+        name, id, created, setAt, clock, changed, declared, counts, order, deleting, former);
+  }
+
+  /** An upload begins a deleted batch anew, as it would if no pin had kept anything. */
+  BatchRow uploadedTo() {
+    return new BatchRow(
+        name, id, created, setAt, clock, changed, declared, counts, order, deleting, 0);
   }
 
   BatchRow plus(int stored, int expired, int rejected) {
     var sum =
         new Counts(counts.stored + stored, counts.expired + expired, counts.rejected + rejected);
-    return new BatchRow(name, id, created, setAt, clock, changed, declared, sum, order, deleting);
+    return new BatchRow(
+        name, id, created, setAt, clock, changed, declared, sum, order, deleting, formerRuns);
   }
 
   BatchRow sent(long block, long now) {
-    return new BatchRow(name, id, created, block, now, changed, declared, counts, order, deleting);
+    return new BatchRow(
+        name, id, created, block, now, changed, declared, counts, order, deleting, formerRuns);
   }
 
   BatchRow changedAt(long block) {
-    return new BatchRow(name, id, created, setAt, clock, block, declared, counts, order, deleting);
+    return new BatchRow(
+        name, id, created, setAt, clock, block, declared, counts, order, deleting, formerRuns);
   }
 }

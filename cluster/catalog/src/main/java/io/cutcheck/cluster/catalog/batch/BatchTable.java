@@ -55,7 +55,8 @@ public final class BatchTable {
                         BatchRow.Declaration.NONE,
                         BatchRow.Counts.NONE,
                         0,
-                        false));
+                        false,
+                        0));
     return put(tx, batch.readable().sent(block, ClusterState.clock(tx)));
   }
 

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.batch;
 
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -7,6 +8,7 @@ import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.run.TagIndex;
 import io.cutcheck.cluster.catalog.run.Tags;
 import java.util.List;
+import java.util.Optional;
 
 /** The runs of each batch. A run lists the batches in which its member has not expired. */
 public final class MemberTable {
@@ -17,17 +19,31 @@ public final class MemberTable {
 
   private MemberTable() {}
 
-  /** For an upload to a batch that is open. Warnings stay, though the logs come without them. */
+  /**
+   * For an upload to a batch that is open. Warnings stay, though the logs come without them. An
+   * expired member comes back under either of its names, so that no run counts twice.
+   */
   public static void join(Transaction tx, RunRow run, RunUpload upload) {
     String batch = upload.batch();
-    MemberRow old = MEMBERS.get(tx, BatchTable.require(tx, batch).id(), run.name()).orElse(null);
+    BatchRow row = BatchTable.require(tx, batch);
+    if (row.formerRuns() > 0) {
+      BatchTable.put(tx, row.uploadedTo());
+    }
+    MemberRow old =
+        MEMBERS
+            .get(tx, row.id(), run.name())
+            .or(() -> expiredTwin(tx, row, run.name()))
+            .orElse(null);
     String hash = run.facts().tar().hash();
     if (old != null && old.expired() && !old.tarHash().equals(hash)) {
-      if (ResultTable.needsAttention(tx, batch, run.name())) {
+      if (ResultTable.needsAttention(tx, batch, old.run())) {
         Rejections.replaced(tx, upload);
       }
-      remove(tx, batch, run.name());
+      remove(tx, batch, old.run());
       old = null;
+    } else if (old != null && !old.run().equals(run.name())) {
+      ResultTable.copy(tx, batch, old.run(), run.name());
+      remove(tx, batch, old.run());
     }
     List<String> warnings =
         upload.warnings().isEmpty() && old != null
@@ -39,6 +55,16 @@ public final class MemberTable {
         tx,
         batch,
         new MemberRow(run.name(), run.id(), hash, events, false, tx.position(), tags, warnings));
+  }
+
+  private static Optional<MemberRow> expiredTwin(Rows rows, BatchRow batch, String run) {
+    if (batch.counts().expired() == 0) {
+      return Optional.empty();
+    }
+    return OtherNames.in(rows, MEMBERS, batch, run)
+        .flatMap(name -> MEMBERS.get(rows, batch.id(), name).stream())
+        .filter(MemberRow::expired)
+        .findFirst();
   }
 
   public static void put(Transaction tx, String name, MemberRow member) {

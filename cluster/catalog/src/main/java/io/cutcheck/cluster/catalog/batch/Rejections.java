@@ -3,16 +3,13 @@ package io.cutcheck.cluster.catalog.batch;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunUpload;
-import io.cutcheck.cluster.common.NameRule;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Each batch's rejections. One goes by its run's name, and an upload of that name mends it. Where a
@@ -63,7 +60,7 @@ public final class Rejections {
     var own = List.of(upload.run(), again(upload.run()));
     var labels = new ArrayList<>(own);
     labels.add(ofLogs(upload.receivedHash()));
-    otherNames(tx, batch, upload.run())
+    OtherNames.in(tx, REJECTIONS, batch, upload.run())
         .filter(alias -> !MemberTable.MEMBERS.has(tx, batch.id(), alias))
         .forEach(labels::add);
     for (String label : labels) {
@@ -74,25 +71,6 @@ public final class Rejections {
         Absences.note(tx, REJECTIONS.key(batch.id(), own.contains(label) ? upload.run() : label));
       }
     }
-  }
-
-  /** Whether {@code submit} says RUN or RUN@BATCH depends on what other batches have just then. */
-  private static Stream<String> otherNames(Rows rows, BatchRow batch, String run) {
-    String suffix = "@" + batch.name();
-    if (run.endsWith(suffix)) {
-      return Stream.of(run.substring(0, run.length() - suffix.length()));
-    }
-    Stream<String> qualified = Stream.of(NameRule.qualified(run, batch.name()));
-    if (run.length() < NameRule.LONGEST) {
-      return qualified;
-    }
-    // It may have been shortened, and then does not tell from what.
-    return Stream.concat(
-        qualified,
-        REJECTIONS
-            .values(rows, batch.id())
-            .map(Rejection::name)
-            .filter(name -> NameRule.qualified(name, batch.name()).equals(run)));
   }
 
   /** No repetition gets past a run's limits, and the batch must not pass without that run. */

@@ -62,6 +62,21 @@ public final class ResultTable {
         .anyMatch(result -> !result.fingerprints().isEmpty() || !result.results().allFinal());
   }
 
+  /** Gives one member the results of another. */
+  static void copy(Transaction tx, String batch, String from, String to) {
+    long id = BatchTable.require(tx, batch).id();
+    for (String version : versions(tx, id)) {
+      if (RESULTS.get(tx, id, version, from).orElse(null) instanceof ResultRow old) {
+        List<Failure> failures =
+            old.fingerprints().stream()
+                .flatMap(print -> FAILURES.get(tx, id, version, print, from).stream())
+                .toList();
+        var result = new ResultRow(to, old.results(), old.setAside(), old.fingerprints());
+        put(tx, batch, version, result, failures);
+      }
+    }
+  }
+
   static void removeAll(Transaction tx, long id, String run) {
     for (String version : versions(tx, id)) {
       if (RESULTS.has(tx, id, version, run)) {

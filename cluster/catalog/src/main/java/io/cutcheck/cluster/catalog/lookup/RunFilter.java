@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.run.TagIndex;
 import io.cutcheck.cluster.catalog.run.Tags;
+import io.cutcheck.cluster.common.NameRule;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,6 @@ import java.util.stream.Stream;
  * @param pinned or null for either
  */
 public record RunFilter(String batch, String prefix, Map<String, String> tags, Boolean pinned) {
-  /** Sorts after every character of a name. */
-  private static final String BEYOND_NAMES = "\u007f";
-
   long count(Rows rows) {
     if (batch != null || !prefix.isEmpty() || !tags.isEmpty() || Boolean.TRUE.equals(pinned)) {
       return names(rows, "").count();
@@ -57,14 +55,14 @@ public record RunFilter(String batch, String prefix, Map<String, String> tags, B
       return tagged(rows, after);
     }
     Table<?> table = Boolean.TRUE.equals(pinned) ? RunTable.PINNED : RunTable.RUNS;
-    return rows.stream(from(table.key(), after), table.key(prefix + BEYOND_NAMES))
+    return rows.stream(from(table.key(), after), table.key(prefix + NameRule.BEYOND))
         .map(row -> (String) row.key().parts().getLast());
   }
 
   private Stream<String> members(Rows rows, long id, String after) {
     Key all = MemberTable.MEMBERS.key(id);
     return MemberTable.MEMBERS
-        .between(rows, from(all, after), all.with(prefix + BEYOND_NAMES))
+        .between(rows, from(all, after), all.with(prefix + NameRule.BEYOND))
         .map(Table.Entry::value)
         .filter(member -> !member.expired())
         .filter(member -> member.tags().values().entrySet().containsAll(tags.entrySet()))

@@ -87,8 +87,8 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
   /** A member that had expired is asked again whatever its batch had asked of it. */
   private void join(Transaction tx, RunUpload upload, RunRow run, SuiteRow suite, RunRow old) {
     long batchId = BatchTable.open(tx, upload.call(), upload.batch(), upload.time()).id();
-    Rejections.mend(tx, upload);
     MemberTable.join(tx, run, upload);
+    Rejections.mend(tx, upload);
     if (suite != null) {
       BatchTable.bind(tx, upload.batch(), suite, upload.suite().altered());
     }

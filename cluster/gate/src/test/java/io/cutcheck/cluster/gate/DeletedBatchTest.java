@@ -1,0 +1,70 @@
+package io.cutcheck.cluster.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.Findings;
+import io.cutcheck.cluster.catalog.check.Publish;
+import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.StartOrder;
+import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.catalog.run.RunUpload;
+import io.cutcheck.cluster.catalog.run.Upload;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What pins keep of a deleted batch does not pass for that batch. */
+class DeletedBatchTest {
+  private final PlayedCatalog played = new PlayedCatalog();
+
+  @Test
+  void itsRemainsAreShortUntilARunIsUploaded() throws Exception {
+    uploadPassing("kept");
+    played.catalog.execute(new Pin(played.now(), "kept", true));
+    assertThat(played.add("b", 2, "hn").gate("b", Baseline.NONE)).isOne();
+
+    for (int deletion = 0; deletion < 2; deletion++) {
+      played.catalog.execute(new StartOrder(played.now(), OrderRow.Kind.DELETE, "b", null));
+      assertThat(played.gate("b", Baseline.NONE)).isEqualTo(3);
+      assertThat(played.batches.summary("b", "s", 0).shortfall().message())
+          .isEqualTo("it was deleted, and pins have kept 1 of its 3 runs");
+    }
+    played.batches.declare(played.now(), "b", Baseline.NONE, 1);
+    assertThat(played.gate("b", PlayedCatalog.MAIN)).isEqualTo(3);
+
+    uploadPassing("new");
+    assertThat(played.gate("b", PlayedCatalog.MAIN)).isZero();
+  }
+
+  private void uploadPassing(String run) throws Unavailable {
+    Blob blob = Sha256.of(new byte[1]);
+    var file = new StoredFile(run, blob, List.of(), played.catalog.position());
+    var upload =
+        new RunUpload(
+            played.now(),
+            run,
+            1,
+            0,
+            file.whole(),
+            new RunFacts(blob, 1, 1, 1, true),
+            blob.hash(),
+            "2027-01-04T00:00:00Z",
+            "b",
+            SuiteChoice.of("s"),
+            Map.of(),
+            Map.of(),
+            List.of());
+    CheckRow check =
+        played.catalog.execute(new Upload(file, "n", List.of(upload))).getFirst().check();
+    Findings passed = check.findings().with(check.results().withStatuses("nn"));
+    played.catalog.execute(
+        new Publish(file, List.of(new Publish.Item(check.id(), null, file.whole(), passed))));
+  }
+}

@@ -1,0 +1,67 @@
+package io.cutcheck.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.common.NameRule;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An expired member counts once, whether it comes back as RUN or as RUN@BATCH. */
+class OtherNamesTest {
+  private final Client client = new Client();
+
+  static Stream<Arguments> names() {
+    return Stream.of("r1", "r".repeat(127), "r@" + "r".repeat(126))
+        .flatMap(
+            bare ->
+                Stream.of(
+                    Arguments.of(bare, NameRule.qualified(bare, "b")),
+                    Arguments.of(NameRule.qualified(bare, "b"), bare)));
+  }
+
+  private void expire(String run, String statuses) {
+    client.run(client.upload(run, "b"));
+    client.run(client.publish(client.checks().getFirst(), statuses));
+    client.run(client.upload("pinned", "logs", "b", null, Map.of()));
+    client.run(new Pin(client.now(), "pinned", true));
+    client.pass(Client.RETENTION.plusMinutes(1));
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 1, 0));
+  }
+
+  private BatchRow.Counts counts() {
+    assertThat(client.problems()).isEmpty();
+    return client.batch("b").orElseThrow().counts();
+  }
+
+  @ParameterizedTest
+  @MethodSource("names")
+  void theSameLogsTakeItsPlaceAndAreAskedWhatItWas(String first, String second) {
+    expire(first, "hn");
+    client.run(client.upload(second, "logs", "b", null, Map.of()));
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 0));
+    client.run(client.publish(client.checks().getFirst(), "hn"));
+    assertThat(
+            client.catalog.<List<String>>inspect(
+                rows ->
+                    ResultTable.RESULTS
+                        .values(rows)
+                        .map(it -> it.run() + it.results().statuses())
+                        .toList()))
+        .containsExactly(second + "hn");
+  }
+
+  @ParameterizedTest
+  @MethodSource("names")
+  void otherLogsDoNotHideItsFailure(String first, String second) {
+    expire(first, "hn");
+    client.run(client.upload(second, "other", "b", null, Map.of()));
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 1));
+  }
+}
