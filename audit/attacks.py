@@ -5,12 +5,14 @@ import gzip
 import json
 import os
 import re
+import shutil
 import socket
 import ssl
 import struct
 import subprocess
 import tarfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,6 +24,9 @@ from record import now
 
 LOG = b'{"init":{"x":0}}\n{"set":{"x":1}}\n'
 END = bytes(1024)
+
+DECOY, FORGED = (b"[q]\nquery = 'possibly any(p.x == %d for p in procs)'\n" % x for x in (2, 1))
+FORGERY = {b"decoy": b"forge", b"p.x == 2": b"p.x == 1"}
 
 # From docs/promises.md, and not from the API's description: a call that opened up by mistake would describe itself as open.
 OPEN_TO_ALL = ("/healthz", "/readyz", "/openapi.json", "/", "/page/target")
@@ -44,7 +49,7 @@ def attack(lab, api, short):
 
 def forge(lab, api):
     """Apart from the other attacks, since it rebuilds the catalog."""
-    _attack(lab, api, [forged_backup], 1)
+    _attack(lab, api, [forged_backup, forged_backup_alone], 1)
 
 
 def _attack(lab, api, families, scale):
@@ -155,15 +160,55 @@ def tokens(target, _):
 
 def forged_backup(target, _):
     """An administrator restores a backup in which one suite's `never_held` was filed under another suite, which holds."""
-    target.send("PUT", "/v1/suites/decoy", b"[q]\nquery = 'possibly any(p.x == 2 for p in procs)'\n")
+    target.send("PUT", "/v1/suites/decoy", DECOY)
     target.send("PUT", "/v1/runs/target/checks/decoy")
     yield "the decoy never holds", (saw := _final_status(target, "decoy")) == "never_held", saw
-    backup = backups.edited(target.send("GET", "/v1/cluster/backup")[1], {b"decoy": b"forge", b"p.x == 2": b"p.x == 1"})
+    backup = backups.edited(target.send("GET", "/v1/cluster/backup")[1], FORGERY)
     status = Transport(target.lab.credentials, "admin").send(target.machine.url, "POST", "/admin/rebuild?force=true", backup, timeout=600)[0]
-    target.send("PUT", "/v1/suites/forge", b"[q]\nquery = 'possibly any(p.x == 1 for p in procs)'\n")
+    target.send("PUT", "/v1/suites/forge", FORGED)
     target.send("PUT", "/v1/runs/target/checks/forge")
     saw = status, _final_status(target, "forge")
     yield "a forged backup gives no false verdict", saw == (200, "held"), saw
+
+
+class _LoneNode:
+    """A cluster of one beside the audit's own, which could not lose its archive without losing acknowledged calls."""
+
+    def __init__(self, target: Target) -> None:
+        self._lab, self.data = target.lab, target.lab.folder / "lone"
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        command = [self._lab.cutcheck, "node", "--data", self.data, "--port", "7702", "--copies", "1"]
+        with open(self.data.with_suffix(".log"), "ab") as log:
+            with subprocess.Popen(command, env={**os.environ, **self._lab.environment}, stdout=log, stderr=log) as node:
+                try:
+                    yield
+                finally:
+                    node.kill()
+
+    def send(self, method: str, path: str, body: bytes | None = None) -> tuple[int, bytes]:
+        deadline = now() + 120
+        while True:
+            status, _, content = Transport().send("http://127.0.0.1:7702", method, path, body, timeout=120)
+            if status not in (0, 503) or now() > deadline:
+                return status, content
+            time.sleep(0.25)
+
+
+def forged_backup_alone(target: Target, _: int) -> Iterator[tuple[str, bool, object]]:
+    """The same where nothing is left but the logs and reports. A cluster that has its archive does not even read a backup."""
+    node = _LoneNode(target)
+    with node.running():
+        node.send("PUT", "/v1/suites/decoy", DECOY)
+        node.send("PUT", "/v1/runs/target?suite=decoy", member("a.jsonl", LOG) + END)
+        yield "the lone node's decoy never holds", (status := _final_status(node, "decoy")) == "never_held", status
+        backup = backups.edited(node.send("GET", "/v1/cluster/backup")[1], FORGERY)
+    for path in set(node.data.iterdir()) - {node.data / "store"}:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    with node.running():
+        saw = node.send("POST", "/admin/rebuild", backup)[0], node.send("GET", "/v1/suites/forge")[1], _final_status(node, "forge")
+    yield "a forged backup that is restored gives no false verdict", saw == (200, FORGED, "held"), saw
 
 
 def _final_status(target, suite):

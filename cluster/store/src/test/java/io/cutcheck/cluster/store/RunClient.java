@@ -157,8 +157,7 @@ final class RunClient {
     return attempt(node, () -> publishOn(node, question));
   }
 
-  private boolean publishOn(SimulatedNode node, String question)
-      throws IOException, InterruptedException {
+  boolean publishOn(SimulatedNode node, String question) throws IOException, InterruptedException {
     Catalog catalog = stores.catalogOf(node);
     var ask = new AskQuery(Call.at(catalog.barrier()), name, question, Long.MAX_VALUE);
     CheckRow check = catalog.execute(ask).orElse(null);

@@ -1,7 +1,9 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
@@ -92,8 +94,12 @@ class SpreadTest {
           assertThat(run.tryUpload(node)).isTrue();
           cluster.clock().sleep(Duration.ofSeconds(2));
           List.of("a0", "a1", "a2").forEach(id -> cluster.network().cut(id, "b0"));
-          assertThat(run.tryPublish(node)).isFalse();
-          assertThat(run.tryUpload(node)).isFalse();
+          assertThatThrownBy(() -> node.call(() -> run.publishOn(node, "a question")))
+              .isInstanceOf(Unavailable.class)
+              .hasMessageContaining("only one machine or zone");
+          assertThatThrownBy(() -> node.call(() -> run.uploadOn(node)))
+              .isInstanceOf(Unavailable.class)
+              .hasMessageContaining("only one machine or zone");
         });
   }
 
