@@ -7,6 +7,9 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.Finding;
+import io.cutcheck.verify.Verifier;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +103,31 @@ class GraphReportsTest {
   void aPassThatMeansLittleEarnsAWarning(String query, String warning) {
     assertThat(check(query.replace("WAITS", WAITS).replace("WRITES", WRITES)).warnings())
         .anyMatch(it -> it.contains(warning));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          for k in keys("waits"): definitely k in proc("a").waits     @ t2            @ t1
+          for k in keys("waits"): definitely k in proc("a").waits     @ t2            @ t9
+          for p in procs: definitely p.v == 2                         @ "process":"b" @ "process":"a"
+          for e in events("b"): definitely len(e.waits) > 0 and ended @ "event":2     @ "event":1
+          for p in procs: definitely p.v == 2                         @ "bindings"    @ "other"
+          """)
+  void aVerdictThatNamesAnotherBindingIsRefused(String query, String own, String forged)
+      throws Exception {
+    for (boolean proofs : new boolean[] {false, true}) {
+      Verdict verdict =
+          new Checker(RUN).check(Question.adHoc(query), CheckOptions.DEFAULT.withProofs(proofs));
+      Verdict forgery =
+          Verdict.parse(verdict.toJson().replace(own, forged).getBytes(StandardCharsets.UTF_8));
+      assertThat(new Verifier(RUN).verify(verdict, proofs).level())
+          .isEqualTo(Finding.Level.IN_FULL);
+      assertThat(new Verifier(RUN).verify(forgery, proofs).isRefused()).isTrue();
+    }
   }
 
   @Test

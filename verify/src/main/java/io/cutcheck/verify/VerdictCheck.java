@@ -66,7 +66,7 @@ final class VerdictCheck {
     try {
       var whole = new WholeQueryCheck(scope, claims, schedules, derivation);
       if (predicate instanceof Tabular.ForEach form) {
-        return whole.ofEach(form, outcome);
+        return whole.ofEach(form, outcome, hints);
       } else if (predicate instanceof Tabular.NotLinearizable form) {
         return whole.ofRegisters(form, possibly, outcome);
       }

@@ -21,6 +21,7 @@ import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.graph.CheckScope;
+import io.cutcheck.verify.graph.PublishedBinding;
 import io.cutcheck.verify.graph.RegisterCheck;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
@@ -169,7 +170,10 @@ public final class Verifier {
     try {
       query = Queries.parse(verdict.expanded());
       proof = proofOf(verdict);
-      hints = hintsOf(verdict);
+      hints =
+          query.predicate() instanceof Tabular.ForEach form && verdict.status() == Status.AVOIDABLE
+              ? PublishedBinding.read(verdict.details().get(BINDINGS), form, run)
+              : hintsOf(verdict);
     } catch (QueryError | IOException e) {
       return Finding.refused(e.getMessage().lines().findFirst().orElse("unreadable"));
     }
@@ -284,10 +288,7 @@ public final class Verifier {
 
   private static List<Binding> hintsOf(Verdict verdict) throws IOException {
     Json json = verdict.details().get(BINDINGS);
-    // Those of an avoidable "for" are for people, and its proof has the same in numbers.
-    return json == null || verdict.status() == Status.AVOIDABLE
-        ? List.of()
-        : Bindings.parse(json.toBytes()).members();
+    return json == null ? List.of() : Bindings.parse(json.toBytes()).members();
   }
 
   private static Optional<Proof> proofOf(Verdict verdict) throws IOException {

@@ -4,6 +4,7 @@ import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Tabular;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.graph.CheckScope;
 import io.cutcheck.verify.graph.CutClaims;
@@ -11,6 +12,7 @@ import io.cutcheck.verify.graph.EachBindingCheck;
 import io.cutcheck.verify.graph.RegisterCheck;
 import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -21,7 +23,7 @@ record WholeQueryCheck(
     CheckScope scope, CutClaims claims, ScheduleReader schedules, Optional<Derivation> derivation) {
   private static final String NO_SUCH_STATUS = "no such query has this status";
 
-  Finding ofEach(Tabular.ForEach form, Outcome outcome) {
+  Finding ofEach(Tabular.ForEach form, Outcome outcome, List<Binding> named) {
     return switch (outcome) {
       case Outcome.Held it when it.anyWitness().isPresent() ->
           Finding.refused("a \"for\" has no witness");
@@ -32,10 +34,11 @@ record WholeQueryCheck(
                   "the verdict is false: a schedule avoids the predicate for some binding");
       case Outcome.Avoidable it ->
           new EachBindingCheck(form, claims, scope)
-                  .isAvoided(derivation, it.schedule().map(schedules::faultless))
+                  .isAvoided(named, derivation, it.schedule().map(schedules::faultless))
               ? Finding.inFull("a schedule avoids the predicate for one binding")
               : Finding.refused(
-                  "its evidence shows no binding for which a schedule avoids the predicate");
+                  "its evidence does not show that a schedule avoids the predicate for its"
+                      + " binding");
       default -> Finding.refused(NO_SUCH_STATUS);
     };
   }

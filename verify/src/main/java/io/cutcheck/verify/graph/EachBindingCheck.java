@@ -4,6 +4,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
@@ -63,14 +64,21 @@ public final class EachBindingCheck {
   private static IntList numbersOf(List<CutEvaluator.BoundMember> names) {
     return IntArrayList.toList(
         names.stream()
-            .flatMapToInt(
-                it ->
-                    IntStream.of(
-                        it.member(),
-                        it.domain() instanceof Expr.Domain.EventStates
-                                || it.domain() instanceof Expr.Domain.StateHistory
-                            ? it.state()
-                            : 0)));
+            .flatMapToInt(it -> IntStream.of(it.member(), hasFixedState(it) ? it.state() : 0)));
+  }
+
+  private static boolean hasFixedState(CutEvaluator.BoundMember name) {
+    return name.domain() instanceof Expr.Domain.EventStates
+        || name.domain() instanceof Expr.Domain.StateHistory;
+  }
+
+  private static boolean isAmong(CutEvaluator.BoundMember name, List<Binding> members) {
+    return members.stream()
+        .anyMatch(
+            it ->
+                it.name().equals(name.name())
+                    && it.member() == name.member()
+                    && (!hasFixedState(name) || it.state() == name.state()));
   }
 
   /** Whether the {@code definitely} holds for every binding. */
@@ -131,9 +139,14 @@ public final class EachBindingCheck {
   /**
    * Whether a binding is avoidable: the one that the derivation names, or else any.
    *
+   * @param named unless there are none, its members must be among these
    * @param schedule a faultless one that must then avoid it
    */
-  public boolean isAvoided(Optional<Derivation> derivation, Optional<Schedule> schedule) {
+  public boolean isAvoided(
+      List<Binding> named, Optional<Derivation> derivation, Optional<Schedule> schedule) {
+    open.values()
+        .removeIf(
+            binding -> !named.isEmpty() && !binding.stream().allMatch(it -> isAmong(it, named)));
     if (!(derivation.orElse(null)
         instanceof Derivation.OneBinding(int[] members, Optional<Derivation> neverTrue))) {
       return open.values().stream().anyMatch(binding -> isAvoided(binding, schedule));
