@@ -77,6 +77,16 @@ Of the 26 reproductions of recovery, 16 keep their promise as they are. These do
 | `SchedulerTest.withLessMemoryLessIsAdmittedAndLargerWorkGoesAlone` | the catalog takes no heap from checks | |
 | `ZooKeeperLimitsTest`, `JobSubmitterTest`, `SuiteVersionTableTest`, `WholeBatchDeletionTest` | their classes became commands, and no change is a ZooKeeper transaction | `CommandHistoriesTest`, `OrdersTest`, `SuiteNamesTest`, `JobFaultsTest` |
 
+## Verdicts across an upgrade
+
+Four reproductions upgrade one node at a time and wait for it to be ready. A new node now waits until all older ones have stopped.
+
+| reproduction | now |
+| --- | --- |
+| `upgrade-drops-proofs`, `upgrade-lost-report-never-returns` | run once with all three nodes stopped and started together, each kept its promise. `ProofServiceTest` and `VerdictPublisherTest.anEarlierEnginesLostReportComesBackWithItsStatuses` have their cases |
+| `upgrade-same-engine-name` | the same, once `witness.schedule` is left out of its comparison: `proofs=true` now adds that to a witness. `EngineNameTest` and `ProofServiceTest` have its two halves |
+| `upgrade-old-peer-rejects-sound-logs` | the case can't arise. `test_it_waits_beside_older_nodes…` shows that such a node answers an upload with 503 |
+
 ## The image and the benchmarks
 
 | was | why | now |
