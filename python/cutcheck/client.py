@@ -163,8 +163,8 @@ class Client:
         server = self._servers[self._current]
         watchdog = _Watchdog(server, self._ssl_context, silence, patience)
         request = self._request(method, server + url)
-        if method != "GET" and (position := self._position(server, silence)):
-            request.add_header("Cutcheck-Sent-At", position)
+        if method != "GET":
+            request.add_header("Cutcheck-Sent-At", self._position(server, silence))
         if body:
             request.add_header("Content-Type", content_type)
         if isinstance(body, Path):
@@ -175,15 +175,11 @@ class Client:
         return watchdog.answer(request)
 
     def _position(self, server, silence):
-        """With it, an attempt that is held back on its way undoes nothing that is done meanwhile. Older nodes have none."""
+        """With it, an attempt that is held back on its way undoes nothing that is done meanwhile. No write goes without."""
         request = self._request("GET", server + _url("cluster", "position"))
-        try:
-            return _Watchdog(server, self._ssl_context, silence).answer(request)[0].get("position")
-        except urllib.error.HTTPError as refusal:
-            if refusal.code in _RETRIED_STATUSES:
-                raise
-            refusal.close()
-            return None
+        if position := _Watchdog(server, self._ssl_context, silence).answer(request)[0].get("position"):
+            return position
+        raise http.client.HTTPException(f"{server} tells no position, as every node does")
 
     def _request(self, method, url):
         request = urllib.request.Request(url, method=method)

@@ -1,5 +1,6 @@
 """Runs the client against a real cluster of three nodes."""
 
+import contextlib
 import http.server
 import json
 import os
@@ -99,13 +100,14 @@ def test_a_folder_is_taken_and_warned_of_as_by_submit(nodes, tmp_path, monkeypat
         client.upload("other", run.folder)
 
 
-@pytest.mark.parametrize("is_older, expected", [(False, ["c:1", "c:2"]), (True, [None, None])])
-def test_each_attempt_at_a_write_says_at_which_position_it_is_sent(is_older, expected):
+@pytest.mark.parametrize("is_hidden, expected", [(False, ["c:1", "c:2"]), (True, [])])
+def test_each_attempt_at_a_write_says_at_which_position_it_is_sent(is_hidden, expected):
+    """Behind a gateway that hides the position, nothing is written."""
     stated = []
 
     class Node(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
-            self.answer(404 if is_older else 200, {"position": f"c:{len(stated) + 1}"})
+            self.answer(404 if is_hidden else 200, {"position": f"c:{len(stated) + 1}"})
 
         def do_DELETE(self):
             stated.append(self.headers["Cutcheck-Sent-At"])
@@ -119,7 +121,8 @@ def test_each_attempt_at_a_write_says_at_which_position_it_is_sent(is_older, exp
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node) as node:
         threading.Thread(target=node.serve_forever, daemon=True).start()
-        Client(f"http://127.0.0.1:{node.server_port}").cancel("r", "s")
+        with pytest.raises(ClusterError) if is_hidden else contextlib.nullcontext():
+            Client(f"http://127.0.0.1:{node.server_port}").cancel("r", "s")
         node.shutdown()
     assert stated == expected
 
@@ -132,7 +135,7 @@ def test_a_call_that_takes_longer_than_its_first_attempt_waits_is_answered(monke
         def do_GET(self):
             self.send_response(200)
             self.end_headers()
-            self.wfile.write(b"{}")
+            self.wfile.write(b'{"position": "1"}')
 
         def do_DELETE(self):
             if not select.select([self.connection], [], [], 1)[0]:
@@ -165,7 +168,7 @@ def test_waiting_for_a_query_does_not_resume_it_once_somebody_has_cancelled_it()
             self.answer({"status": "running" if len(posts) == 1 else "held"})
 
         def do_GET(self):
-            self.answer({"status": "cancelled"} if self.path.startswith("/v1/runs/r/queries/q1?wait=") else {})
+            self.answer({"status": "cancelled"} if self.path.startswith("/v1/runs/r/queries/q1?wait=") else {"position": "1"})
 
         def answer(self, body):
             self.send_response(200)

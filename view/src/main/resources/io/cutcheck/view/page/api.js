@@ -35,8 +35,7 @@ export async function request(method, url, { body, signal } = {}) {
   const token = sessionStorage.getItem('token');
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   // Once for all attempts: neither the network nor a repetition may undo a later click.
-  const position = method !== 'GET' && (await positionNow(signal));
-  if (position) headers['Cutcheck-Sent-At'] = position;
+  if (method !== 'GET') headers['Cutcheck-Sent-At'] = await positionNow(signal);
   for (let attempt = 1; ; attempt++) {
     const response = await fetch(url.slice(1), { method, body, headers, signal }).catch((error) => {
       throw signal?.aborted ? error : new Error(`The node does not answer${method === 'GET' ? '' : ', so this may or may not have been done'}.`);
