@@ -72,7 +72,7 @@ Each has its file in [bugs](bugs). Where a case can't be set up any more, its te
 | gone: stored, not inferred | wrong-clock-reorders-nights, expired-failures-doubt-is-lost | nights are numbered rows; a member keeps its statuses (`CommandHistoriesTest`, `GateRuleTest`) |
 | gone: the bucket has a log | wrong-listings-outwit-the-index, rebuild-from-a-slow-bucket-is-late | gets alone find the blocks, and a rebuild reads a snapshot and the blocks after it, not an object for each run (`BucketArchiveTest`) |
 | gone: rows are on disk, and repair goes by file | unseen-heap-is-not-guarded, reuploaded-busy-run-is-repaired-late | `FullCatalogTest`, `RepairTest` |
-| open below the catalog | replaced-tree-is-believed-for-a-moment | no batch is read from ZooKeeper any more, but a session can still outlast a tree that an older version had split off (two cases of `SessionEndTest`). A leader in such a session is not tested |
+| mended later, in the migration | replaced-tree-is-believed-for-a-moment | only the migration reads a tree that an older version may have split, and it compares the servers' (`SplitTreeTest`) |
 | mended apart from the design | lost-witness-is-not-found-again, slowest-nodes-miss-a-stops-limit, misread-upload-leaves-no-rejection, turns-discard-the-checkers-work | see their files |
 | a [stated limit](../docs/promises.md#what-is-not-promised) | held-back-call-undoes-later-ones, blank-nodes-pass-for-a-new-cluster, loss-is-unknown-until-a-disk-shows-it | the last is narrower: it now needs a change of holders as well |
 

@@ -90,6 +90,7 @@ public final class Node implements AutoCloseable {
               settings.store().retention(),
               bucket,
               coordination.curator(),
+              () -> coordination.newSession(Duration.ofMinutes(1), _ -> {}),
               peers,
               tasks);
       log =

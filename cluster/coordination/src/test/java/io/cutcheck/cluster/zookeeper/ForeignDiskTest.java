@@ -10,18 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
-import org.apache.zookeeper.ZooDefs;
-import org.apache.zookeeper.server.DataTree;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers come back with disks that are whole, but of another history. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -217,35 +212,6 @@ class ForeignDiskTest {
       servers.get(0).wipeDisk();
       giveUnmarkedDisk(servers, 0, theirs.get(0));
       servers.start(0);
-      servers.assertNothingLost(0, 1, 2);
-    }
-  }
-
-  /** The last server wins ties, so it most likely leads, and the first follows. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void aTreeThatAnEarlierVersionLeftDifferentGivesWayToTheMajority(int odd) throws Exception {
-    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
-      live(servers, 5);
-      Path keeper = servers.get(odd).data().resolve("keeper");
-      Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
-      try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
-        DataTree tree = disk.database().getDataTree();
-        tree.createNode("/odd", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 1, 1);
-        disk.log().save(tree, disk.database().getSessionWithTimeOuts(), false);
-      }
-      servers.start(0, 1, 2);
-
-      Eventually.holds(
-          "the servers to agree",
-          () -> {
-            servers.write(1, 0, 1, 2);
-            return IntStream.range(0, 3)
-                    .map(k -> servers.namesAt(k).contains("odd") ? 1 : 0)
-                    .distinct()
-                    .count()
-                == 1;
-          });
       servers.assertNothingLost(0, 1, 2);
     }
   }

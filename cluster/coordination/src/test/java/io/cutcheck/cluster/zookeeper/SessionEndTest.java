@@ -1,8 +1,6 @@
 package io.cutcheck.cluster.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
@@ -10,7 +8,6 @@ import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import io.cutcheck.testkit.Eventually;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -192,119 +189,6 @@ class SessionEndTest {
           assertThat(client.read()).contains("client");
         }
       }
-    }
-  }
-
-  /** The last server wins ties, so it most likely leads, and the first follows. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void itEndsWhenAnOddTreeGivesWay(int odd) throws Exception {
-    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
-      servers.start(0, 1, 2);
-      try (Client client = Client.of(servers, 0, 1, 2)) {
-        Eventually.holds("a catalog", () -> servers.hasAt(0, "/cutcheck-log"));
-        // If the first follower lagged, an odd leader would send its tree, and none would give way.
-        killAtOnePosition(servers);
-        makeOdd(servers, odd);
-        servers.start(0, 1, 2);
-
-        Eventually.holds(
-            "the servers to agree",
-            () -> {
-              servers.write(1, 0, 1, 2);
-              return IntStream.range(0, 3)
-                      .mapToObj(k -> servers.namesAt(k).contains("odd"))
-                      .distinct()
-                      .count()
-                  == 1;
-            });
-        assertThat(client.read()).isEmpty();
-      }
-    }
-  }
-
-  /** Expected to fail: see replaced-tree-is-believed-for-a-moment in the journal. */
-  @Test
-  void alsoWhenAnOddLeaderSendsItsTreeToAllOthers() throws Exception {
-    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
-      servers.start(0, 1, 2);
-      try (Client client = Client.of(servers, 0, 1, 2)) {
-        servers.killProcesses(0);
-        servers.write(1, 1, 2);
-        servers.killProcesses(1, 2);
-        makeOdd(servers, 2);
-        servers.start(0, 2);
-        servers.write(1, 0, 2);
-        servers.start(1);
-        servers.write(1, 1);
-
-        assumeFalse(client.read().contains("odd"), "an open bug: the session has another tree");
-      }
-    }
-  }
-
-  /**
-   * As after it has failed to end the sessions. Two servers can't outvote each other, so here it
-   * has not tried yet. Expected to fail: see replaced-tree-is-believed-for-a-moment in the journal.
-   */
-  @Test
-  void alsoWhenAnOddServerStartsAgainBeforeItHasGivenWay() throws Exception {
-    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
-      servers.start(0, 1, 2);
-      try (Client client = Client.of(servers, 0, 1, 2)) {
-        killAtOnePosition(servers);
-        makeOdd(servers, 0);
-        servers.start(0, 2);
-        servers.write(1, 0);
-        servers.killProcesses(0);
-        servers.start(0, 1);
-        Eventually.holds(
-            "its tree to go",
-            () -> servers.tryToWrite(1, 0) && !servers.namesAt(0).contains("odd"));
-
-        assumeTrue(client.read().isEmpty(), "an open bug: the session has outlasted a tree");
-      }
-    }
-  }
-
-  /** They die one after another, so a write may come between. Only the disks can tell. */
-  private static void killAtOnePosition(TestEnsemble servers) throws Exception {
-    Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
-    for (int round = 0; round < 10; round++) {
-      Eventually.holds(
-          "the servers to be at one position",
-          () ->
-              Stream.of(0, 1, 2)
-                      .map(k -> servers.status(k).orElseThrow().position())
-                      .distinct()
-                      .count()
-                  == 1);
-      servers.killProcesses(0, 1, 2);
-      var ends = new HashSet<Long>();
-      for (int k = 0; k < 3; k++) {
-        Path keeper = servers.get(k).data().resolve("keeper");
-        try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
-          ends.add(disk.database().getDataTreeLastProcessedZxid());
-        }
-      }
-      if (ends.size() == 1) {
-        return;
-      }
-      servers.start(0, 1, 2);
-      for (int k = 0; k < 3; k++) {
-        assertThat(servers.namesAt(k)).contains("client");
-      }
-    }
-    throw new AssertionError("the servers never died at one position");
-  }
-
-  private static void makeOdd(TestEnsemble servers, int index) throws Exception {
-    Path keeper = servers.get(index).data().resolve("keeper");
-    Ensemble founders = Ensemble.foundedBy(Stream.of(0, 1, 2).map(servers::address).toList());
-    try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
-      DataTree tree = disk.database().getDataTree();
-      tree.createNode("/odd", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 1, 1);
-      disk.log().save(tree, disk.database().getSessionWithTimeOuts(), false);
     }
   }
 }

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.ZooKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,10 +44,16 @@ public final class Migration implements Origin {
     byte[] bytes(FileSlice report) throws IOException;
   }
 
+  /** Opens a session that uses only this node's own ZooKeeper server. */
+  public interface OwnServer {
+    ZooKeeper connect() throws IOException;
+  }
+
   private final OldTree.Source trees;
   private final OldDisk disk;
   private final Optional<OldBucket> bucket;
   private final Survey survey;
+  private final TreeCopies treeCopies;
   private final Preconditions preconditions;
   private final Peers peers;
   private final BackgroundTasks tasks;
@@ -59,6 +67,7 @@ public final class Migration implements Origin {
       Duration retention,
       Optional<Bucket> bucket,
       CuratorFramework curator,
+      OwnServer server,
       Peers peers,
       BackgroundTasks tasks) {
     this.trees = OldTree.of(curator);
@@ -67,7 +76,8 @@ public final class Migration implements Origin {
     this.peers = peers;
     this.tasks = tasks;
     survey = new Survey(disk, trees, retention, peers);
-    preconditions = new Preconditions(survey, this.bucket, copies, tasks.clock());
+    treeCopies = new TreeCopies(server, survey);
+    preconditions = new Preconditions(survey, treeCopies, this.bucket, copies, tasks.clock());
     until(
         "older nodes",
         () -> {
@@ -78,7 +88,7 @@ public final class Migration implements Origin {
 
   /** To be served whether or not the node is ready. */
   public List<PeerEndpoint> endpoints() {
-    return survey.endpoints();
+    return Stream.concat(survey.endpoints().stream(), Stream.of(treeCopies.endpoint())).toList();
   }
 
   /** Beside older nodes there may be no leader to say it. This costs no traffic. */
@@ -92,7 +102,7 @@ public final class Migration implements Origin {
         () -> {
           var catalog = new OldCatalog(trees.current());
           var lock = new TreeLock(catalog.tree());
-          if (!lock.isSealed() && !preconditions.checkAndLock(catalog, lock)) {
+          if (!preconditions.checkAndLock(catalog, lock)) {
             return false;
           }
           LOG.info("upgrading the catalog of an older version");
@@ -121,7 +131,7 @@ public final class Migration implements Origin {
         () -> {
           var catalog = new OldCatalog(trees.current());
           var lock = new TreeLock(catalog.tree());
-          preconditions.requireStillLocked(catalog, lock);
+          preconditions.requireUnchanged(catalog, lock);
           lock.seal();
           CrashPoint.UPGRADE_SEALED.reach();
           survey.markAll();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -60,15 +61,17 @@ record OldTree(ZooKeeper session) {
   }
 
   static Source of(CuratorFramework curator) {
-    return () -> {
-      try {
-        ZooKeeper session = curator.getZookeeperClient().getZooKeeper();
-        session.sync(ROOT);
-        return new OldTree(session);
-      } catch (Exception e) {
-        throw unavailable(e);
-      }
-    };
+    return () -> synced(curator.getZookeeperClient()::getZooKeeper);
+  }
+
+  static OldTree synced(Callable<ZooKeeper> sessions) throws Unavailable {
+    try {
+      ZooKeeper session = sessions.call();
+      session.sync(ROOT);
+      return new OldTree(session);
+    } catch (Exception e) {
+      throw unavailable(e);
+    }
   }
 
   /** A refusal, too, is something that the caller shows, and tries again. */

@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whether the old tree may be read: no older node runs, enough disks answer, and none of them, nor
- * the bucket, knows more. Whatever this refuses is left as the old version can use it.
+ * Whether the old tree may be read: no older node runs, all servers have the same tree, enough
+ * disks answer, and none of them, nor the bucket, knows more. Whatever this refuses is left as the
+ * old version can use it.
  */
 final class Preconditions {
 
@@ -30,15 +32,19 @@ final class Preconditions {
   private record Refusal(UpgradeRefused reason, List<Member> members, long atNanos) {}
 
   private final Survey survey;
+  private final TreeCopies trees;
   private final Optional<OldBucket> bucket;
   private final int copies;
   private final Clock clock;
   private final long startedAtNanos;
   private volatile List<Member> asked = List.of();
   private volatile Refusal last;
+  private volatile Set<Long> checkedTree;
 
-  Preconditions(Survey survey, Optional<OldBucket> bucket, int copies, Clock clock) {
+  Preconditions(
+      Survey survey, TreeCopies trees, Optional<OldBucket> bucket, int copies, Clock clock) {
     this.survey = survey;
+    this.trees = trees;
     this.bucket = bucket;
     this.copies = copies;
     this.clock = clock;
@@ -63,6 +69,10 @@ final class Preconditions {
       throw refusal.reason;
     }
     try {
+      if (lock.isSealed()) {
+        checkedTree = trees.requireAlike();
+        return true;
+      }
       if (lock.catalogId().isEmpty()) {
         requireNothingOld(catalog);
         return false;
@@ -72,6 +82,7 @@ final class Preconditions {
       CrashPoint.UPGRADE_CHECKED.reach();
       lock.lock();
       CrashPoint.UPGRADE_LOCKED.reach();
+      checkedTree = trees.requireAlike();
       check(catalog, lock); // A node that was only paused may have written meanwhile.
       return true;
     } catch (UpgradeRefused refused) {
@@ -89,11 +100,12 @@ final class Preconditions {
   }
 
   /** A former leader may have unlocked it, and an old ZooKeeper server checks no ACLs. */
-  void requireStillLocked(OldCatalog catalog, TreeLock lock) throws Unavailable {
+  void requireUnchanged(OldCatalog catalog, TreeLock lock) throws Unavailable {
     if (!lock.isSealed() && (!lock.isLocked() || olderNodes(catalog).isPresent())) {
       throw new Unavailable(
           "an older node may have written during the upgrade, which begins again");
     }
+    trees.requireStill(checkedTree);
   }
 
   private void requireNothingOld(OldCatalog catalog) throws IOException {

@@ -33,7 +33,7 @@ record Survey(OldDisk disk, OldTree.Source trees, Duration retention, Peers peer
 
   /** The nodes whose disks are the old catalog's. It refuses if any knows more than the tree. */
   Set<String> auditAll() {
-    List<Finding> findings = askAll(AUDIT, Finding.class);
+    List<Finding> findings = ask(peers.all(), AUDIT, Finding.class);
     for (Finding finding : findings) {
       if (finding.refusal != null) {
         throw new UpgradeRefused(finding.refusal);
@@ -43,7 +43,7 @@ record Survey(OldDisk disk, OldTree.Source trees, Duration retention, Peers peer
   }
 
   void markAll() {
-    askAll(MARK, Boolean.class);
+    ask(peers.all(), MARK, Boolean.class);
   }
 
   private Finding audit() throws IOException {
@@ -77,8 +77,8 @@ record Survey(OldDisk disk, OldTree.Source trees, Duration retention, Peers peer
     return true;
   }
 
-  private <T> List<T> askAll(String path, Class<T> answer) {
-    return OldTree.concurrently(peers.all().stream(), node -> ask(node, path, answer)).toList();
+  <T> List<T> ask(List<Member> nodes, String path, Class<T> answer) {
+    return OldTree.concurrently(nodes.stream(), node -> ask(node, path, answer)).toList();
   }
 
   private <T> T ask(Member node, String path, Class<T> answer) {

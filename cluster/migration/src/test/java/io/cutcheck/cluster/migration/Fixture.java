@@ -103,8 +103,7 @@ final class Fixture implements AutoCloseable {
 
   ZooKeeper connect() throws Exception {
     var connected = new CountDownLatch(1);
-    sessions.add(
-        new ZooKeeper("127.0.0.1:" + server.getLocalPort(), 60_000, _ -> connected.countDown()));
+    sessions.add(new ZooKeeper(address(), 60_000, _ -> connected.countDown()));
     assertThat(connected.await(1, TimeUnit.MINUTES)).isTrue();
     return sessions.getLast();
   }
@@ -135,22 +134,28 @@ final class Fixture implements AutoCloseable {
 
   Rows imported() throws Exception {
     var rows = new MemoryRows();
-    var target =
-        new Origin.Target() {
-          @Override
-          public void write(Consumer<Transaction> work) {
-            var tx = new Transaction(rows, 0);
-            work.accept(tx);
-            rows.apply(tx.changes());
-          }
-
-          @Override
-          public <T> T read(Function<Rows, T> look) {
-            return look.apply(rows);
-          }
-        };
-    new TreeImport(catalog, target).run(id());
+    new TreeImport(catalog, into(rows)).run(id());
     return rows;
+  }
+
+  static Origin.Target into(MemoryRows rows) {
+    return new Origin.Target() {
+      @Override
+      public void write(Consumer<Transaction> work) {
+        var tx = new Transaction(rows, 0);
+        work.accept(tx);
+        rows.apply(tx.changes());
+      }
+
+      @Override
+      public <T> T read(Function<Rows, T> look) {
+        return look.apply(rows);
+      }
+    };
+  }
+
+  String address() {
+    return "127.0.0.1:" + server.getLocalPort();
   }
 
   void create(String path, Object value) throws Exception {

@@ -21,14 +21,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
-import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.txn.TxnDigest;
-import org.apache.zookeeper.txn.TxnHeader;
 
 /**
  * A server's folder, after it has been read in full and found undamaged. It is a state that the
@@ -37,14 +34,10 @@ import org.apache.zookeeper.txn.TxnHeader;
 final class DataDirectory implements AutoCloseable {
   private static final int SNAPSHOTS_KEPT = 3;
 
-  /** How ZooKeeper computes the digest of a tree. It does not tell. */
-  private static final int DIGEST_VERSION = 2;
-
   private final Path folder;
   private final CheckedTxnLog log;
   private final Database database;
   private final AtomicReference<Exception> failure = new AtomicReference<>();
-  private final TreeComparison comparison = new TreeComparison();
   private volatile EpochFile epochs;
   private volatile RestartMarker marker;
   private volatile boolean current;
@@ -201,16 +194,11 @@ final class DataDirectory implements AutoCloseable {
         now.proposed(),
         database.getNodeCount(),
         database.history(now.currentEpoch()),
-        current,
-        comparison.tree());
-  }
-
-  TreeComparison comparison() {
-    return comparison;
+        current);
   }
 
   /** Stops the server, whose folder is then set aside. */
-  void disown(IOException reason) {
+  private void disown(IOException reason) {
     foreign = true;
     fail(reason);
   }
@@ -307,17 +295,6 @@ final class DataDirectory implements AutoCloseable {
       synchronized (replacingTree) {
         super.clear();
       }
-      comparison.forget();
-    }
-
-    @Override
-    public DataTree.ProcessTxnResult processTxn(TxnHeader header, Record body, TxnDigest digest) {
-      DataTree.ProcessTxnResult result = super.processTxn(header, body, digest);
-      if (digest != null && digest.getVersion() == DIGEST_VERSION) {
-        comparison.applied(
-            header.getZxid(), digest.getTreeDigest() == getDataTree().getTreeDigest());
-      }
-      return result;
     }
 
     @Override

@@ -296,50 +296,15 @@ public final class EmbeddedServer implements AutoCloseable {
         });
     GuardedQuorumPeer peer = new GuardedQuorumPeer(disk, statuses, founders, check);
     ServerTuning.apply(peer, options);
-    Thread comparing =
-        Thread.ofPlatform().name("zookeeper-trees").daemon().unstarted(() -> compare(peer, disk));
     try {
       peer.start();
-      comparing.start();
       status = peer::status;
       watchDespiteFullHeap(peer, disk);
     } finally {
-      comparing.interrupt();
       ServerStatus last = disk.status(Phase.WAITING);
       status = () -> last;
       peer.shutdown();
       peer.join(); // However long a hung disk takes: two servers must never share the folder.
-    }
-  }
-
-  /** On a thread of its own, since a survey waits for servers that are frozen. */
-  private void compare(GuardedQuorumPeer peer, DataDirectory disk) {
-    try {
-      while (disk.failure().isEmpty()) {
-        try {
-          disk.comparison().awaitBeingOutvoted(peer::status, this::survey);
-          LOG.error("the ZooKeeper server's znodes differ from those of the majority");
-          var reason = new IOException("its znodes differ from those of the majority");
-          if (endSessions(peer)) {
-            disk.disown(reason);
-          } else {
-            disk.fail(reason); // It starts again, and is found out again.
-          }
-        } catch (OutOfMemoryError passing) {
-          Thread.sleep(PAUSE_AFTER_FAILURE);
-        }
-      }
-    } catch (InterruptedException e) {
-      LOG.debug("the ZooKeeper server has stopped");
-    }
-  }
-
-  private static boolean endSessions(GuardedQuorumPeer peer) throws InterruptedException {
-    try {
-      return SessionEnder.endAllThrough(peer);
-    } catch (RuntimeException stopped) {
-      LOG.debug("could not end the sessions", stopped);
-      return false;
     }
   }
 

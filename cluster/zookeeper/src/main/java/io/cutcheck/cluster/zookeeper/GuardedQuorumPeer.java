@@ -207,9 +207,6 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public void setZabState(ZabState state) {
-    if (state != ZabState.BROADCAST) {
-      disk.comparison().forget();
-    }
     if (state == ZabState.BROADCAST && !disk.isCurrent()) {
       disk.setCurrent();
       try {

@@ -9,7 +9,6 @@ package io.cutcheck.cluster.zookeeper;
  * @param proposed the newest ensemble that it has heard of, committed or not
  * @param history null if the disk is damaged, or the server is of an earlier version
  * @param current whether the disk is known to be where the server's last life left it
- * @param tree how its znodes compare with its leader's; null if that is not known
  */
 record ServerStatus(
     Phase phase,
@@ -19,8 +18,7 @@ record ServerStatus(
     Ensemble proposed,
     int znodes,
     History history,
-    boolean current,
-    TreeComparison.Tree tree) {
+    boolean current) {
 
   /** As the earlier versions have it. */
   ServerStatus(
@@ -30,7 +28,7 @@ record ServerStatus(
       Ensemble committed,
       Ensemble proposed,
       int znodes) {
-    this(phase, position, acceptedEpoch, committed, proposed, znodes, null, false, null);
+    this(phase, position, acceptedEpoch, committed, proposed, znodes, null, false);
   }
 
   enum Phase {

@@ -1,16 +1,13 @@
 package io.cutcheck.cluster.zookeeper;
 
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.zookeeper.server.ZooKeeperServer;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SessionEnder {
   private static final Logger LOG = LoggerFactory.getLogger(SessionEnder.class);
-  private static final Duration POLL = Duration.ofMillis(10);
-  private static final int POLLS = 500;
 
   /** Followers wait 10 s for their leader to start. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
@@ -93,37 +88,5 @@ final class SessionEnder {
 
   void end() {
     sessions.forEach(server::expire);
-  }
-
-  /**
-   * For a server whose own tree is given up. It takes no more clients, and a second round finds
-   * those that it was just admitting. Returns false if it lost its quorum or was not heard in time.
-   */
-  static boolean endAllThrough(QuorumPeer peer) throws InterruptedException {
-    ZooKeeperServer server = peer.getActiveServer();
-    if (server == null || !server.isRunning()) {
-      return false;
-    }
-    peer.setZooKeeperServer(null);
-    boolean ended = new SessionEnder(server).endAndWait();
-    peer.closeAllConnections();
-    return ended && new SessionEnder(server).endAndWait();
-  }
-
-  private boolean endAndWait() throws InterruptedException {
-    end();
-    return await(
-        server, () -> Collections.disjoint(sessions, server.getZKDatabase().getSessions()));
-  }
-
-  private static boolean await(ZooKeeperServer server, BooleanSupplier condition)
-      throws InterruptedException {
-    for (int polls = 0; polls < POLLS && server.isRunning(); polls++) {
-      if (condition.getAsBoolean()) {
-        return true;
-      }
-      Thread.sleep(POLL);
-    }
-    return false;
   }
 }

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
@@ -110,25 +109,6 @@ final class Survey {
     ServerStatus standard = winner.map(side -> side.furthest).orElse(own);
     return !where(disk -> !disk.contradicts(standard) && disk.committed().equals(ensemble))
         .isEmpty();
-  }
-
-  /** The furthest position of all that have answered, if their leader is among them. */
-  OptionalLong furthestWithLeader() {
-    return where(disk -> disk.phase() == ServerStatus.Phase.LEADING).isEmpty()
-        ? OptionalLong.empty()
-        : all.values().stream().mapToLong(ServerStatus::position).max();
-  }
-
-  /**
-   * Whether a majority, without this server, works in its epoch with such a tree. Earlier versions
-   * don't tell, and are taken to have their leader's: the odd server must not come to lead.
-   */
-  boolean mostOthersHave(TreeComparison.Tree tree) {
-    return hasQuorumOfOthers(
-        other ->
-            other.serving()
-                && other.acceptedEpoch() == own.acceptedEpoch()
-                && (other.history() == null ? TreeComparison.Tree.SAME : other.tree()) == tree);
   }
 
   /** Whether the others work without this server, and so have all that it has acknowledged. */

@@ -55,8 +55,8 @@ class SessionEnderTest {
           case 'd' -> null;
           case 'b' -> ServerStatus.blank(Phase.DAMAGED, all);
           case 'o' -> new ServerStatus(Phase.JOINING, 1, 1, all, all, 1);
-          case 'a' -> new ServerStatus(Phase.FOLLOWING, 2, 1, all, all, 1, history, true, null);
-          default -> new ServerStatus(Phase.JOINING, 1, 1, all, all, 1, history, disk != 'u', null);
+          case 'a' -> new ServerStatus(Phase.FOLLOWING, 2, 1, all, all, 1, history, true);
+          default -> new ServerStatus(Phase.JOINING, 1, 1, all, all, 1, history, disk != 'u');
         });
   }
 }

@@ -106,8 +106,7 @@ class SurveyTest {
         ensemble,
         0,
         word.contains("?") ? null : new History(marks, position),
-        word.contains("!") || word.contains("*"),
-        null);
+        word.contains("!") || word.contains("*"));
   }
 
   private static long timeOf(char mark) {
