@@ -67,3 +67,20 @@ A suite's long questions took turns by cancelling each other, and the independen
 The first version took 400 s: while one question handed over to another, both counted as suspended, and the second found no room.
 
 What a suspended question holds is estimated, as 8 MiB and its share of the run's indexes. It was not measured, so at most three are suspended in one job.
+
+## Places that are given up without loss
+
+With more long jobs than places, whole jobs displaced each other, and each time the checker's work was lost. The scheduler chose by age and by turns, and inferred nothing about what a stop would cost.
+It now knows that: the core time since the last checkpoint or verdict.
+
+| option | |
+| --- | --- |
+| longer turns | the newest still displaces the oldest at once, and that was most of the loss |
+| never give a place up | four endless searches would shut out every other long question |
+| let only the checker's phase finish | a long join has no checkpoints either |
+| **leave at a checkpoint, or after five minutes without one** | a newcomer loses its short phase, of 1 to 3 s, and nothing else is lost |
+
+Whoever must take memory at once, as an upload does, takes it from the job that loses least. A job that only waits for a place no longer ends suspended questions, which held nothing that it needed,
+and no longer earns protection by that wait. On a crowded node every long job had it, so an upload that needed all memory could find no moment without one.
+
+The price: a question of ten seconds can wait five minutes of core time behind four that have no checkpoints, where it used to displace one. An idle node still takes it.

@@ -58,7 +58,6 @@ class ForeignVoteTest {
 
   private static ServerStatus disk(Ensemble ensemble, long mark) {
     var history = new History(List.of(new Mark(mark, EPOCH + 1, 0)), EPOCH + 9);
-    return new ServerStatus(
-        Phase.JOINING, EPOCH + 9, 1, ensemble, ensemble, 0, history, true, null);
+    return new ServerStatus(Phase.JOINING, EPOCH + 9, 1, ensemble, ensemble, 0, history, true);
   }
 }

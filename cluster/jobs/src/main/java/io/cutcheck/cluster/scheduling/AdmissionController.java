@@ -15,9 +15,9 @@ import java.util.stream.Stream;
  * <p>Uploads may use all of it, and have two places a core: one for validating and one for
  * checking. Any other class may hold a third, and all of them together two thirds, but one piece of
  * work is never too large by itself. Work that waits for memory holds back all behind it, so it is
- * not starved, unless only the end of long work could make room for it. Long work is preempted when
- * others need its memory and it has had its turn, and any check is when an acknowledgement needs
- * it, unless it has {@link Protection}.
+ * not starved, unless only the end of long work could make room for it. Long work leaves where it
+ * {@linkplain Permit#givesWayTo loses nothing}. Only urgent or overdue work of another class
+ * preempts it sooner. An acknowledgement preempts any check, unless that has {@link Protection}.
  *
  * <p>Work that has waited beyond its patience is <em>overdue</em>. It goes first, and holds back
  * whatever keeps taking the room that it needs.
@@ -32,8 +32,8 @@ final class AdmissionController {
   /** A first check is slower to be overdue, since it would then hold up acknowledgements. */
   private static final int UPLOADS_PATIENCE_FACTOR = 4;
 
-  /** So many may become long ahead of long work that has waited. The next must get in line. */
-  private static final int MOST_OVERTAKERS = 7;
+  private static final Comparator<Permit> BY_LOSS =
+      Comparator.comparingLong(p -> p.protection.unsavedNanos());
 
   private final int cores;
   private final List<Permit> permits;
@@ -43,7 +43,6 @@ final class AdmissionController {
   private final List<Permit> inside = new ArrayList<>();
 
   private final long budget;
-  private int overtakers;
 
   AdmissionController(int cores, long budget, List<Permit> permits, InteractiveBoost boost) {
     this.cores = cores;
@@ -95,13 +94,11 @@ final class AdmissionController {
     inside.clear();
     permits.stream().filter(p -> p.admitted).forEach(inside::add);
     Map<WorkClass, Permit> overdue = overdue(now);
-    limitOvertaking(now);
-    shedLongWork();
-    List<Permit> waiting = waitingInOrder(overdue);
-    boolean onlySpareWaits = waiting.stream().allMatch(p -> p.workClass == WorkClass.SPARE);
+    shedLongWork(overdue.get(WorkClass.LONG));
+    boolean memoryIsWanted = false;
     boolean heldBack = false;
     Predicate<Permit> behindOverdue = _ -> false;
-    for (Permit permit : waiting) {
+    for (Permit permit : waitingInOrder(overdue)) {
       boolean isOverdue = overdue.get(permit.workClass) == permit;
       long besideLongWork = budget - memoryOf(p -> p.workClass == WorkClass.LONG);
       long wanted =
@@ -109,7 +106,8 @@ final class AdmissionController {
               ? Math.max(besideLongWork, 1)
               : Math.min(permit.memory, budget);
       Predicate<Permit> rivals;
-      if (!hasPlaceInClass(permit, wanted, onlySpareWaits)) {
+      permit.lacksMemory = hasPlaceInClass(permit, wanted, memoryIsWanted);
+      if (!permit.lacksMemory) {
         if (permit.workClass == WorkClass.LONG) {
           preemptFor(permit, false);
         }
@@ -131,9 +129,14 @@ final class AdmissionController {
         rivals = p -> !p.acknowledges || fitsBesideChecks;
       } else {
         if (wanted == 0 || !heldBack && !behindOverdue.test(permit)) {
-          admit(permit, wanted, isOverdue);
+          admit(permit, wanted);
         }
+        memoryIsWanted |= !permit.admitted && permit.workClass != WorkClass.SPARE;
         continue;
+      }
+      memoryIsWanted |= permit.lacksMemory && permit.workClass != WorkClass.SPARE;
+      if (isOverdue && (permit.lacksMemory || permit.workClass != WorkClass.LONG)) {
+        permit.protection.hasWaitedLongForMemory();
       }
       if (isOverdue) {
         // Work that is on its way out must not open the door to others for that moment.
@@ -142,17 +145,12 @@ final class AdmissionController {
     }
   }
 
-  private void admit(Permit permit, long memory, boolean isOverdue) {
-    if (isOverdue) {
-      permit.protection.admittedWhenOverdue();
-    }
+  private void admit(Permit permit, long memory) {
     permit.hasLongPlace = permit.workClass == WorkClass.LONG;
     permit.memory = memory;
     permit.admitted = true;
     inside.add(permit);
-    if (permit.hasLongPlace) {
-      overtakers = 0;
-    }
+
     permit.wake();
   }
 
@@ -190,6 +188,7 @@ final class AdmissionController {
             Comparator.<Permit>comparingLong(
                     p -> overdue.get(p.workClass) == p ? p.requestedAtNanos : Long.MAX_VALUE)
                 .thenComparing(p -> !p.acknowledges)
+                .thenComparing(p -> p.workClass == WorkClass.SPARE)
                 .thenComparing(p -> !boost.appliesTo(p.workClass))
                 .thenComparingLong(AdmissionController::rank))
         .toList();
@@ -205,13 +204,13 @@ final class AdmissionController {
     return permit.workClass == WorkClass.UPLOAD || boost.appliesTo(permit.workClass);
   }
 
-  private boolean hasPlaceInClass(Permit permit, long wanted, boolean onlySpareWaits) {
+  private boolean hasPlaceInClass(Permit permit, long wanted, boolean memoryIsWanted) {
     List<Permit> sameClass =
         admitted(p -> p.workClass == permit.workClass && p.acknowledges == permit.acknowledges)
             .toList();
     return switch (permit.workClass) {
       case UPLOAD -> sameClass.stream().filter(p -> !p.waitsForIo).count() < cores;
-      case SPARE -> wanted == 0 || onlySpareWaits;
+      case SPARE -> wanted == 0 || !memoryIsWanted;
       default -> fitsBeside(sameClass, wanted);
     };
   }
@@ -228,45 +227,26 @@ final class AdmissionController {
   }
 
   /**
-   * Work that becomes long passes the line of long work, which must move all the same. A line that
-   * waits for protected work would gain nothing if newcomers were stopped.
+   * Work becomes long without asking, so there may be too much. A newcomer then gets in line,
+   * unless a search would lose less. It also does if that line has stood still, which it must not
+   * pass for ever. Others may stay beside protected work as long as uploads keep their third.
    */
-  private void limitOvertaking(long now) {
-    boolean lineIsStuck =
-        permits.stream()
-            .anyMatch(
-                p ->
-                    isWaiting(p)
-                        && p.workClass == WorkClass.LONG
-                        && now - p.requestedAtNanos >= Protection.LEAST_PATIENCE_NANOS
-                        && fitsBesideProtected(p));
-    if (!lineIsStuck) {
-      overtakers = 0;
-    }
-    for (Permit permit : inside) {
-      if (permit.workClass == WorkClass.LONG && !permit.hasLongPlace) {
-        permit.hasLongPlace = true;
-        overtakers += lineIsStuck ? 1 : 0;
-        if (overtakers > MOST_OVERTAKERS && !permit.isProtected()) {
-          permit.requestStop(Permit.Stop.PREEMPTED);
-        }
-      }
-    }
-  }
-
-  /**
-   * Work becomes long without asking, so there may be too much. The least favoured must leave. What
-   * is protected stays, and others may stay beside it as long as uploads keep their third.
-   */
-  private void shedLongWork() {
+  private void shedLongWork(Permit overdue) {
+    boolean lineIsStuck = overdue != null && fitsBesideProtected(overdue);
     long fixed = memoryOf(p -> p.workClass == WorkClass.LONG && p.isProtected());
     long left = fixed == 0 ? budget : budget / 3 * 2 - fixed;
     var kept = new ArrayList<Permit>();
     for (Permit permit :
         admitted(p -> p.workClass == WorkClass.LONG && p.stop == null && !p.isProtected())
-            .sorted(Comparator.comparing(p -> p.history, ServiceHistory.FAVOURED))
+            .sorted(
+                Comparator.<Permit, Boolean>comparing(
+                        p -> !p.hasLongPlace || p.protection.hasPaidOff())
+                    .thenComparing(BY_LOSS.reversed()))
             .toList()) {
-      if (fitsBeside(kept, permit.memory) && permit.memory <= left) {
+      if (fitsBeside(kept, permit.memory)
+          && permit.memory <= left
+          && (permit.hasLongPlace || !lineIsStuck)) {
+        permit.hasLongPlace = true;
         kept.add(permit);
         left -= permit.memory;
       } else {
@@ -276,20 +256,18 @@ final class AdmissionController {
   }
 
   /** Preempts one at a time, since the first may free enough. */
-  private void preemptFor(Permit waiter, boolean beforeItsTurnEnds) {
+  private void preemptFor(Permit waiter, boolean atAnyLoss) {
     if (waiter.workClass == WorkClass.SPARE || isAnyStopping()) {
       return;
     }
-    admitted(p -> p.workClass == WorkClass.SPARE && p.memory > 0)
+    boolean forces = atAnyLoss && waiter.workClass != WorkClass.LONG;
+    admitted(p -> p.workClass == WorkClass.SPARE && p.memory > 0 && waiter.lacksMemory)
         .findFirst()
         .or(
             () ->
-                admitted(
-                        p ->
-                            p.workClass == WorkClass.LONG
-                                && !p.isProtected()
-                                && (beforeItsTurnEnds || p.hasHadItsTurn()))
-                    .max(Comparator.comparing(p -> p.history, ServiceHistory.FAVOURED)))
+                admitted(p -> p.workClass == WorkClass.LONG && !p.isProtected())
+                    .filter(p -> forces || p.givesWayTo(waiter))
+                    .min(BY_LOSS))
         .ifPresent(victim -> victim.requestStop(Permit.Stop.PREEMPTED));
   }
 

@@ -21,6 +21,9 @@ public final class Permit implements SafePoint, AutoCloseable {
   /** How often a waiting permit has the scheduler look again, in case no running work does. */
   private static final Duration RECHECK = Duration.ofMillis(200);
 
+  /** Work that never saves and never ends must not keep its place for ever. */
+  private static final Duration LONGEST_STRETCH = Duration.ofMinutes(5);
+
   enum Stop {
     CANCELLED,
     PREEMPTED,
@@ -45,6 +48,9 @@ public final class Permit implements SafePoint, AutoCloseable {
   boolean waitsForIo;
   boolean hasLongPlace;
   boolean takenAway;
+
+  /** Whether it has a place in its class, so that only memory keeps it waiting. */
+  boolean lacksMemory;
 
   private final long fullCost;
   private volatile double shareLeft = 1;
@@ -203,6 +209,16 @@ public final class Permit implements SafePoint, AutoCloseable {
    */
   public boolean isStillShort(WorkClass usual) {
     return askedAs == usual && questionNanos < limits.patience().toNanos();
+  }
+
+  /** Whether this long work should leave now for work that is not urgent. */
+  boolean givesWayTo(Permit waiter) {
+    boolean isItsTurn =
+        hasHadItsTurn()
+            || waiter.history.overtakes(history)
+            || clock.nanoTime() - waiter.requestedAtNanos >= Protection.LEAST_PATIENCE_NANOS;
+    return isItsTurn && protection.isAtACheckpoint()
+        || protection.unsavedNanos() >= LONGEST_STRETCH.toNanos();
   }
 
   public boolean hasHadItsTurn() {

@@ -29,9 +29,13 @@ final class Protection {
   /** It waits four times as long as it will be protected, which leaves others four fifths. */
   private static final int PATIENCE_IN_LOSSES = 8;
 
+  /** A search that is stopped so soon after a checkpoint has lost as good as nothing. */
+  private static final long JUST_SAVED_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final ServiceHistory history;
   private volatile long usedNanos;
   private volatile long firstSavedAtNanos = -1;
+  private volatile long savedAtNanos;
   private volatile boolean wasOverdue;
 
   Protection(ServiceHistory history) {
@@ -42,7 +46,17 @@ final class Protection {
     usedNanos = usedNanos + nanos;
   }
 
+  /** What it would lose if it were stopped now. */
+  long unsavedNanos() {
+    return usedNanos - savedAtNanos;
+  }
+
+  boolean isAtACheckpoint() {
+    return hasPaidOff() && unsavedNanos() < JUST_SAVED_NANOS;
+  }
+
   void progressSaved() {
+    savedAtNanos = usedNanos;
     if (firstSavedAtNanos < 0) {
       firstSavedAtNanos = usedNanos;
     }
@@ -54,7 +68,7 @@ final class Protection {
   }
 
   /** Work that has waited so long to come back is not sent away again at once. */
-  void admittedWhenOverdue() {
+  void hasWaitedLongForMemory() {
     wasOverdue = history.lostNanos() > 0;
   }
 
@@ -71,7 +85,7 @@ final class Protection {
     history.hasLostAtLeast(Duration.ofNanos(Math.max(lost, LEAST_LOSS_NANOS)));
   }
 
-  private boolean hasPaidOff() {
+  boolean hasPaidOff() {
     return firstSavedAtNanos >= 0 && usedNanos >= 2 * firstSavedAtNanos;
   }
 }

@@ -96,6 +96,10 @@ public final class ServiceHistory {
     servedAtNanos = now;
   }
 
+  boolean overtakes(ServiceHistory other) {
+    return isYoung() && FAVOURED.compare(this, other) < 0;
+  }
+
   private boolean isYoung() {
     return usedNanos < YOUNG_NANOS;
   }

@@ -6,7 +6,7 @@ import java.time.Duration;
  * How much core time one question may use before the scheduler treats it differently.
  *
  * @param shortPhase after this much, it becomes {@link WorkClass#LONG}
- * @param turn after this much, it can be preempted for other work that needs its memory
+ * @param turn after this much, it lets its job's other questions go, and at a checkpoint other jobs
  */
 public record TimeLimits(Duration shortPhase, Duration turn) {
   private static final Duration FOREVER = Duration.ofDays(365);

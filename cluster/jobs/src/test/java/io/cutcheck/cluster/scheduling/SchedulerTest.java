@@ -263,6 +263,47 @@ class SchedulerTest {
     SimulatedCluster.play(1429, SchedulerTest::workAmongArrivals);
   }
 
+  /** Work that is being confirmed has no checkpoints. It comes three times as fast as it ends. */
+  @Test
+  void longWorkThatPilesUpLosesOnlyItsShortPhase() {
+    SimulatedCluster.playMany(
+        6,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          var all = new ArrayList<SimulatedWork>();
+          for (int i = 0; i < 16; i++) {
+            Duration needed = Duration.ofSeconds(cluster.random().nextInt(20, 70));
+            long memory = cluster.random().nextInt(1, 16);
+            all.add(
+                new SimulatedWork(
+                    cluster, node.scheduler(), WorkClass.RECHECK, memory, needed, false));
+            node.sleep(15_000);
+          }
+          all.forEach(SimulatedWork::await);
+          assertThat(all).extracting(work -> work.lost().toSeconds()).allMatch(lost -> lost <= 3);
+        });
+  }
+
+  @Test
+  void aSearchLetsANewerQuestionInAtItsNextCheckpoint() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          try (Permit search = node.scheduler().request(WorkClass.LONG, FULL_SIZE, 1)) {
+            search.reach();
+            search.progressSaved();
+            node.sleep(3000);
+            try (Permit _ = node.scheduler().request(WorkClass.LONG, FULL_SIZE, 1)) {
+              search.reach();
+              search.progressSaved();
+              node.sleep(100);
+              assertThatThrownBy(search::reach).hasMessage("preempted");
+            }
+          }
+        });
+  }
+
   @Test
   void aFirstCheckEndsThoughValidationAloneFillsTheCore() {
     SimulatedCluster.play(1647, SchedulerTest::workAmongArrivals);

@@ -8,6 +8,8 @@ import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.store.ScratchFolder;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -150,12 +152,14 @@ public final class UploadAdmission {
     if (held.tryAcquire()) {
       try {
         long start = clock.nanoTime();
-        while (takesRuns() && !clock.hasElapsed(LONGEST_HOLD, start)) {
+        Duration hold = Collections.min(List.of(LONGEST_HOLD, WaitingClient.patienceLeft()));
+        while (takesRuns() && !clock.hasElapsed(hold, start)) {
           if (reserve(estimate, _ -> queued() < REFUSE_FROM)) {
             return;
           }
           WaitingClient.require();
           clock.sleep(POLL);
+          WaitingClient.hasWaited(POLL);
         }
       } finally {
         held.release();

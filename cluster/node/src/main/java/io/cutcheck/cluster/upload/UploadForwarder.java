@@ -56,7 +56,8 @@ public final class UploadForwarder {
       long checksum,
       long backlog,
       long estimate,
-      boolean strained) {}
+      boolean strained,
+      long patienceMillis) {}
 
   private final Peers peers;
   private final BackgroundTasks tasks;
@@ -123,7 +124,8 @@ public final class UploadForwarder {
                 received.checksum(),
                 own,
                 estimate,
-                forwardingLoad.isSignificant());
+                forwardingLoad.isSignificant(),
+                WaitingClient.patienceLeft().toMillis());
         try {
           return Optional.of(send(offer, peer.get()));
         } catch (IOException e) {
@@ -148,7 +150,8 @@ public final class UploadForwarder {
             received.checksum(),
             FULL,
             estimate,
-            false);
+            false,
+            WaitingClient.patienceLeft().toMillis());
     offered.put(uploadId(upload), received.file());
     try {
       return send(offer, peer);
@@ -175,6 +178,7 @@ public final class UploadForwarder {
             });
     try {
       while (!receipt.isDone() && !tasks.clock().await(LOOK_EVERY, ended::await)) {
+        WaitingClient.hasWaited(LOOK_EVERY);
         requireWaiting();
         if (peers.isSilent(peer.id())) {
           throw new Unavailable(peer.id() + " is silent");

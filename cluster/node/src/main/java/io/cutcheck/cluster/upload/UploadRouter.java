@@ -19,6 +19,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -114,7 +115,9 @@ public final class UploadRouter {
     UploadReceipt receipt;
     open.incrementAndGet();
     try {
-      receipt = WaitingClient.serve(clientHasGone, () -> answer(upload, found, received));
+      receipt =
+          WaitingClient.serve(
+              clientHasGone, WaitingClient.PATIENCE, () -> answer(upload, found, received));
     } finally {
       open.decrementAndGet();
     }
@@ -236,7 +239,8 @@ public final class UploadRouter {
   /** Takes an upload from a busier peer. It is not passed on again. */
   public UploadReceipt accept(Offer offer, BooleanSupplier peerHasGone)
       throws IOException, InterruptedException {
-    return WaitingClient.serve(peerHasGone, () -> take(offer));
+    return WaitingClient.serve(
+        peerHasGone, Duration.ofMillis(offer.patienceMillis()), () -> take(offer));
   }
 
   private UploadReceipt take(Offer offer) throws IOException, InterruptedException {

@@ -12,10 +12,18 @@ import java.util.function.BooleanSupplier;
 /**
  * Whoever waits for the upload that this thread is handling: a client, or the peer that passed it
  * on. Once that has gone, all waiting and computing for the upload ends.
+ *
+ * <p>An upload may wait for room, for peers, and for memory more than once. All of that comes out
+ * of one {@link #PATIENCE}, so that its client gets an answer before it gives up.
  */
 final class WaitingClient {
-  private static final ScopedValue<BooleanSupplier> HAS_GONE = ScopedValue.newInstance();
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
+  static final Duration PATIENCE = Duration.ofSeconds(75);
+
+  private static final ScopedValue<WaitingClient> CURRENT = ScopedValue.newInstance();
+
+  /** Enough for a check to give its memory back. */
+  private static final Duration LEAST_WAIT = Duration.ofSeconds(2);
+
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** All that is done for one upload. */
@@ -28,12 +36,19 @@ final class WaitingClient {
     void require() throws Unavailable;
   }
 
-  private WaitingClient() {}
+  private final BooleanSupplier hasGone;
+  private Duration patience;
 
-  static UploadReceipt serve(BooleanSupplier hasGone, Handling handling)
+  private WaitingClient(BooleanSupplier hasGone, Duration patience) {
+    this.hasGone = hasGone;
+    this.patience = patience;
+  }
+
+  static UploadReceipt serve(BooleanSupplier hasGone, Duration patience, Handling handling)
       throws IOException, InterruptedException {
     try {
-      return ScopedValue.where(HAS_GONE, hasGone).call(handling::handle);
+      return ScopedValue.where(CURRENT, new WaitingClient(hasGone, patience))
+          .call(handling::handle);
     } catch (IOException | InterruptedException | RuntimeException e) {
       throw e;
     } catch (Exception e) {
@@ -42,18 +57,19 @@ final class WaitingClient {
   }
 
   static void require() throws Unavailable {
-    if (hasGone()) {
+    if (current().hasGone.getAsBoolean()) {
       throw new Unavailable("the client has gone");
     }
   }
 
   static void awaitAdmission(Permit permit, Condition toGoOn)
       throws Unavailable, InterruptedException {
-    for (long polls = LONGEST_WAIT.dividedBy(POLL); !permit.awaitAdmission(POLL); polls--) {
+    for (long polls = patienceLeft().dividedBy(POLL); !permit.awaitAdmission(POLL); polls--) {
+      hasWaited(POLL);
       toGoOn.require();
       require();
       if (polls <= 1) {
-        throw new Unavailable("this node has been too busy for " + LONGEST_WAIT.toSeconds() + " s");
+        throw new Unavailable("the cluster has been too busy for " + PATIENCE.toSeconds() + " s");
       }
     }
   }
@@ -62,14 +78,24 @@ final class WaitingClient {
   static <T> T compute(Permit permit, Callable<T> work) throws IOException, InterruptedException {
     awaitAdmission(permit, () -> {});
     try {
-      return WorkerThread.call(permit, WaitingClient::hasGone, work);
+      return WorkerThread.call(permit, current().hasGone, work);
     } catch (CancellationException e) {
       require();
       throw e;
     }
   }
 
-  private static boolean hasGone() {
-    return HAS_GONE.isBound() && HAS_GONE.get().getAsBoolean();
+  static Duration patienceLeft() {
+    Duration left = current().patience;
+    return left.compareTo(LEAST_WAIT) > 0 ? left : LEAST_WAIT;
+  }
+
+  static void hasWaited(Duration time) {
+    WaitingClient client = current();
+    client.patience = client.patience.minus(time);
+  }
+
+  private static WaitingClient current() {
+    return CURRENT.isBound() ? CURRENT.get() : new WaitingClient(() -> false, PATIENCE);
   }
 }

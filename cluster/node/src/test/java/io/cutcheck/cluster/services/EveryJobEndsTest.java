@@ -3,9 +3,11 @@ package io.cutcheck.cluster.services;
 import static io.cutcheck.cluster.catalog.check.JobOrigin.BACKGROUND;
 import static io.cutcheck.cluster.simulation.RowFixtures.claim;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
 import io.cutcheck.cluster.services.SimulatedWorker.Machine;
@@ -56,6 +58,27 @@ class EveryJobEndsTest {
           assertThat(uploads.subList(0, uploads.size() - 5))
               .as("uploads, which are passed on meanwhile")
               .allMatch(upload -> upload.state() == Future.State.SUCCESS);
+        });
+  }
+
+  /** It is passed to each peer in turn, and then waits on its own node. */
+  @Test
+  void anUploadThatFitsNowhereIsRefusedBeforeItsClientGivesUp() {
+    play(
+        3,
+        FOR_ONE_CHECK,
+        (cluster, night) -> {
+          var history = new ServiceHistory(0);
+          history.hasLostAtLeast(Duration.ofHours(1));
+          night.worker("n0").jobs().scheduler().request(WorkClass.LONG, history, 40 << 20, 1);
+          for (String peer : List.of("n1", "n2")) {
+            night.worker(peer).jobs().scheduler().requestToAcknowledge(40 << 20, 1);
+          }
+          long start = cluster.clock().nanoTime();
+          assertThatIOException()
+              .isThrownBy(() -> night.answerOf("n0", "run"))
+              .withMessageContaining("too busy");
+          assertThat(cluster.clock().since(start)).isLessThan(Duration.ofSeconds(90));
         });
   }
 
