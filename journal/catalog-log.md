@@ -80,7 +80,6 @@ The last is the sum of two timeouts. So a keeper that leads ZooKeeper tries last
 ## Limits
 
 - If every node that knows better is down, blank keepers look like a new cluster. Reminders help only while such a node runs and knows the keepers' addresses.
-- A rebuild needs `--force` if two members that never held a block have changed their ids since, because they seem to be missing.
 - A backup is believed in all but its verdicts, so an edited one can bring suites, mutes and nights that never were.
 - RocksDB's write stalls, and a long query, hold one of the node's carrier threads. On one core that is the only one.
 - The loss of unsynced writes is simulated for the rows, but not for the archive's files.

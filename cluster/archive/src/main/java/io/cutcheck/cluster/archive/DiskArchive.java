@@ -66,6 +66,7 @@ public final class DiskArchive implements LogArchive {
   public static DiskArchive open(Path folder, int copies, Peers peers, BackgroundTasks tasks)
       throws IOException {
     var archive = new DiskArchive(folder, copies, peers, tasks);
+    tasks.once("noting this node's id", archive.own::noteName);
     tasks.repeat("fetching the archive", BETWEEN_CATCH_UPS, archive.own::catchUp);
     tasks.repeat("scrubbing the archive", SCRUB_EVERY, archive.own::scrub);
     return archive;
@@ -244,7 +245,9 @@ public final class DiskArchive implements LogArchive {
         chain.last().stream()
             .flatMap(last -> last.home().holders().stream())
             .filter(
-                node -> chain.answered().contains(node) && holders.peers().find(node).isPresent())
+                node ->
+                    chain.silentAmong(List.of(node)).isEmpty()
+                        && holders.peers().find(node).isPresent())
             .toList();
     return LogBlock.first(base.at(), Optional.of(base), firstHome(present), level, payload);
   }

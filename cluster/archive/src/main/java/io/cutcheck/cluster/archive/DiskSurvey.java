@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds the longest unbroken chain on all members' disks, and every reason to doubt it. */
 final class DiskSurvey {
@@ -119,7 +120,9 @@ final class DiskSurvey {
   }
 
   private LongestChain result(Optional<Snapshot> snapshot, Optional<LogBlock> last, long highest) {
-    Set<String> answered = namesOf(answers);
+    var answered = new HashSet<List<String>>();
+    answers.forEach(
+        (id, disk) -> answered.add(Stream.concat(Stream.of(id), disk.names().stream()).toList()));
     return new LongestChain(snapshot, last, highest, List.copyOf(doubts), answered);
   }
 

@@ -10,12 +10,11 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 
 /**
- * The ids under which this disk has last taken blocks. Blocks list their holders by id, and a
- * node's id changes with its host or port, so a disk must be able to answer for the holder that it
- * was.
+ * The ids under which this disk has last run. Blocks list holders and members by id, and a node's
+ * id changes with its host or port, so a disk must be able to answer for the node that it was.
  */
 final class HolderNames {
-  private static final int MOST = 4;
+  private static final int MOST = 16;
 
   private final Path file;
   private final ReentrantLock writing = new ReentrantLock();
@@ -35,7 +34,7 @@ final class HolderNames {
     return names;
   }
 
-  /** To be called before a block is taken. */
+  /** To be called at the start, and before a block is taken. */
   void use(String id) throws IOException {
     if (names.indexOf(id) == 0) {
       return;

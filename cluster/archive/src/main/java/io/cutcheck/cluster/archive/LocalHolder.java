@@ -54,7 +54,7 @@ final class LocalHolder implements Holder {
   @Override
   public Receipt put(List<LogBlock> blocks) throws IOException {
     LogBlock last = blocks.getLast();
-    names.use(holders.peers().self().id());
+    noteName();
     BlockId held = log.append(blocks);
     if (!held.equals(last.id())) {
       return new Receipt(held, State.FETCHING, names.all());
@@ -108,6 +108,10 @@ final class LocalHolder implements Holder {
             old.at().cluster() == newer.cluster()
                 && old.at().position() < newer.position()
                 && !named.contains(old));
+  }
+
+  void noteName() throws IOException {
+    names.use(holders.peers().self().id());
   }
 
   boolean isCatchingUp() {

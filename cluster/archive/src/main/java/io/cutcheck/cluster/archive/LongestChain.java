@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.archive;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,14 +12,24 @@ import java.util.stream.Stream;
  * @param last empty if no block can be replayed. A snapshot may then be all that is left
  * @param highest the highest position seen anywhere, in the chain or not
  * @param doubts why the chain may be short, or is not the only one, in words for an operator
- * @param answered the nodes that were heard, also by their disks' former ids; none in a bucket
+ * @param answered for each node that was heard, its id and then its disk's former ones; none in a
+ *     bucket
  */
 public record LongestChain(
     Optional<Snapshot> snapshot,
     Optional<LogBlock> last,
     long highest,
     List<String> doubts,
-    Set<String> answered) {
+    Set<List<String>> answered) {
+
+  /** Those of these nodes for which no disk has answered. Each answers for one at most. */
+  public List<String> silentAmong(List<String> nodes) {
+    var silent = new ArrayList<>(nodes);
+    answered.forEach(
+        ids -> ids.stream().filter(nodes::contains).findFirst().ifPresent(silent::remove));
+    return silent;
+  }
+
   LongestChain withDoubt(String doubt) {
     List<String> all = Stream.concat(doubts.stream(), Stream.of(doubt)).toList();
     return new LongestChain(snapshot, last, highest, all, answered);

@@ -87,10 +87,7 @@ final class RebuildSource {
       doubts.add("ZooKeeper has " + head + ", but the archive ends with " + view.at());
     }
     WentBack.among(sightings, view).ifPresent(evidence -> doubts.add(evidence.getMessage()));
-    List<String> silent =
-        MemberDuty.listed(view.rows()).stream()
-            .filter(node -> !chain.answered().contains(node))
-            .toList();
+    List<String> silent = chain.silentAmong(MemberDuty.listed(view.rows()));
     if (home instanceof BlockHome.Holders && silent.size() > 1) {
       doubts.add(silent + " were members and do not answer, and any two may have a later block");
     }

@@ -164,7 +164,7 @@ class RebuildTest {
               log.kill(node);
               log.rename(node, node + round);
             }
-            boolean rebuilds = "y".equals(round) && nodes <= 3; // Only holders keep their old ids.
+            boolean rebuilds = "y".equals(round);
             log.arbiter.rollBack(rebuilds ? Arbiter.Versioned.ABSENT : log.arbiter.head());
             log.startAll();
             String first = log.nodes.getFirst();
