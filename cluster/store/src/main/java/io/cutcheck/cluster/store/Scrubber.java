@@ -5,18 +5,26 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
-/** Reads all stored files slowly and in turn, to find damage that no reader would. */
+/**
+ * Reads all stored files slowly and in turn, to find damage that no reader would. Damage seldom
+ * comes alone, and often with a crash, so it hurries after the node's start and after each find.
+ */
 final class Scrubber {
   private static final long BYTES_A_SECOND = 8 << 20;
+  private static final long BYTES_A_SECOND_IN_A_HURRY = 64 << 20;
+  private static final Duration HURRY = Duration.ofMinutes(1);
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
 
   private final LocalReplicas disk;
   private final BackgroundTasks tasks;
   private int runsToSkip;
+  private long damageSeen;
+  private long alertedAtNanos;
 
   Scrubber(LocalReplicas disk, BackgroundTasks tasks) {
     this.tasks = tasks;
     this.disk = disk;
+    alertedAtNanos = tasks.clock().nanoTime();
     // A node that restarts often must not always begin with the same ones.
     runsToSkip = tasks.random().nextInt(Math.max(1, disk.folders().runs()));
   }
@@ -38,8 +46,20 @@ final class Scrubber {
     }
     for (FileName file : files) {
       long bytes = RunFolders.sizeOf(disk.folders().path(file));
+      long start = tasks.clock().nanoTime();
       disk.sound(file);
-      tasks.clock().sleep(Duration.ofMillis(1 + 1000 * bytes / BYTES_A_SECOND));
+      long restMillis = 1000 * bytes / bytesASecond() - tasks.clock().since(start).toMillis();
+      tasks.clock().sleep(Duration.ofMillis(Math.max(1, restMillis)));
     }
+  }
+
+  private long bytesASecond() {
+    if (damageSeen != disk.damaged()) {
+      damageSeen = disk.damaged();
+      alertedAtNanos = tasks.clock().nanoTime();
+    }
+    return tasks.clock().hasElapsed(HURRY, alertedAtNanos)
+        ? BYTES_A_SECOND
+        : BYTES_A_SECOND_IN_A_HURRY;
   }
 }
