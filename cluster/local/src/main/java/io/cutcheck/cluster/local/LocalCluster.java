@@ -77,7 +77,7 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
       LocalCluster cluster =
           new LocalCluster(nodes, commands.keeperPort(), plan.secure() ? secrets.toString() : null);
       cluster.write(plan.folder());
-      cluster.awaitReady(started);
+      cluster.awaitReady(started, START_LIMIT.plus(START_LIMIT_A_NODE.multipliedBy(nodes.size())));
       return cluster;
     } catch (IOException | InterruptedException | RuntimeException e) {
       started.values().forEach(Process::destroyForcibly);
@@ -161,8 +161,10 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
     Files.move(draft, folder.resolve(FILE), ATOMIC_MOVE);
   }
 
-  private void awaitReady(Map<Integer, Process> started) throws IOException, InterruptedException {
-    Duration limit = START_LIMIT.plus(START_LIMIT_A_NODE.multipliedBy(nodes.size()));
+  /** An upgrade takes as long as the catalog is large, so the limit counts from its end. */
+  void awaitReady(Map<Integer, Process> started, Duration limit)
+      throws IOException, InterruptedException {
+    List<URI> keepers = nodes.stream().filter(LocalNode::keeper).map(LocalNode::url).toList();
     long deadline = System.nanoTime() + limit.toNanos();
     try (ReadinessProbe probe = new ReadinessProbe(readCredentials())) {
       for (LocalNode node : nodes) {
@@ -172,7 +174,9 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
               throw failure(nodes.get(entry.getKey()), "has ended");
             }
           }
-          if (System.nanoTime() - deadline > 0) {
+          if (probe.isAnyUpgrading(keepers)) {
+            deadline = System.nanoTime() + limit.toNanos();
+          } else if (System.nanoTime() - deadline > 0) {
             throw failure(node, "was not ready in " + limit.toSeconds() + " s");
           }
           Thread.sleep(POLL);

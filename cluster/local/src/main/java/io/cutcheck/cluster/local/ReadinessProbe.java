@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.security.Credentials;
 import java.io.IOException;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** Asks nodes whether they are ready. */
@@ -40,6 +42,15 @@ public final class ReadinessProbe implements AutoCloseable {
     return body.isEmpty()
         ? body
         : Optional.of(new ObjectMapper().readTree(body.get()).path("detail").asText());
+  }
+
+  boolean isAnyUpgrading(List<URI> nodes) throws InterruptedException {
+    for (URI node : nodes) {
+      if (ask(node).filter(answer -> answer.body().contains(Unavailable.UPGRADING)).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Optional<HttpResponse<String>> ask(URI node) throws InterruptedException {

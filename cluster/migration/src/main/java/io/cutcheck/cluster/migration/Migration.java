@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.BatchService;
 import io.cutcheck.cluster.gate.SuiteSource;
 import io.cutcheck.cluster.keeper.Origin;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Migration implements Origin {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
+  private static final Duration SHOWN_AFTER = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofSeconds(1);
 
   /** Reads a stored report. */
@@ -49,6 +51,10 @@ public final class Migration implements Origin {
     ZooKeeper connect() throws IOException;
   }
 
+  private interface Step<T> {
+    T take(OldCatalog catalog, TreeLock lock) throws IOException, InterruptedException;
+  }
+
   private final OldTree.Source trees;
   private final OldDisk disk;
   private final Optional<OldBucket> bucket;
@@ -58,6 +64,7 @@ public final class Migration implements Origin {
   private final Peers peers;
   private final BackgroundTasks tasks;
   private volatile Optional<String> olderNodes = Optional.empty();
+  private volatile Long busySinceNanos;
   private volatile boolean finished;
 
   /** The copies and the retention are this node's flags. */
@@ -93,15 +100,17 @@ public final class Migration implements Origin {
 
   /** Beside older nodes there may be no leader to say it. This costs no traffic. */
   public Optional<String> whyNotReady() {
+    // An attempt that is refused at once must not hide the reason.
+    if (busySinceNanos instanceof Long since && tasks.clock().hasElapsed(SHOWN_AFTER, since)) {
+      return Optional.of(Unavailable.UPGRADING);
+    }
     return finished ? Optional.empty() : olderNodes;
   }
 
   @Override
   public boolean fill(Target target) throws IOException, InterruptedException {
-    return OldTree.checked(
-        () -> {
-          var catalog = new OldCatalog(trees.current());
-          var lock = new TreeLock(catalog.tree());
+    return step(
+        (catalog, lock) -> {
           if (!preconditions.checkAndLock(catalog, lock)) {
             return false;
           }
@@ -127,10 +136,8 @@ public final class Migration implements Origin {
   public void stored() throws IOException, InterruptedException {
     LOG.info("the new catalog is stored, so the old one is now sealed");
     CrashPoint.UPGRADE_STORED.reach();
-    OldTree.checked(
-        () -> {
-          var catalog = new OldCatalog(trees.current());
-          var lock = new TreeLock(catalog.tree());
+    step(
+        (catalog, lock) -> {
           preconditions.requireUnchanged(catalog, lock);
           lock.seal();
           CrashPoint.UPGRADE_SEALED.reach();
@@ -141,6 +148,20 @@ public final class Migration implements Origin {
           return null;
         });
     CrashPoint.UPGRADE_MARKED.reach();
+  }
+
+  private <T> T step(Step<T> step) throws IOException, InterruptedException {
+    try {
+      return OldTree.checked(
+          () -> {
+            var catalog = new OldCatalog(trees.current());
+            var lock = new TreeLock(catalog.tree());
+            lock.catalogId().ifPresent(_ -> busySinceNanos = tasks.clock().nanoTime());
+            return step.take(catalog, lock);
+          });
+    } finally {
+      busySinceNanos = null;
+    }
   }
 
   /**

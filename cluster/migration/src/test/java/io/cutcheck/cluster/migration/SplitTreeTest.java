@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryOneTime;
+import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -77,6 +78,11 @@ class SplitTreeTest {
         CuratorFramework toOwn = curatorOf(own);
         CuratorFramework toOther = curatorOf(other);
         var tasks = new BackgroundTasks()) {
+      for (Fixture server : List.of(own, other)) {
+        for (String stopped : server.catalog.tree().paths("/members").toList()) {
+          server.delete(stopped);
+        }
+      }
       for (int k = 0; k < MEMBERS.size(); k++) {
         Fixture server = k == 0 ? own : other;
         nodes.put(
@@ -87,7 +93,7 @@ class SplitTreeTest {
                 Duration.ofDays(14),
                 Optional.empty(),
                 k == 0 ? toOwn : toOther,
-                server::connect,
+                () -> new ZooKeeper(server.address(), 60_000, _ -> {}),
                 new Peers(
                     new FixedMembers(MEMBERS.get(k), MEMBERS, false), new DirectCalls(), tasks),
                 tasks));
