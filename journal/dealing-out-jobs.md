@@ -84,3 +84,5 @@ Whoever must take memory at once, as an upload does, takes it from the job that 
 and no longer earns protection by that wait. On a crowded node every long job had it, so an upload that needed all memory could find no moment without one.
 
 The price: a question of ten seconds can wait five minutes of core time behind four that have no checkpoints, where it used to displace one. An idle node still takes it.
+
+The change shifted one history of `SchedulingRulesTest`, in which a stop then took 14.2 s against 14. The stopping node had spent a third of that time on moving files, some of them new runs that it was about to take offline. It now leaves those to others.

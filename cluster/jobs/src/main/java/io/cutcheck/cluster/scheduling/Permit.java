@@ -125,6 +125,7 @@ public final class Permit implements SafePoint, AutoCloseable {
         () -> {
           workClass = newClass;
           askedAs = newClass;
+          hasLongPlace &= newClass == WorkClass.LONG;
           limits = newLimits;
           questionNanos = used.toNanos();
         });

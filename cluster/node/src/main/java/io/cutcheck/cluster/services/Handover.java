@@ -8,9 +8,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a node does when it is told to stop, so that nobody waits for it afterwards. It begins no
- * more uploads or jobs, and gives its waiting jobs to others. The uploads and first checks that it
- * has begun it finishes, since that is quicker than beginning them again. Other jobs publish the
- * verdicts that they have, and move then, or if nobody waits for them, when the node leaves.
+ * more uploads, copies or jobs, and gives its waiting jobs to others. The uploads and first checks
+ * that it has begun it finishes, since that is quicker than beginning them again. Other jobs
+ * publish the verdicts that they have, and move then, or if nobody waits for them, when the node
+ * leaves.
  */
 public record Handover(NodeServices node, Clock clock) {
   private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -28,7 +29,7 @@ public record Handover(NodeServices node, Clock clock) {
   public void run() throws InterruptedException {
     long start = clock.nanoTime();
     node.jobs().dispatcher().stop();
-    node.uploads().admission().stop();
+    node.uploads().stop();
     boolean inTouch = giveAwayWaitingJobs();
     while (inTouch && hasWorkToFinish(start) && !clock.hasElapsed(TO_FINISH, start)) {
       clock.sleep(POLL);

@@ -77,6 +77,12 @@ public final class UploadRouter {
     this.stages = pipeline.stages();
   }
 
+  /** From now on this node spends its core only on what it has begun. */
+  public void stop() {
+    admission.stop();
+    store.stopTakingCopies();
+  }
+
   public UploadForwarder forwarder() {
     return forwarder;
   }

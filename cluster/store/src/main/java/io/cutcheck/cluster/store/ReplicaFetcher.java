@@ -34,6 +34,7 @@ final class ReplicaFetcher {
   private final RepairThrottle throttle;
   private final Clock clock;
   private final Map<Fetch, CountDownLatch> fetching = new ConcurrentHashMap<>();
+  private volatile boolean stopping;
 
   ReplicaFetcher(
       LocalReplicas disk,
@@ -46,6 +47,10 @@ final class ReplicaFetcher {
     this.disk = disk;
     this.scratch = scratch;
     this.peers = peers;
+  }
+
+  void stopTakingCopies() {
+    stopping = true;
   }
 
   /** Unless it is only a look, returns once the file is synced on this node's disk. */
@@ -83,9 +88,12 @@ final class ReplicaFetcher {
 
   private void fetch(Hold request, boolean paced) throws IOException, InterruptedException {
     FileName file = request.file();
+    boolean isNewHere = !Files.isDirectory(disk.folders().path(file).getParent());
+    if (isNewHere && stopping && peers.workers().size() > request.sources().size()) {
+      throw new Unavailable("this node is stopping");
+    }
     // The further files of a run that is here may use some of the reserve.
-    if (scratch.freeBytes() < request.blob().bytes()
-        && !Files.isDirectory(disk.folders().path(file).getParent())) {
+    if (isNewHere && scratch.freeBytes() < request.blob().bytes()) {
       throw new Unavailable("this node's disk is full");
     }
     if (paced) {

@@ -34,6 +34,7 @@ final class ReplicatedStore implements RunStore {
   private final Fence fence;
   private final RepairQueue repairs;
   private final RepairThrottle throttle;
+  private final ReplicaFetcher fetcher;
   private final Holders holders;
   private final Replicator replicator;
   private final ReplicaWriter writer;
@@ -58,7 +59,7 @@ final class ReplicatedStore implements RunStore {
     fence = new Fence(catalog, tasks);
     repairs = new RepairQueue(clock);
     throttle = new RepairThrottle(clock);
-    var fetcher = new ReplicaFetcher(disk, scratch, peers, throttle, clock);
+    fetcher = new ReplicaFetcher(disk, scratch, peers, throttle, clock);
     holders = new Holders(peers, disk, fetcher, views, new StallGuard(scratch.activity(), tasks));
     replicator = new Replicator(peers, holders, repairs, terms, tasks);
     writer = new ReplicaWriter(disk, replicator, fence);
@@ -178,6 +179,11 @@ final class ReplicatedStore implements RunStore {
   @Override
   public void avoid(String node) {
     writer.spare(node);
+  }
+
+  @Override
+  public void stopTakingCopies() {
+    fetcher.stopTakingCopies();
   }
 
   @Override

@@ -89,6 +89,9 @@ public interface RunStore {
   /** A hint that the node is busy moving bytes, and should get no new copies for a while. */
   void avoid(String node);
 
+  /** This node is about to stop, so it leaves new runs' copies to others, if there are enough. */
+  default void stopTakingCopies() {}
+
   /**
    * Limits the bytes that this node sends and receives to restore copies, while it is busy.
    *
