@@ -44,6 +44,7 @@ The fourth at first got past 300 histories, since the nodes' own positions alway
 | the simulation | one flipped byte in the file of the keepers' addresses ended the reminders | it is checked as it is read |
 | real nodes | with the archive restored from an old copy, nothing named the rebuild. And while holders were only starting, the message did, which `cluster up` acts on | the advice comes after three session timeouts |
 | an independent check | a cluster whose nodes came back with their own folders under other ids, as after a change of port or host name, needed `--force`. Blocks list holders by id | a disk keeps the ids under which it has taken blocks, and answers for one of them |
+| an independent check | a copy of `archive`, restored onto blank nodes, was rebuilt "with every acknowledged call", and **a batch passed whose failing run had come after the copy** | a holder vouches for the chain's end only if its node has heard of that cluster |
 | the benchmark | at a change of leader every keeper refuses for a moment. A node then moved on, often to the leader that had just fallen silent, and the stall was 5.8 s | a keeper is left only after 800 ms of refusals |
 
 A history failed to repeat once, under Maven, with logging on. I take the test runner's output for the cause, which takes locks in real time; eight other processes agreed with each other. The tests now log nothing.

@@ -231,10 +231,16 @@ class RebuildCommandTest {
       assertThat(refused.err()).contains("`archive`", "--backup");
 
       node.stop();
+      Files.move(node.data().resolve("archive"), folder.resolve("empty-archive"));
       Files.move(saved.resolve("archive"), node.data().resolve("archive"));
       node.start();
       awaitAdvice(api);
-      assertThat(rebuild(cluster).out()).contains("with every acknowledged call");
+      Ran doubted = cutcheck("cluster", "rebuild", "--server", cluster.servers());
+      assertThat(doubted.exit()).as("calls may have followed the copy").isEqualTo(2);
+      assertThat(doubted.err()).contains("restored copies", "--force");
+      Ran forced = cutcheck("cluster", "rebuild", "--force", "--server", cluster.servers());
+      assertThat(forced.exit()).as(forced.err()).isZero();
+      assertThat(forced.out()).contains("the archive up to", "Every batch is in doubt");
       cluster.awaitReady(0);
       run.assertIntact(api);
     }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +30,12 @@ public record LongestChain(
     answered.forEach(
         ids -> ids.stream().filter(nodes::contains).findFirst().ifPresent(silent::remove));
     return silent;
+  }
+
+  /** The same chain, as if the other nodes had been silent. */
+  public LongestChain answeredOnlyBy(Predicate<String> nodes) {
+    var some = answered.stream().filter(ids -> nodes.test(ids.getFirst()));
+    return new LongestChain(snapshot, last, highest, doubts, some.collect(Collectors.toSet()));
   }
 
   LongestChain withDoubt(String doubt) {

@@ -7,12 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the newest {@link Sighting} of this node, and syncs it every 5 s if it has changed. */
+/**
+ * Keeps the newest {@link Sighting} of this node, and syncs it every 5 s if it has changed. The
+ * first of a cluster is synced at once: without it, this node's archive passes for a restored copy.
+ */
 public final class SightingFile {
   private static final Logger LOG = LoggerFactory.getLogger(SightingFile.class);
   private static final Duration SYNC_EVERY = Duration.ofSeconds(5);
@@ -20,6 +24,7 @@ public final class SightingFile {
 
   private final Path file;
   private final AtomicReference<Sighting> newest;
+  private final Semaphore ofNewCluster = new Semaphore(0);
   private Sighting synced;
 
   private SightingFile(Path file, Sighting found) {
@@ -31,7 +36,13 @@ public final class SightingFile {
   /** A damaged file counts as none, like that of a node with a new disk. */
   public static SightingFile open(Path file, BackgroundTasks tasks) throws IOException {
     var sightings = new SightingFile(file, Files.exists(file) ? read(file) : null);
-    tasks.repeat("syncing the newest position", SYNC_EVERY, sightings::sync);
+    tasks.repeat(
+        "syncing the newest position",
+        Duration.ZERO,
+        () -> {
+          tasks.clock().await(SYNC_EVERY, sightings.ofNewCluster::tryAcquire);
+          sightings.sync();
+        });
     return sightings;
   }
 
@@ -44,13 +55,17 @@ public final class SightingFile {
    * history that went back is overwritten.
    */
   public void hear(Sighting heard) {
-    newest.updateAndGet(
-        known ->
-            known != null
-                    && known.cluster() == heard.cluster()
-                    && known.position() >= heard.position()
-                ? known
-                : heard);
+    Sighting before =
+        newest.getAndUpdate(
+            known ->
+                known != null
+                        && known.cluster() == heard.cluster()
+                        && known.position() >= heard.position()
+                    ? known
+                    : heard);
+    if (before == null || before.cluster() != heard.cluster()) {
+      ofNewCluster.release();
+    }
   }
 
   private void sync() throws IOException {

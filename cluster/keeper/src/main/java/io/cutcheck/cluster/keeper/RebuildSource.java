@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** What is left of a catalog, and every reason to fear that it lacks an acknowledged call. */
 final class RebuildSource {
@@ -90,6 +91,27 @@ final class RebuildSource {
     List<String> silent = chain.silentAmong(MemberDuty.listed(view.rows()));
     if (home instanceof BlockHome.Holders && silent.size() > 1) {
       doubts.add(silent + " were members and do not answer, and any two may have a later block");
+    }
+    if (home instanceof BlockHome.Holders) {
+      doubtCopies(view.at().cluster(), home.holders());
+    }
+  }
+
+  /**
+   * A restored archive looks whole, though it ends when it was copied. It shows only by lying on a
+   * node that has heard nothing of its cluster, so such a holder counts as silent.
+   */
+  private void doubtCopies(long cluster, List<String> holders) {
+    Predicate<String> remembers =
+        node ->
+            sightings.get(node) instanceof LogCall.Sightings shown
+                && shown.all().stream().anyMatch(heard -> heard.cluster() == cluster);
+    List<String> unsure = chain.answeredOnlyBy(remembers).silentAmong(holders);
+    if ((unsure.size() > 1 || unsure.size() == holders.size())
+        && !unsure.equals(chain.silentAmong(holders))) {
+      doubts.add(
+          "of the holders %s, %s are away or blank, or their archives are restored copies"
+              .formatted(holders, unsure));
     }
   }
 
