@@ -59,6 +59,21 @@ The three changes of the second row were not measured apart. On new seeds (`-Dse
 So the aim of one false alarm a month is met only by those that chance causes. The others are the rule that three runs which fail in a way that no night has are a new issue. They mostly come soon after a bug, while it still shows new ways.
 To excuse them would also excuse a second bug in the same question, so I left the rule, and then split the test's count in two. The regressions strike at least a quarter of the runs; rarer ones were not tried.
 
+By kind, in 60 months at each size (`-Dseed=7000 -Dprojects=10`). About three in five fell on pull requests, which record nothing and so meet the same new way again:
+
+| runs a night | one new way in 3 runs or more | several that make 3 runs together | other new ways | back | escalating | a month |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 | 54 | 52 | 20 | 47 | 5 | 3.0 |
+| 60 | 54 | 40 | 9 | 42 | 9 | 2.6 |
+| 300 | 45 | 17 | 1 | 15 | 11 | 1.5 |
+
+I tried two laxer rules on the same seeds. Both miss regressions, of about 1,800 at each size, and both would change what a rare variant is, so neither was taken:
+
+| a variant is also rare if | false alarms a month, at 30, 60 and 300 runs | regressions missed |
+| --- | --- | --- |
+| each of its fingerprints has under 3 runs | 2.1, 1.8, 1.3 | 5, 0, 0 |
+| it has under half as many runs as its issue | 1.9, 1.2, 0.7 | 27, 6, 0 |
+
 A mute's test is laxer (1%) than a surge's (0.1%), since it may rest on one batch: one run in 10 and then all 10 would otherwise pass.
 
 ## The JUnit file

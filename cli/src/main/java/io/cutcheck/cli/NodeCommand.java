@@ -82,6 +82,15 @@ final class NodeCommand implements Callable<Integer> {
       description = "How long runs are kept" + DEFAULT)
   private Duration retention;
 
+  // Gains most of the disk where few runs fail. Off because a run that is gone can't be asked a new
+  // question. Turn it on, on every node, for a farm. See journal/large-batches.md.
+  @Option(
+      names = "--retention-passed",
+      paramLabel = "TIME",
+      converter = Time.class,
+      description = "A shorter time for runs that passed with no warning. Their counts stay.")
+  private Duration passedRetention;
+
   @Option(
       names = "--repair-after",
       paramLabel = "TIME",
@@ -247,7 +256,12 @@ final class NodeCommand implements Callable<Integer> {
           data,
           place,
           allowedHosts,
-          new StoreSettings(copies, retention, repairAfter, reserveMib << 20),
+          new StoreSettings(
+              copies,
+              retention,
+              passedRetention == null ? retention : passedRetention,
+              repairAfter,
+              reserveMib << 20),
           cores * repairMib << 20,
           s3.settings(),
           new CheckingSettings(

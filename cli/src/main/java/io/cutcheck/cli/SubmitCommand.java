@@ -26,15 +26,18 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadPoolExecutor;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -107,6 +110,8 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Mixin private GateOptions gateOptions;
 
+  @Mixin private FailureLimit failureLimit;
+
   @Mixin private ResultOptions output;
 
   // Gains a report that `verify` replays without the engine. Off because it is large and slow: 16 s
@@ -136,7 +141,7 @@ final class SubmitCommand implements Callable<Integer> {
     checkUsage();
     SuiteFile asked = SuiteFile.read(suiteFile, suiteOptions.overrides());
     PrintWriter err = spec.commandLine().getErr();
-    ExecutorService uploaders = null;
+    ThreadPoolExecutor uploaders = null;
     ExecutorService readers = pool(REPORTS_AT_ONCE);
     try (ClusterClient client = servers.connect(servers.urls(), patience)) {
       cluster = client;
@@ -144,6 +149,7 @@ final class SubmitCommand implements Callable<Integer> {
       suite = store(asked.toml());
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       uploaders = pool(parallel > 0 ? parallel : usualParallel());
+      failureLimit.watch(cluster, batch, suite, runs.isEmpty() ? null : stopper(uploaders));
       return print(asked.suite(), runs.isEmpty() ? recheck(readers) : upload(uploaders, readers));
     } catch (ClusterException e) {
       if (e.isRefusal()) {
@@ -261,6 +267,7 @@ final class SubmitCommand implements Callable<Integer> {
       throw new UsageError("cutcheck: --runs must be 1 or more");
     }
     gateOptions.check(batch);
+    failureLimit.check(await && batch != null);
     List<String> names =
         runs.stream()
             .filter(run -> !S3Location.isOne(run))
@@ -329,13 +336,16 @@ final class SubmitCommand implements Callable<Integer> {
     while (!items.isEmpty()) {
       Item item = items.remove();
       try {
-        RunResult result = item.result().get();
+        RunResult result = failureLimit.await(item.result());
         if (await || result instanceof Rejection) {
           results.add(result, item.logs());
         } else {
           results.addStored(result);
         }
       } catch (ExecutionException e) {
+        if (e.getCause() instanceof CancellationException) {
+          break; // Neither it nor any later run was sent.
+        }
         results.addFailure(item.name(), e);
       }
     }
@@ -350,6 +360,7 @@ final class SubmitCommand implements Callable<Integer> {
     if (exit.code() == ExitCode.FAILED) {
       return Optional.empty();
     }
+    failureLimit.finish(exit, spec.commandLine().getErr());
     if (gateOptions.failOnNew()) {
       return Optional.of(gate.judge(suite, gateOptions.reference(), output.strict(), exit));
     }
@@ -361,7 +372,16 @@ final class SubmitCommand implements Callable<Integer> {
         : Optional.empty();
   }
 
-  private static ExecutorService pool(int threads) {
-    return Executors.newFixedThreadPool(threads, Thread.ofVirtual().factory());
+  private static FailureLimit.UploadStopper stopper(ThreadPoolExecutor uploaders) {
+    return () -> {
+      var waiting = new ArrayList<Runnable>();
+      uploaders.getQueue().drainTo(waiting);
+      waiting.forEach(upload -> ((Future<?>) upload).cancel(false));
+      uploaders.close();
+    };
+  }
+
+  private static ThreadPoolExecutor pool(int threads) {
+    return (ThreadPoolExecutor) Executors.newFixedThreadPool(threads, Thread.ofVirtual().factory());
   }
 }

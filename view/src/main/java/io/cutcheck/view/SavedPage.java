@@ -30,6 +30,7 @@ import io.cutcheck.view.diagram.DiagramWindow;
 import io.cutcheck.view.diagram.SpaceTimeDiagram;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.DigestAccumulator;
+import io.cutcheck.view.digest.QuestionCosts;
 import io.cutcheck.view.digest.VerdictSummary;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -121,6 +122,7 @@ public final class SavedPage {
         List<Verdict> bare = whole.verdicts().stream().map(SavedPage::withoutProof).toList();
         Report report = whole.withRun(name).withVerdicts(bare);
         accumulator.add(report, tagsOf(logs));
+        accumulator.addCosts(QuestionCosts.of(whole));
         List<Kept> kept = novel.size() < MOST_RUNS && isNovel(report) ? novel : others;
         if (kept.size() < MOST_RUNS) {
           kept.add(new Kept(report, logs));

@@ -43,7 +43,8 @@ public record BatchDigest(
     List<Issue> issues,
     List<Group> notices,
     List<Row> queries,
-    List<String> some) {
+    List<String> some,
+    QuestionCosts costs) {
 
   /** The kinds of problem, the most severe first. */
   public enum Kind {
@@ -144,7 +145,8 @@ public record BatchDigest(
         found,
         notices,
         rows,
-        some);
+        some,
+        costs);
   }
 
   /** For a chat or a ticket. Runs link to the page at {@code site}, unless that is empty. */

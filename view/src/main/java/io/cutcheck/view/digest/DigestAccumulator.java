@@ -30,6 +30,7 @@ public final class DigestAccumulator {
   private final List<List<RunTraits>> passing = new ArrayList<>();
   private final Map<Integer, List<PeakSpread.RunValue>> peaks = new HashMap<>();
   private final int[] partlyConfirmed;
+  private final long[] millis;
   private final RunGroups notices;
   private final List<String> some = new ArrayList<>();
   private final Map<String, List<Failure>> failures = new LinkedHashMap<>();
@@ -47,6 +48,7 @@ public final class DigestAccumulator {
     this.questions = suite.questions();
     this.mostNames = mostNames;
     this.partlyConfirmed = new int[questions.size()];
+    this.millis = new long[questions.size()];
     this.notices = new RunGroups(mostNames);
     for (Question _ : questions) {
       counts.add(new EnumMap<>(Status.class));
@@ -79,6 +81,13 @@ public final class DigestAccumulator {
         report.verdicts().stream().map(VerdictSummary::of).toList(),
         warning);
     addPeaks(report.run(), report.peaks());
+  }
+
+  /** Milliseconds that were spent, by the places of their queries. */
+  public void addCosts(List<Long> spent) {
+    for (int index = 0; index < spent.size(); index++) {
+      millis[index] += spent.get(index);
+    }
   }
 
   /** The values that were measured in a run, by the places of their queries. */
@@ -234,7 +243,9 @@ public final class DigestAccumulator {
         List.of(),
         notices.list(List.of()),
         rows,
-        some);
+        some,
+        QuestionCosts.of(
+            questions, millis, at -> counts.get(at).getOrDefault(Status.INCOMPLETE, 0)));
   }
 
   private BatchDigest.Row row(int index) {

@@ -66,7 +66,24 @@ record DigestMarkdown(BatchDigest digest, String site) {
       text.append("\n## ").append(quietTitle()).append("\n\n");
       quiet.forEach(row -> text.append("- %s: %s\n".formatted(code(row.name()), counts(row))));
     }
-    return text.toString();
+    return text.append(costs()).toString();
+  }
+
+  private String costs() {
+    QuestionCosts costs = digest.costs();
+    String dearest =
+        costs.dearest().stream()
+            .map(it -> "- %s took %s\n".formatted(code(it.question()), costs.timeOf(it)))
+            .collect(joining());
+    String undecided =
+        costs.undecided().stream()
+            .map(
+                it ->
+                    "- %s ran out of budget in %s\n"
+                        .formatted(code(it.question()), runs(it.incomplete())))
+            .collect(joining());
+    return (dearest.isEmpty() ? "" : "\n## Dearest questions\n\n" + dearest)
+        + (undecided.isEmpty() ? "" : "\n## Undecided questions\n\n" + undecided);
   }
 
   private String standing() {

@@ -9,14 +9,19 @@ import java.util.Locale;
  *
  * @param expected the size that it has declared, or else that of its line's largest recent night
  * @param deleted whether it is what pins have kept of a deleted batch, which had the expected size
+ * @param stopped whether its sender has given up on it, as {@code --max-failures} does
  */
 public record Shortfall(
     int runs,
     int expected,
     boolean declared,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean deleted) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean deleted,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stopped) {
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public String message() {
+    if (stopped) {
+      return "it was stopped early, as by --max-failures, and never passes";
+    }
     if (deleted) {
       return String.format(
           Locale.ROOT, "it was deleted, and pins have kept %,d of its %,d runs", runs, expected);

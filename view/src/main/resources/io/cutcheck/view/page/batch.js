@@ -60,6 +60,13 @@ function counts(digest) {
   ];
 }
 
+const costLists = ({ millis, dearest, undecided }) => [
+  dearest.length > 0 && [html('h2', 'Dearest questions'), html('ul.costs', dearest.map((one) =>
+    html('li', html('code', one.question), ` took ${(one.millis / 1000).toFixed(2)} s, ${Math.round((100 * one.millis) / millis)}% of all`)))],
+  undecided.length > 0 && [html('h2', 'Undecided questions'), html('ul.costs', undecided.map((one) =>
+    html('li', html('code', one.question), ` ran out of budget in ${plural(one.incomplete, 'run')}`)))],
+];
+
 function overview(digest, expand) {
   const troubled = digest.queries.filter((row) => row.groups.length || row.unreached);
   const quiet = digest.queries.filter((row) => !troubled.includes(row));
@@ -76,6 +83,7 @@ function overview(digest, expand) {
     cards(troubled.filter((row) => !fails(row))),
     quiet.length > 0 && html('h2', quietTitle(quiet[0], digest)),
     html('div.brief', cards(quiet)),
+    costLists(digest.costs),
     html('div.heading', html('h2', 'Runs'), !saved && runFinder()),
     runChips(digest.some, target),
   ];

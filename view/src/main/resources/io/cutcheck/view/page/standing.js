@@ -21,7 +21,8 @@ const WORDS = {
 export const gateBadge = (results) => badge(kindOfBatch(results),
   results.gate.news ? `${plural(results.gate.news, 'issue')} new or back` : WORDS[results.gate.state]);
 
-export const shortBadge = (lack) => lack && badge('incomplete', `short: ${number(lack.runs)} of ${number(lack.expected)}`);
+export const shortBadge = (lack) => lack && badge('incomplete',
+  lack.stopped ? 'stopped early' : `short: ${number(lack.runs)} of ${number(lack.expected)}`);
 
 export const shortNote = (lack) => lack && html('p.note.incomplete.short', `This batch is short: ${lack.message}.`);
 

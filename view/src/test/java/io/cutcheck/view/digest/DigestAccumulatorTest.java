@@ -138,6 +138,16 @@ class DigestAccumulatorTest {
   }
 
   @Test
+  void theDearestAndTheUndecidedQuestionsAreNamed() {
+    var open = new VerdictSummary(Status.INCOMPLETE, false, false, "budget", List.of());
+    accumulator.add(RunTraits.named("r"), List.of(open, FINE), null);
+    accumulator.addCosts(List.of(500L, 1500L));
+    assertThat(accumulator.digest("b", "s").markdown(""))
+        .containsSubsequence("`second` took 1.50 s, 75% of all", "`first` took 0.50 s, 25% of all")
+        .endsWith("## Undecided questions\n\n- `first` ran out of budget in 1 run\n");
+  }
+
+  @Test
   void textFromLogsCannotLeaveItsCodeSpan() {
     accumulator.addWithout(BatchDigest.Kind.REJECTED, "`\n\n# <img src=x> @all\u001b[2J", "r");
     assertThat(accumulator.digest("b", "s").markdown(""))

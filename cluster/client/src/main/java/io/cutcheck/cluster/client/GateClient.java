@@ -11,6 +11,7 @@ public record GateClient(ClusterClient cluster, String batch) {
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final int MOST_IDLE_PAUSES = 30;
   private static final int FORBIDDEN = 403;
+  private static final int NOT_FOUND = 404;
 
   /** What may make a batch's failures old. Each is null if it is not given. */
   public record Reference(String line, String base, String since) {
@@ -80,6 +81,23 @@ public record GateClient(ClusterClient cluster, String batch) {
   /** Records the {@code night} of what {@link #judge} has returned. */
   public void record(String suite, JsonNode night) throws IOException, InterruptedException {
     cluster.put(path(suite) + "/night", night);
+  }
+
+  /** How many of the batch's runs have failed; none if it has yet to be made. */
+  public int failed(String suite) throws IOException, InterruptedException {
+    try {
+      return cluster.get(path(suite) + "/failed").path("failed").asInt();
+    } catch (ClusterException e) {
+      if (e.status() != NOT_FOUND) {
+        throw e;
+      }
+      return 0;
+    }
+  }
+
+  /** Says that the rest of its runs will not come. It is then short for good. */
+  public void stop() throws IOException, InterruptedException {
+    cluster.put(path() + "/stop", JsonNodeFactory.instance.objectNode());
   }
 
   private String path() {

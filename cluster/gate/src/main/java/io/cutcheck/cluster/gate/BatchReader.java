@@ -27,7 +27,12 @@ final class BatchReader {
    * @param steady whether all pages were of one state
    */
   record Rest(
-      BatchRow row, int members, List<Rejection> rejections, boolean inDoubt, boolean steady) {}
+      BatchRow row,
+      int members,
+      List<Rejection> rejections,
+      List<Long> millis,
+      boolean inDoubt,
+      boolean steady) {}
 
   /** Work that holds something of each run of a batch. */
   interface Counting<T> {
@@ -114,6 +119,7 @@ final class BatchReader {
             page.batch(),
             members,
             List.copyOf(rejections.values()),
+            page.millis(),
             first.inDoubt() || page.inDoubt(),
             first.batch().changed() == page.batch().changed());
       }

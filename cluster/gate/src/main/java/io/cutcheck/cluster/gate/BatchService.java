@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.DeclareBatch;
+import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordNight;
@@ -158,6 +159,19 @@ public final class BatchService {
                   found.head().row(), version, ReadMembers.Detail.KNOWN_STATUSES, runs::add);
           return BatchSummary.of(runs, rest, found.version(), suite, found.shortfall(), limit);
         });
+  }
+
+  /** How many runs have failed. It costs the same at any size. */
+  public int failed(String batch, String suite) throws Unavailable {
+    BatchHead.Find.Found found = reader.find(batch, suite);
+    return catalog.readRecent(new CountFailed(found.head().row().id(), found.version().exact()));
+  }
+
+  /** From now on the batch is short. */
+  public void stop(Call call, String batch) throws Unavailable {
+    if (!catalog.execute(new StopBatch(call, batch))) {
+      throw GateProblem.notFound("batch " + batch);
+    }
   }
 
   /** Returns whether that made the batch. What is null stays as it is. */

@@ -12,11 +12,16 @@ final class BatchSize {
 
   private BatchSize() {}
 
-  /** The pinned remains of a deleted batch are never whole. */
+  /** The pinned remains of a deleted batch are never whole, nor is one that was stopped. */
   static Optional<Shortfall> shortfall(BatchRow batch, int runs, Stream<Night> latestFirst) {
+    Integer declared = batch.declared().runs().value();
+    if (batch.declared().stopped()) {
+      int expected = declared == null ? runs : declared;
+      return Optional.of(new Shortfall(runs, expected, declared != null, false, true));
+    }
     return batch.formerRuns() > 0
-        ? Optional.of(new Shortfall(runs, batch.formerRuns(), false, true))
-        : shortfall(runs, batch.declared().runs().value(), latestFirst);
+        ? Optional.of(new Shortfall(runs, batch.formerRuns(), false, true, false))
+        : shortfall(runs, declared, latestFirst);
   }
 
   /**
@@ -26,13 +31,13 @@ final class BatchSize {
   static Optional<Shortfall> shortfall(int runs, Integer declared, Stream<Night> latestFirst) {
     if (declared != null) {
       return runs < declared
-          ? Optional.of(new Shortfall(runs, declared, true, false))
+          ? Optional.of(new Shortfall(runs, declared, true, false, false))
           : Optional.empty();
     }
     int largest =
         latestFirst.filter(Night::whole).limit(RECENT_NIGHTS).mapToInt(Night::runs).max().orElse(0);
     return 10L * runs < 9L * largest
-        ? Optional.of(new Shortfall(runs, largest, false, false))
+        ? Optional.of(new Shortfall(runs, largest, false, false, false))
         : Optional.empty();
   }
 }

@@ -58,6 +58,7 @@ final class BatchTally {
     accumulator = new DigestAccumulator(suite, names);
     var detail = names == 0 ? ReadMembers.Detail.FAILURES : ReadMembers.Detail.TAGS;
     rest = reader.read(batch, version.exact(), detail, this::add);
+    accumulator.addCosts(rest.millis());
     for (Rejection rejection : rest.rejections()) {
       accumulator.addWithout(
           Kind.REJECTED, RejectedUpload.of(rejection).inWords(), rejection.name());

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.CostTable;
 import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.batch.Failure;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
@@ -69,9 +70,15 @@ public record ReadMembers(
   /**
    * @param inDoubt whether a forced rebuild may have lost some of its runs
    * @param rejections only on the first page and the last
+   * @param millis what each question has taken in all; only on the last page
    */
   public record Page(
-      BatchRow batch, boolean inDoubt, List<Run> runs, List<Rejection> rejections, boolean last) {}
+      BatchRow batch,
+      boolean inDoubt,
+      List<Run> runs,
+      List<Rejection> rejections,
+      List<Long> millis,
+      boolean last) {}
 
   @Override
   public Page read(Rows rows) {
@@ -93,7 +100,8 @@ public record ReadMembers(
         after == null || last
             ? Rejections.REJECTIONS.values(rows, batchId).limit(MOST_REJECTIONS).toList()
             : List.of();
-    return new Page(row, Doubt.covers(rows, row), runs, rejections, last);
+    List<Long> millis = last && version != null ? CostTable.of(rows, batchId, version) : List.of();
+    return new Page(row, Doubt.covers(rows, row), runs, rejections, millis, last);
   }
 
   private Run run(Rows rows, MemberRow member) {

@@ -19,6 +19,7 @@ import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.view.digest.QuestionCosts;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -118,7 +119,9 @@ public final class VerdictPublisher {
     Findings findings = new RecordedVerdicts(check.findings()).with(report);
     StoredFile file = store.save(job.run().name(), job.run().logs(), report.toBytes());
     CrashPoint.VERDICT_REPLICATED.reach();
-    var item = new Publish.Item(check.id(), check.report(), file.whole(), findings);
+    var item =
+        new Publish.Item(
+            check.id(), check.report(), file.whole(), findings, QuestionCosts.of(report));
     Publish.Outcome outcome;
     try {
       outcome = catalog.execute(new Publish(file, List.of(item))).getFirst();

@@ -168,6 +168,7 @@ class JobStealerTest {
     var file = new StoredFile("report of " + id, Sha256.of(new byte[0]), List.of(node.id()), 0);
     Findings found = Findings.none(1).with(Results.running(1).withStatuses("n"));
     node.catalog()
-        .execute(new Publish(file, List.of(new Publish.Item(id, null, file.whole(), found))));
+        .execute(
+            new Publish(file, List.of(new Publish.Item(id, null, file.whole(), found, List.of()))));
   }
 }

@@ -172,7 +172,8 @@ class VerdictPublisherTest {
     var old = new Report("run", "1.0", 1, 2, true, false, List.of(), half, Map.of());
     StoredFile file = node.store().save("run", node.rows().run("run").logs(), old.toBytes());
     Findings found = Findings.none(2).with(Results.running(2).withStatuses("hr"));
-    catalog.execute(new Publish(file, List.of(new Publish.Item(id, null, file.whole(), found))));
+    catalog.execute(
+        new Publish(file, List.of(new Publish.Item(id, null, file.whole(), found, List.of()))));
     publisher.publish(id, report(held(2), NEVER));
     assertThat(stored().engine()).isEqualTo("1.0+" + Report.ENGINE);
     assertThat(stored().verdicts()).isEqualTo(report(held(1), NEVER).verdicts());

@@ -163,7 +163,7 @@ final class LogBenchmark implements Origin {
     StoredFile report = file(name, "report", position);
     var findings =
         new Findings(new Results(STATUSES, false, List.of(), Map.of()), List.of(), "3.0", Map.of());
-    var item = new Publish.Item(uploaded.check().id(), null, report.whole(), findings);
+    var item = new Publish.Item(uploaded.check().id(), null, report.whole(), findings, List.of());
     if (catalog.run(new Publish(report, List.of(item))).getFirst() != Publish.Outcome.RECORDED) {
       throw new Unavailable("the report of " + name + " was not recorded");
     }

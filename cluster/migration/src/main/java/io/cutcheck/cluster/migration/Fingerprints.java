@@ -4,13 +4,13 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.Failure;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Findings;
+import io.cutcheck.cluster.catalog.check.UnreadReport;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.gate.FailureRows;
@@ -33,9 +33,6 @@ final class Fingerprints {
   private static final int PAGE = 100;
   private static final int REPORTS_AT_ONCE = 8;
 
-  /** By the run's id and the check's name. */
-  private static final Table<Item> OWED = new Table<>("upgrade-report", Item.class);
-
   /** A report and what it has shown. It is null once the check has none, or another. */
   public record Item(
       CheckId check, FileSlice report, List<Failure> failures, Map<Integer, String> witnesses) {
@@ -53,10 +50,14 @@ final class Fingerprints {
   public record Owed(CheckId after) implements Query<List<Item>> {
     @Override
     public List<Item> read(Rows rows) {
-      var from = after == null ? OWED.key() : OWED.key(after.runId(), after.name()).end();
-      return OWED.between(rows, from, OWED.key().end())
+      var from =
+          after == null
+              ? UnreadReport.TABLE.key()
+              : UnreadReport.TABLE.key(after.runId(), after.name()).end();
+      return UnreadReport.TABLE
+          .between(rows, from, UnreadReport.TABLE.key().end())
           .limit(PAGE)
-          .map(Table.Entry::value)
+          .map(entry -> Item.unread(entry.value().check(), entry.value().report()))
           .map(item -> item.in(rows).isPresent() ? item : Item.unread(item.check, null))
           .toList();
     }
@@ -67,7 +68,7 @@ final class Fingerprints {
     @Override
     public Void apply(Transaction tx) {
       for (Item item : items) {
-        OWED.delete(tx, item.check.runId(), item.check.name());
+        UnreadReport.TABLE.delete(tx, item.check.runId(), item.check.name());
         if (item.in(tx).orElse(null) instanceof CheckRow check) {
           Findings old = check.findings();
           var found = new Findings(old.results(), item.failures, old.engine(), item.witnesses);
@@ -83,7 +84,8 @@ final class Fingerprints {
 
   static void owe(Transaction tx, CheckRow check) {
     if (check.id().isSuite() && check.report() != null) {
-      OWED.put(tx, Item.unread(check.id(), check.report()), check.id().runId(), check.id().name());
+      UnreadReport.TABLE.put(
+          tx, new UnreadReport(check.id(), check.report()), check.id().runId(), check.id().name());
     }
   }
 

@@ -34,7 +34,7 @@ record SharedImport(OldCatalog catalog) {
         .map(
             old ->
                 terms
-                    .withPromises(old.copies, old.retentionMillis)
+                    .withPromises(old.copies, old.retentionMillis, old.retentionMillis)
                     .withMachines(old.machines, old.kernels))
         .orElse(terms)
         .write(tx);

@@ -23,6 +23,17 @@ record BatchRoutes(BatchService batches) {
     routes.listing("/v1/batches/{batch}", answering(this::describe));
     routes.put("/v1/batches/{batch}", answering(this::declare));
     routes.listing("/v1/batches/{batch}/checks/{suite}", answering(this::summary));
+    routes.get("/v1/batches/{batch}/checks/{suite}/failed", answering(this::failed));
+    routes.put("/v1/batches/{batch}/stop", answering(this::stop));
+  }
+
+  private void failed(HttpCall call) throws IOException {
+    call.reply(200, Map.of("failed", batches.failed(call.name("batch"), call.name("suite"))));
+  }
+
+  private void stop(HttpCall call) throws IOException {
+    batches.stop(call.asSent(), call.name("batch"));
+    call.reply(200, batches.describe(call.name("batch"), 0));
   }
 
   private void list(HttpCall call) throws IOException {

@@ -140,7 +140,9 @@ final class Client {
             .toList();
     var findings = new Findings(Results.running(0).withStatuses(statuses), failures, "e", Map.of());
     return new Publish(
-        file, List.of(new Publish.Item(check.id(), check.report(), file.whole(), findings)));
+        file,
+        List.of(
+            new Publish.Item(check.id(), check.report(), file.whole(), findings, List.of(3L, 5L))));
   }
 
   Optional<RunRow> stored(String run) {

@@ -40,7 +40,7 @@ final class ClusterTerms {
   private static final Duration LOOK_AGAIN_SOON = Duration.ofSeconds(1);
 
   /** What one node's flags say. */
-  record Flags(int copies, long retentionMillis) {}
+  record Flags(int copies, long retentionMillis, long passedRetentionMillis) {}
 
   private final Catalog catalog;
   private final Peers peers;
@@ -63,7 +63,11 @@ final class ClusterTerms {
     this.peers = peers;
     this.views = views;
     this.tasks = tasks;
-    own = new Flags(settings.copies(), settings.retention().toMillis());
+    own =
+        new Flags(
+            settings.copies(),
+            settings.retention().toMillis(),
+            settings.passedRetention().toMillis());
   }
 
   /** One node's flag raises them no further than the cluster can go, or it would stop uploads. */
@@ -180,7 +184,9 @@ final class ClusterTerms {
   private Terms withFlags(Terms terms, String node, Flags flags) {
     return terms.withPromises(
         Promises.revised(terms.copies(), node, flags.copies(), peers),
-        Promises.revised(terms.retentionMillis(), node, flags.retentionMillis(), peers));
+        Promises.revised(terms.retentionMillis(), node, flags.retentionMillis(), peers),
+        Promises.revised(
+            terms.passedRetentionMillis(), node, flags.passedRetentionMillis(), peers));
   }
 
   private boolean awaitsAnotherKernel(Terms terms) {
@@ -215,13 +221,20 @@ final class ClusterTerms {
     List<Promise> copies = now.copies().stream().filter(p -> p.value() > own.copies()).toList();
     List<Promise> times =
         now.retentionMillis().stream().filter(p -> p.value() > own.retentionMillis()).toList();
-    List<Promise> higher = Stream.concat(copies.stream(), times.stream()).toList();
+    boolean dropsPassed = own.passedRetentionMillis() < own.retentionMillis();
+    List<Promise> passed =
+        now.passedRetentionMillis().stream()
+            .filter(p -> dropsPassed && p.value() > own.passedRetentionMillis())
+            .toList();
+    List<Promise> higher = Stream.of(copies, times, passed).flatMap(List::stream).toList();
     if (!higher.equals(reported)) {
       reported = higher;
       String advice =
           "{} have promised {}, which overrules this node's flag until they are started with less";
       copies.forEach(p -> LOG.warn(advice, p.nodes(), "--copies " + p.value()));
       times.forEach(p -> LOG.warn(advice, p.nodes(), "--retention " + p.value() / 1000 + "s"));
+      passed.forEach(
+          p -> LOG.warn(advice, p.nodes(), "--retention-passed " + p.value() / 1000 + "s"));
     }
   }
 }

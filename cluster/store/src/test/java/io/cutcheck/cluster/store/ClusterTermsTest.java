@@ -3,6 +3,8 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -146,6 +148,30 @@ class ClusterTermsTest {
     var run = new RunClient(cluster, stores, name);
     assertThat(run.tryUpload(cluster.node("n0"))).isTrue();
     return run.logsFile().replicas();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void passingRunsGoEarlyOnlyOnceEveryNodeSaysSo(Medium medium) {
+    play(
+        medium,
+        (cluster, stores, _) -> {
+          for (int node = 0; node < 3; node++) {
+            String id = "n" + node;
+            stores.start(id, "", id, new StoreSettings(3, LONG, SHORT, Duration.ofSeconds(10), 0));
+            cluster.clock().sleep(AMPLE);
+            assertThat(stores.catalogOf(cluster.node(id)).read(new DropsPassedRuns()))
+                .isEqualTo(node == 2);
+          }
+        });
+  }
+
+  /** Whether they have a shorter retention than others. */
+  public record DropsPassedRuns() implements Query<Boolean> {
+    @Override
+    public Boolean read(Rows rows) {
+      return ClusterState.passedRetention(rows).isPresent();
+    }
   }
 
   private static void start(

@@ -169,7 +169,7 @@ final class RunClient {
     if (check.report() == null) {
       StoredFile file = interlude.before(stores.of(node).save(name, slice, report));
       Findings found = Findings.none(1).with(Results.running(1).withStatuses("n"));
-      var item = new Publish.Item(check.id(), null, file.whole(), found);
+      var item = new Publish.Item(check.id(), null, file.whole(), found, List.of());
       if (naming(node, file, new Publish(file, List.of(item))).getFirst()
           != Publish.Outcome.RECORDED) {
         return false;

@@ -33,9 +33,11 @@ public record BatchRow(
    * @param line or null
    * @param base or null
    * @param runs how many it will have; the value is null if that is not declared
+   * @param stopped whether the rest of its runs will never be sent. Nothing takes that back
    */
-  public record Declaration(String line, String base, Setting<Integer> runs) {
-    public static final Declaration NONE = new Declaration(null, null, Setting.initially(null));
+  public record Declaration(String line, String base, Setting<Integer> runs, boolean stopped) {
+    public static final Declaration NONE =
+        new Declaration(null, null, Setting.initially(null), false);
   }
 
   /** Of its members whose runs are stored or have expired, and of its rejections. */

@@ -80,6 +80,7 @@ public final class BatchTable {
     BINDINGS.scan(tx, batch.id()).toList().forEach(entry -> tx.write(entry.key(), null));
     BY_ID.delete(tx, batch.id());
     GateTable.remove(tx, batch.id());
+    CostTable.remove(tx, batch.id());
     BATCHES.delete(tx, batch.name());
   }
 

@@ -36,7 +36,8 @@ public record DeclareBatch(
         new BatchRow.Declaration(
             line == null ? said.line() : line,
             base == null ? said.base() : base,
-            runs == null ? said.runs() : said.runs().set(tx, call, runs, "the size of " + batch));
+            runs == null ? said.runs() : said.runs().set(tx, call, runs, "the size of " + batch),
+            said.stopped());
     return new Declared(BatchTable.put(tx, row.with(declared)), old == null, false);
   }
 }

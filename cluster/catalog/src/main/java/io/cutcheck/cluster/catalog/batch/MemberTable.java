@@ -75,6 +75,14 @@ public final class MemberTable {
     BatchTable.put(tx, counting(counting(batch, old, -1), member, 1));
   }
 
+  /** Whether the member has no warning, and was asked every version that its batch was. */
+  public static boolean isSettled(Rows rows, String batch, String run) {
+    long id = BatchTable.require(rows, batch).id();
+    return MEMBERS.get(rows, id, run).orElseThrow().warnings().isEmpty()
+        && ResultTable.versions(rows, id).stream()
+            .allMatch(version -> ResultTable.RESULTS.has(rows, id, version, run));
+  }
+
   public static void expire(Transaction tx, String batch, String run) {
     long id = BatchTable.require(tx, batch).id();
     put(tx, batch, MEMBERS.get(tx, id, run).orElseThrow().afterExpiry());

@@ -74,7 +74,7 @@ public final class RestoredVerdicts {
     for (ResultRow result :
         (Iterable<ResultRow>)
             ResultTable.RESULTS.values(tx, row.number(0), row.text(1))::iterator) {
-      totals = totals.plus(result.results().statuses(), 1);
+      totals = totals.plus(result.results().statuses(), List.of(), 1);
     }
     ResultTable.TOTALS.put(tx, totals, row.number(0), row.text(1));
   }

@@ -41,7 +41,7 @@ public final class ResultTable {
       Transaction tx, String name, String version, ResultRow result, List<Failure> failures) {
     long id = BatchTable.put(tx, BatchTable.require(tx, name)).id();
     Totals totals = without(tx, id, version, result.run());
-    TOTALS.put(tx, totals.plus(result.results().statuses(), 1), id, version);
+    TOTALS.put(tx, totals.plus(result.results().statuses(), failures, 1), id, version);
     RESULTS.put(tx, result, id, version, result.run());
     failures.forEach(it -> FAILURES.put(tx, it, id, version, it.fingerprint(), result.run()));
   }
@@ -97,8 +97,12 @@ public final class ResultTable {
     if (old == null) {
       return totals;
     }
+    List<Failure> failures =
+        old.fingerprints().stream()
+            .flatMap(print -> FAILURES.get(tx, id, version, print, run).stream())
+            .toList();
     RESULTS.delete(tx, id, version, run);
     old.fingerprints().forEach(print -> FAILURES.delete(tx, id, version, print, run));
-    return totals.plus(old.results().statuses(), -1);
+    return totals.plus(old.results().statuses(), failures, -1);
   }
 }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.CostTable;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
@@ -19,8 +20,10 @@ public record Publish(StoredFile file, List<Item> reports)
     implements Command<List<Publish.Outcome>> {
   /**
    * @param basedOn the check's report with which the node has merged its verdicts, or null
+   * @param millis what each verdict took; empty if that is not known
    */
-  public record Item(CheckId check, FileSlice basedOn, FileSlice report, Findings findings) {}
+  public record Item(
+      CheckId check, FileSlice basedOn, FileSlice report, Findings findings, List<Long> millis) {}
 
   /** What became of a report. */
   public enum Outcome {
@@ -62,7 +65,24 @@ public record Publish(StoredFile file, List<Item> reports)
         old.with(item.report, item.findings.with(item.findings.results().withStatuses(statuses)));
     RunRow run = RunTable.find(tx, item.check.run(), item.check.runId()).orElseThrow();
     CheckTable.put(tx, run, check.with(check.needsJob() ? old.claim().afterProgress() : null));
+    addCosts(tx, run, old, statuses, item.millis);
     return Outcome.RECORDED;
+  }
+
+  /** A verdict counts once, when it becomes final. */
+  private static void addCosts(
+      Transaction tx, RunRow run, CheckRow old, String statuses, List<Long> millis) {
+    long[] spent = new long[statuses.length()];
+    long sum = 0;
+    for (int at = 0; at < millis.size(); at++) {
+      if (Results.isFinal(statuses.charAt(at)) && !Results.isFinal(old.statuses().charAt(at))) {
+        spent[at] = millis.get(at);
+        sum += spent[at];
+      }
+    }
+    if (sum > 0) {
+      run.batches().forEach(batch -> CostTable.add(tx, batch, old.id(), spent));
+    }
   }
 
   /** Null if a final status is missing from the new ones, or is another there. */

@@ -41,6 +41,18 @@ public final class ClusterState {
     NUMBERS.set(tx, Math.max(1, retention.toMillis()), "retention");
   }
 
+  /** How long runs that have passed are kept. Empty unless that is shorter than for the others. */
+  public static Optional<Duration> passedRetention(Rows rows) {
+    long millis = NUMBERS.get(rows, "retention-passed");
+    return millis == 0 || millis >= NUMBERS.get(rows, "retention")
+        ? Optional.empty()
+        : Optional.of(Duration.ofMillis(millis));
+  }
+
+  public static void setPassedRetention(Transaction tx, Duration retention) {
+    NUMBERS.set(tx, Math.max(1, retention.toMillis()), "retention-passed");
+  }
+
   /** The block that made the id, or one soon after. */
   public static long positionOf(long id) {
     return id >> ID_BITS_A_BLOCK;

@@ -15,6 +15,7 @@ import java.util.List;
  * @param version rises with each change
  * @param storeId marks the disks that hold this cluster's files. Empty until a node has chosen one
  * @param location {@link #DISKS} or a bucket's address. Empty until a node has said which
+ * @param passedRetentionMillis the same as {@code retentionMillis}, for runs that have passed
  * @param machines by their hosts
  * @param kernels the same, by their kernels
  */
@@ -24,10 +25,12 @@ public record Terms(
     String location,
     List<Promise> copies,
     List<Promise> retentionMillis,
+    List<Promise> passedRetentionMillis,
     List<Machine> machines,
     List<Machine> kernels) {
   public static final String DISKS = "the nodes' disks";
-  public static final Terms NONE = new Terms(0, "", "", List.of(), List.of(), List.of(), List.of());
+  public static final Terms NONE =
+      new Terms(0, "", "", List.of(), List.of(), List.of(), List.of(), List.of());
 
   private static final Table<Terms> TERMS = new Table<>("terms", Terms.class);
 
@@ -55,23 +58,48 @@ public record Terms(
   public void write(Transaction tx) {
     long next = read(tx).version + 1;
     TERMS.put(
-        tx, new Terms(next, storeId, location, copies, retentionMillis, machines, kernels), "");
+        tx,
+        new Terms(
+            next,
+            storeId,
+            location,
+            copies,
+            retentionMillis,
+            passedRetentionMillis,
+            machines,
+            kernels),
+        "");
     retentionMillis.stream()
         .mapToLong(Promise::value)
         .max()
         .ifPresent(millis -> ClusterState.setRetention(tx, Duration.ofMillis(millis)));
+    passedRetentionMillis.stream()
+        .mapToLong(Promise::value)
+        .max()
+        .ifPresent(millis -> ClusterState.setPassedRetention(tx, Duration.ofMillis(millis)));
   }
 
-  public Terms withPromises(List<Promise> ofCopies, List<Promise> ofRetention) {
-    return new Terms(version, storeId, location, ofCopies, ofRetention, machines, kernels);
+  public Terms withPromises(
+      List<Promise> ofCopies, List<Promise> ofRetention, List<Promise> ofPassed) {
+    return new Terms(
+        version, storeId, location, ofCopies, ofRetention, ofPassed, machines, kernels);
   }
 
   public Terms withMachines(List<Machine> byHost, List<Machine> byKernel) {
-    return new Terms(version, storeId, location, copies, retentionMillis, byHost, byKernel);
+    return new Terms(
+        version,
+        storeId,
+        location,
+        copies,
+        retentionMillis,
+        passedRetentionMillis,
+        byHost,
+        byKernel);
   }
 
   public Terms withStore(String id, String where) {
-    return new Terms(version, id, where, copies, retentionMillis, machines, kernels);
+    return new Terms(
+        version, id, where, copies, retentionMillis, passedRetentionMillis, machines, kernels);
   }
 
   Terms withoutMachinesOf(Collection<String> nodes) {

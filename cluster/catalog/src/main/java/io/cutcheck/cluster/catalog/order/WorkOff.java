@@ -8,8 +8,10 @@ import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.OrphanedJobs;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.run.PassedRunExpiry;
 import io.cutcheck.cluster.catalog.run.RunExpiry;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * One bounded step of each kind of work that no client waits to issue: dealing out jobs, orders and
@@ -26,6 +28,7 @@ public record WorkOff() implements Command<Void> {
     return OrphanedJobs.areDue(rows)
         || Orders.anyOpen(rows)
         || RunExpiry.due(rows, cutoff(rows)).findAny().isPresent()
+        || passedCutoff(rows).filter(cutoff -> PassedRunExpiry.isDue(rows, cutoff)).isPresent()
         || BatchTable.expired(rows, cutoff(rows)).findAny().isPresent()
         || Absences.anyBefore(rows, absencesCutoff(rows))
         || Orders.finishedBefore(rows, longAgo(rows)).findAny().isPresent();
@@ -42,6 +45,7 @@ public record WorkOff() implements Command<Void> {
     for (String run : RunExpiry.due(tx, cutoff(tx)).limit(Orders.STEP).toList()) {
       RunExpiry.expire(tx, run);
     }
+    passedCutoff(tx).ifPresent(cutoff -> PassedRunExpiry.step(tx, cutoff, Orders.STEP));
     BatchTable.expired(tx, cutoff(tx))
         .findFirst()
         .ifPresent(batch -> Orders.start(tx, OrderRow.Kind.EXPIRE, Call.at(0), batch, null));
@@ -56,6 +60,11 @@ public record WorkOff() implements Command<Void> {
     return ClusterState.retention(rows)
         .map(keep -> ClusterState.clock(rows) - keep.toMillis() - TICK_MILLIS)
         .orElse(Long.MIN_VALUE);
+  }
+
+  private static Optional<Long> passedCutoff(Rows rows) {
+    return ClusterState.passedRetention(rows)
+        .map(keep -> ClusterState.clock(rows) - keep.toMillis() - TICK_MILLIS);
   }
 
   /** An open order still applies its call, which must not grow too old meanwhile. */

@@ -1,0 +1,22 @@
+package io.cutcheck.cluster.catalog.batch;
+
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.call.Call;
+
+/**
+ * Says that a batch's sender has given up on it, so it is never whole. Answers whether it exists.
+ */
+public record StopBatch(Call call, String batch) implements Command<Boolean> {
+  @Override
+  public Boolean apply(Transaction tx) {
+    BatchRow old = BatchTable.BATCHES.get(tx, batch).orElse(null);
+    if (old == null) {
+      return false;
+    }
+    BatchRow.Declaration said = old.declared();
+    var stopped = new BatchRow.Declaration(said.line(), said.base(), said.runs(), true);
+    BatchTable.put(tx, BatchTable.open(tx, call, batch, old.created()).with(stopped));
+    return true;
+  }
+}
