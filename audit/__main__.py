@@ -189,7 +189,7 @@ OPTIONS = {
     "--recipes": dict(nargs="+", choices=recipes.KINDS, metavar="KIND", help="only these: " + " ".join(recipes.KINDS)),
     "--rounds": dict(type=int, default=1, help="times through the faults"),
     "--deck": dict(choices=decks.DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
-    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: first, third or all"),
+    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: any but both"),
     "--recovery": dict(action="store_true", help="afterwards, the recovery deck; with --short, some of it instead of the five faults"),
     "--nodes": dict(type=int, help="default: 5"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),

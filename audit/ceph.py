@@ -10,7 +10,7 @@ import uuid
 
 import decks
 import faults
-from corpus import digest_of_stored
+import stored
 from lab import Lab
 from machine import NETWORK
 from second_cluster import SecondClusterFaults
@@ -20,7 +20,9 @@ SIGNED = f"--aws-sigv4 aws:amz:us-east-1:s3 -u {KEY}:{SECRET} -H x-amz-content-s
 OSDS = ["osd.0", "osd.1", "osd.2"]
 KINDS = "kill_osd pause_osd kill_gateway pause_gateway kill_ceph most_nodes_destroyed".split() * 2
 FIRST, THIRD = decks.FIRST + KINDS, decks.THIRD + ["second_cluster"]
-DECKS = {"first": FIRST, "third": THIRD, "all": FIRST + THIRD}
+# The rest of the second deck is about replicas.
+SECOND = [kind for kind in decks.SECOND if kind not in ("broken_links", "unread_damage", "lost_reports")] + ["flood_and_loss"]
+DECKS = {"first": FIRST, "second": SECOND, "third": THIRD, "all": FIRST + THIRD}
 RECOVERY = decks.RECOVERY + ["bucket_taken"]
 
 CONFIGURATION = """[global]
@@ -98,13 +100,14 @@ class Ceph:
             return None
 
     def read(self, key):
-        return subprocess.run(f"curl -sf -m 20 --noproxy * {SIGNED} {ENDPOINT}/{BUCKET}/{key}".split(), capture_output=True).stdout
+        curl = subprocess.run(f"curl -sf -m 20 --noproxy * {SIGNED} {ENDPOINT}/{BUCKET}/{key}".split(), capture_output=True)
+        return b"" if curl.returncode else curl.stdout
 
 
 class CephLab(Lab):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self._unpacked = {}  # key -> the SHA-256 of the tar in that object
+        self._unpacked = {}  # key -> the digests of the tars in that object
         self.ceph = Ceph(self.folder / "ceph")
         self.flags += ["--store", f"s3://{BUCKET}", "--store-endpoint", ENDPOINT]
         self.environment |= {"AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET, "AWS_SESSION_TOKEN": ""}
@@ -117,13 +120,13 @@ class CephLab(Lab):
     def copies(self, uploads, machines=None, in_use=False):
         objects = self.ceph.objects() or set()
         found = {run for run, digest, size, _ in objects if uploads.get(run, {}).get(digest) == size}
-        for run, _, _, key in objects:  # A tar that was stored compressed has another hash and size.
-            if run in uploads and run not in found:
-                if not self._unpacked.get(key) and (content := self.ceph.read(key)):
-                    self._unpacked[key] = digest_of_stored(content)
-                if self._unpacked.get(key) in uploads[run]:
-                    found.add(run)
-        return {run: {BUCKET} if run in found else set() for run in uploads}
+        digests = set()
+        for run, _, _, key in objects:  # A tar that was compressed or packed has another hash and size.
+            if run.startswith(stored.PACK_PREFIX) or run in uploads and run not in found:
+                if key not in self._unpacked and (content := self.ceph.read(key)):
+                    self._unpacked[key] = stored.digests_in(content)
+                digests.update(self._unpacked.get(key, ()))
+        return {run: {BUCKET} if run in found or not digests.isdisjoint(tars) else set() for run, tars in uploads.items()}
 
     def census(self, uploads, wanted, when, machines=None, **patience):
         """Ceph makes the copies. Every acknowledged run must be in the bucket."""

@@ -1,6 +1,7 @@
 """The runs that clients upload, each with what must come back: its planted truth and the report of a local check."""
 import gzip
 import hashlib
+import io
 import itertools
 import json
 import os
@@ -13,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import peaks
+import stored
 import witness
 from record import without_stats
 
@@ -51,7 +53,6 @@ query = 'possibly sum(p.balance for p in procs) < 0'
 """
 
 COMPRESSIONS = ["plain", "zstd", "gzip"]
-ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 
 
 def recipes(seed, short):
@@ -181,14 +182,6 @@ def pack(files, top, compression, level):
     return b"".join(packed(*file) for file in files.items()) + bytes(1024)
 
 
-def digest_of_stored(content):
-    """The SHA-256 of the tar that a stored file holds: a node compresses a large one of plain logs. None if it is damaged."""
-    if content.startswith(ZSTD_MAGIC):
-        unpacked = subprocess.run(["zstd", "-d"], input=content, capture_output=True)
-        return None if unpacked.returncode else hashlib.sha256(unpacked.stdout).hexdigest()
-    return hashlib.sha256(content).hexdigest()
-
-
 class Corpus:
     def __init__(self, folder):
         self.samples = json.loads((folder / "samples.json").read_text())
@@ -202,10 +195,22 @@ class Corpus:
         """The same logs packed in one of two ways. A note makes the bytes this run's own, to be known again on a disk."""
         return member(("", "run/")[way] + "note.txt", run.encode()) + self._tars[sample, way]
 
+    def own_logs(self, sample: str, run: str) -> dict[str, bytes]:
+        """For a call with many runs, which may drop the note. So the gzip header of one log makes the bytes this run's own."""
+        logs = stored.logs_in(self._tars[sample, 0])
+        if name := next((name for name in logs if name.endswith((".jsonl", ".gz"))), None):
+            log, packed = logs.pop(name), io.BytesIO()
+            with gzip.GzipFile(run, "wb", 1, packed, mtime=0) as file:
+                file.write(gzip.decompress(log) if name.endswith(".gz") else log)
+            logs[name.removesuffix(".gz") + ".gz"] = packed.getvalue()
+        return logs
+
     def fingerprints(self, uploads):
         """For each run of these recorded uploads, the SHA-256 and size of each tar that may have been sent."""
         tars = {}
         for run, sample in {(upload["run"], upload["sample"]) for upload in uploads}:
             for tar in self.tar(sample, run, 0), self.tar(sample, run, 1):
                 tars.setdefault(run, {})[hashlib.sha256(tar).hexdigest()] = len(tar)
+        for run, sample in {(upload["run"], upload["sample"]) for upload in uploads if "among" in upload}:
+            tars[run][stored.digest_of_logs(self.own_logs(sample, run))] = None
         return tars

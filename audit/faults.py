@@ -12,6 +12,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import stored
 from api import Api
 from lab import PATIENCE_SECONDS
 from record import now
@@ -323,7 +324,7 @@ class Faults:
         return harmed
 
     def _read_back(self, machine, harmed):
-        parts = {part for path in harmed for part in path.split("/")}
+        parts = {part for path in harmed for part in stored.runs_in(machine.data / path)}
         for upload in list(self.clients.acknowledged):
             if upload["run"] in parts:
                 self.clients.api.logs(machine.url, upload["run"])

@@ -126,8 +126,7 @@ class Lab:
 
     def copies(self, uploads, machines=None, in_use=False):
         """For each run, the names of the machines whose disks have a good copy."""
-        sizes = {size for tars in uploads.values() for size in tars.values()}
-        disks = {machine.name: machine.contents(sizes, in_use) for machine in machines or self.machines}
+        disks = {machine.name: machine.contents(in_use) for machine in machines or self.machines}
         return {run: {name for name, disk in disks.items() if not disk.isdisjoint(tars)} for run, tars in uploads.items()}
 
     def census(self, uploads, wanted, when, machines=None, patience_seconds=PATIENCE_SECONDS):

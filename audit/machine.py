@@ -11,7 +11,7 @@ import threading
 import time
 from pathlib import Path
 
-from corpus import ZSTD_MAGIC, digest_of_stored
+import stored
 
 HTTP_PORT, ZOOKEEPER_PORT = 7700, 7800
 NETWORK = "10.213.0"
@@ -24,11 +24,6 @@ EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 
 def sh(command, *arguments, stdin=None):
     subprocess.run([*command.split(), *arguments], input=stdin, check=True, text=True)
-
-
-def _is_compressed(path):
-    with open(path, "rb") as file:
-        return file.read(len(ZSTD_MAGIC)) == ZSTD_MAGIC
 
 
 class Machine:
@@ -164,18 +159,19 @@ class Machine:
         """Not those in scratch, which a start removes, or set aside, which no read finds."""
         return [path for path in self.files() if {self.data / "tmp", self.data / "store/set-aside"}.isdisjoint(path.parents)]
 
-    def contents(self, sizes, in_use):
-        """The SHA-256 of the tar in each file that has one of these sizes or is compressed. Its name is the node's affair."""
+    def contents(self, in_use):
+        return self.digests_in(self.files_in_use() if in_use else self.files())
+
+    def digests_in(self, files):
+        """Those of every tar in these files. A file's name is the node's affair."""
         found = set()
-        for path in self.files_in_use() if in_use else self.files():
-            try:
+        for path in files:
+            with contextlib.suppress(FileNotFoundError):
                 facts = path.stat()
                 key = path, facts.st_ino, facts.st_mtime_ns, facts.st_size
-                if key not in self._hashes and (facts.st_size in sizes or _is_compressed(path)):
-                    self._hashes[key] = digest_of_stored(path.read_bytes())
-                found.add(self._hashes.get(key))
-            except FileNotFoundError:
-                continue
+                if key not in self._hashes:
+                    self._hashes[key] = stored.digests_in(path.read_bytes()) if stored.may_hold_tars(path) else ()
+                found.update(self._hashes[key])
         return found
 
     def run(self, *command):

@@ -1,6 +1,5 @@
 """The races' faults of machines and networks. Only one disk at a time is lost or old, but for the losses of the catalog."""
 import contextlib
-import hashlib
 import random
 import shutil
 import signal
@@ -37,7 +36,7 @@ class Faults:
     def __init__(self, lab, world):
         self.lab, self.world, self.record = lab, world, world.record
         self.rng, self.me = random.Random(world.seed), Client(world, "operator")
-        self._hashes, self._crowded, self._longs = {}, None, 0
+        self._crowded, self._longs = None, 0
 
     def inject(self, kind):
         print(time.strftime("%T"), kind, flush=True)
@@ -157,7 +156,6 @@ class Faults:
         runs = self._kept()
         for machine in self.lab.machines:
             machine.lose_power()
-        self._hashes.clear()
         self.census(runs, 2, "after all machines lost power", patience=0)
         for machine in self.lab.machines:
             machine.plug(True)
@@ -336,19 +334,11 @@ class Faults:
     def _kept(self):
         return list(self.world.kept)
 
-    def _hash(self, path, sizes):
-        with contextlib.suppress(OSError):
-            facts = path.stat()
-            key = path, facts.st_ino, facts.st_mtime_ns, facts.st_size
-            if facts.st_size in sizes and key not in self._hashes:
-                self._hashes[key] = hashlib.sha256(path.read_bytes()).hexdigest()
-            return self._hashes.get(key)
-
     def census(self, uploads, wanted, when, machines=None, patience=PATIENCE_SECONDS, rule=None):
         """Looks for these uploads' bytes on the disks themselves."""
-        start, sizes = now(), {upload["bytes"] for upload in uploads}
+        start = now()
         while True:
-            disks = [{self._hash(path, sizes) for path in machine.files_in_use()} for machine in machines or self.lab.machines]
+            disks = [machine.contents(in_use=True) for machine in machines or self.lab.machines]
             short = [upload["run"] for upload in uploads if sum(upload["tar"] in disk for disk in disks) < wanted]
             if not short or now() >= start + patience:
                 return self.record.write(op="census", rule=rule, when=when, wanted=wanted, runs=len(uploads), short=short[:20], start=start, end=now())

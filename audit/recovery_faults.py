@@ -65,6 +65,7 @@ class RecoveryFaults(Faults):
         noticed = self._asks_for_rebuild()
         exits = [self._command("rebuild")]
         self.lab.await_ready()
+        aside = self._set_aside()  # A read might take them back.
         self._read_back_runs()
         exits.append(self._command("rebuild", "--backup", backup))  # It must change nothing.
         self._delete_again(self._history())
@@ -72,7 +73,7 @@ class RecoveryFaults(Faults):
             _until(_answered, lambda: self.operator.get_suite(self._any_url(), suite))
         identical = sum(self._get(path) == report for path, report in old_reports.items())
         facts = dict(noticed=noticed, exits=exits, identical=identical, compared=len(old_reports))
-        self.lab.record.write(op="catalog_loss", start=start, **facts, set_aside=self._set_aside(), end=now())
+        self.lab.record.write(op="catalog_loss", start=start, **facts, set_aside=len(aside | self._set_aside()), end=now())
 
     def _any_url(self):
         return self.rng.choice(self.lab.urls)
@@ -98,12 +99,12 @@ class RecoveryFaults(Faults):
         return _until(bool, all_ask)
 
     def _set_aside(self):
-        """How many acknowledged runs have a folder among the files that are set aside. An upload that got no answer may leave one."""
-        aside = {path for machine in self.lab.machines for path in set(machine.files()) - set(machine.files_in_use())}
-        tried = self._history().attempts
-        clean = {run for run in self.clients.tars() if all(call["status"] == 201 for call in tried[run])}
-        sizes = {run: set(tars.values()) for run, tars in self.clients.tars().items() if run in clean}
-        return sum(any(run in path.parts and path.stat().st_size in sizes[run] for path in aside) for run in sizes)
+        """The acknowledged runs whose logs are set aside. An upload that got no answer, or a pack's rewrite, may leave a spare copy there."""
+        tars, tried = self.clients.tars(), self._history().attempts
+        aside = set().union(*(machine.digests_in((machine.data / "store/set-aside").glob("*/*")) for machine in self.lab.machines))
+        suspects = {run: digests for run, digests in tars.items() if not aside.isdisjoint(digests)}
+        spare = {run for run in suspects if any(call["status"] != 201 or "among" in call for call in tried[run])}
+        return {run for run, disks in self.lab.copies(suspects, in_use=True).items() if run not in spare or len(disks) < 2}
 
     def _delete_again(self, history):
         """Repeats only the deletions that were never acknowledged, and looks at the rest."""

@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import stored
 from faults import DAY, Faults
 from lab import PATIENCE_SECONDS
 from record import now
@@ -24,7 +25,7 @@ HUNG_DISK_SECONDS = 30
 
 class StorageFaults(Faults):
     def _files_of_runs(self, machine, runs):
-        return sorted(path for path in machine.files() if not runs.isdisjoint(path.parts))
+        return sorted(path for path in machine.files() if not runs.isdisjoint(stored.runs_in(path)))
 
     def unread_damage(self, machine):
         """Nobody restarts the node or reads the harmed copies, so it is for the scrubber to find them."""
@@ -43,12 +44,11 @@ class StorageFaults(Faults):
     def lost_reports(self, _):
         """Every disk loses all that it has of some runs, but for the logs."""
         small = [upload for upload in list(self.clients.acknowledged) if upload["batch"]]
-        chosen, tars = self.rng.sample(small, min(len(small), 10)), self.clients.tars()
-        sizes = {size for upload in chosen for size in tars[upload["run"]].values()}
+        chosen = self.rng.sample(small, min(len(small), 10))
         for machine in self.lab.machines:
             for path in self._files_of_runs(machine, {upload["run"] for upload in chosen}):
                 with contextlib.suppress(FileNotFoundError):
-                    if path.stat().st_size not in sizes:
+                    if not stored.digests_in(path.read_bytes()):
                         path.unlink()
         for upload in chosen * 3:
             self.clients.api.report(self.rng.choice(self.lab.urls), upload["run"], upload["suite"], wait=1)
