@@ -65,6 +65,7 @@ class DeletedBatchTest {
         played.catalog.execute(new Upload(file, "n", List.of(upload))).getFirst().check();
     Findings passed = check.findings().with(check.results().withStatuses("nn"));
     played.catalog.execute(
-        new Publish(file, List.of(new Publish.Item(check.id(), null, file.whole(), passed, List.of()))));
+        new Publish(
+            file, List.of(new Publish.Item(check.id(), null, file.whole(), passed, List.of()))));
   }
 }
