@@ -25,7 +25,6 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.limits.CheckerLimitReached;
-import io.cutcheck.verify.run.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -244,9 +243,10 @@ public final class Checker {
   }
 
   private WitnessExplainer explainer(Question question, List<Binding> hints, SafePoint safePoint) {
-    Query query = UnsetKeys.resolved(question, new Run(trace)).query();
+    Query query = UnsetKeys.resolved(question, verifier.run()).query();
     ClockSkew skew = question.skew();
-    return new WitnessExplainer(trace, detector.traceUnder(skew), query, skew, hints, safePoint);
+    return new WitnessExplainer(
+        trace, verifier.run(), detector.traceUnder(skew), query, skew, hints, safePoint);
   }
 
   /** How a query would be decided, and the warnings that its verdict would carry. */

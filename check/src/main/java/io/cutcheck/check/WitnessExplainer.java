@@ -30,6 +30,7 @@ import java.util.function.Predicate;
  */
 public record WitnessExplainer(
     Trace trace,
+    Run run,
     Trace ordered,
     Query query,
     ClockSkew skew,
@@ -103,7 +104,7 @@ public record WitnessExplainer(
   }
 
   private CutEvaluator evaluator(int[] cut, Meter meter) {
-    return new CutEvaluator(new Run(trace), cut, skew, meter).trying(hints);
+    return new CutEvaluator(run, cut, skew, meter).trying(hints);
   }
 
   private long steps() {

@@ -6,8 +6,10 @@ import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.File;
 import java.io.IOException;
@@ -16,19 +18,25 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A slip in an index that engine and checker both read may fail a question, and no more. */
+/**
+ * A slip in one of a trace's indexes may fail a question, and no more. In an index that the checker
+ * reads too, it must. One in a lookup that only the engine has must at least spoil that lookup on
+ * the values that the questions are about.
+ */
 class FaultyIndexesTest {
   private static final List<String> TRUTH =
       List.of(
@@ -48,7 +56,7 @@ class FaultyIndexesTest {
 
   @Test
   void withoutASlipAllIsRight() throws Exception {
-    assertThat(new Answers().call()).isEqualTo(TRUTH);
+    assertThat(new Answers().call().subList(0, TRUTH.size())).isEqualTo(TRUTH);
   }
 
   @ParameterizedTest
@@ -76,7 +84,9 @@ class FaultyIndexesTest {
     for (int at = 0; at < TRUTH.size(); at++) {
       assertThat(answers.get(at)).as("question " + at).isIn(TRUTH.get(at), FAILED);
     }
-    assertThat(answers).contains(FAILED);
+    if (answers.getLast().equals(new Answers().call().getLast())) {
+      assertThat(answers).contains(FAILED);
+    }
   }
 
   @SuppressWarnings("unchecked")
@@ -109,6 +119,7 @@ class FaultyIndexesTest {
 
   /**
    * Two leases 5 apart by the clocks, two messages, and 40 keys that are each on three processes.
+   * After the answers comes what the engine's lookups give.
    */
   public static final class Answers implements Callable<List<String>> {
     @Override
@@ -132,23 +143,41 @@ class FaultyIndexesTest {
                 .collect(Collectors.joining(","));
         logs.put("s%02d.jsonl".formatted(process), "{\"init\":{\"data\":{" + keys + "}}}\n{}");
       }
-      var checker = new Checker(Traces.read(RunSource.ofLogs("run", logs)));
+      Trace trace = Traces.read(RunSource.ofLogs("run", logs));
+      var checker = new Checker(trace);
       String total = "sum(sum(p.data[k] for p in procs) for k in keys(\"data\"))";
+      Stream<String> answers =
+          Stream.of(
+                  Question.adHoc("possibly count(p.lease for p in procs) >= 2")
+                      .withSkew(ClockSkew.parse("10")),
+                  Question.adHoc("lowest " + total),
+                  Question.adHoc("possibly " + total + " < 120"),
+                  Question.adHoc("highest sum(len(p.data) for p in procs)"),
+                  Question.adHoc("possibly sum(p.data[\"k2\"] for p in procs(\"s0*\")) != 3"),
+                  Question.adHoc("possibly ts(proc(\"a\")) == 1000"),
+                  Question.adHoc("possibly any(m.n == 2 for m in sent)"),
+                  Question.adHoc("possibly any(p.role == \"leader\" for p in procs)"),
+                  Question.adHoc("possibly any(p.slot[3] for p in procs)"),
+                  Question.adHoc("possibly any(deliveries(m) == 2 for m in sent)"))
+              .map(question -> answer(checker, question));
+      return Stream.concat(answers, Stream.of(lookups(trace))).toList();
+    }
+
+    private static String lookups(Trace trace) {
+      MapVariable data = trace.maps().get("data");
+      int holder = trace.processNamed("s02");
+      BitSet holders = new BitSet();
+      IntStream.range(0, data.keyCount()).forEach(key -> data.addHolders(key, holders));
       return List.of(
-              Question.adHoc("possibly count(p.lease for p in procs) >= 2")
-                  .withSkew(ClockSkew.parse("10")),
-              Question.adHoc("lowest " + total),
-              Question.adHoc("possibly " + total + " < 120"),
-              Question.adHoc("highest sum(len(p.data) for p in procs)"),
-              Question.adHoc("possibly sum(p.data[\"k2\"] for p in procs(\"s0*\")) != 3"),
-              Question.adHoc("possibly ts(proc(\"a\")) == 1000"),
-              Question.adHoc("possibly any(m.n == 2 for m in sent)"),
-              Question.adHoc("possibly any(p.role == \"leader\" for p in procs)"),
-              Question.adHoc("possibly any(p.slot[3] for p in procs)"),
-              Question.adHoc("possibly any(deliveries(m) == 2 for m in sent)"))
-          .stream()
-          .map(question -> answer(checker, question))
-          .toList();
+              holders,
+              data.valueAt(holder, 0, data.key(data.first(holder))),
+              data.sizes().valueAt(holder, 1),
+              data.keyOfCode(data.keyCode(2)),
+              trace.maps().get("slot").keyOfInteger(3),
+              trace.variables().get("lease").valueAt(0, 1),
+              trace.fields().get("n").valueOf(1),
+              trace.strings().codeOf("leader") >= 0)
+          .toString();
     }
 
     private static String answer(Checker checker, Question question) {

@@ -9,6 +9,8 @@ import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaConstructorCall;
@@ -83,7 +85,29 @@ class ArchitectureTest {
         .resideInAPackage("io.cutcheck.verify.witness")
         .should()
         .dependOnClassesThat()
-        .haveNameMatching("io\\.cutcheck\\.verify\\.(?!witness\\.|run\\.Run\\b).*")
+        .haveNameMatching("io\\.cutcheck\\.verify\\.(?!witness\\.|run\\.(Run|MapChanges)\\b).*")
+        .check(PRODUCT);
+  }
+
+  /** No audit covers these, so a slip in one must mislead the engine alone. */
+  @Test
+  void theCheckerUsesNoneOfTheEnginesLookups() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.cutcheck.verify..")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it is more than a plain column",
+                (JavaAccess<?> access) ->
+                    access
+                            .getTargetOwner()
+                            .getName()
+                            .matches("io\\.cutcheck\\.trace\\.(Variable|MapVariable|Field|Strings)")
+                        && !access
+                            .getName()
+                            .matches(
+                                "name|type|size|get|first|state|value|message|carriers|key|isRemoval|keyCount|keyCode|hasIntegerKeys")))
         .check(PRODUCT);
   }
 

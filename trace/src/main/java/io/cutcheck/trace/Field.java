@@ -31,6 +31,11 @@ public final class Field {
     return messages.memberAt(entry);
   }
 
+  /** A bit for each message that carries the field, 32 to a word, as a new array. */
+  public int[] carriers() {
+    return messages.bits();
+  }
+
   public long value(int entry) {
     return values.get(entry);
   }

@@ -51,6 +51,20 @@ final class RankedSet {
     return upTo < 0 ? (int) (word >>> 32) + Integer.bitCount(upTo) - 1 : ABSENT;
   }
 
+  /** It may end after the last member's word. */
+  int[] bits() {
+    if (words != null) {
+      int[] bits = new int[words.length];
+      Arrays.setAll(bits, word -> (int) words[word]);
+      return bits;
+    }
+    int[] bits = new int[size == 0 ? 0 : members[size - 1] / 32 + 1];
+    for (int member : members) {
+      bits[member >>> 5] |= 1 << member;
+    }
+    return bits;
+  }
+
   int memberAt(int rank) {
     int[] listed = members;
     return (listed != null ? listed : listMembers())[rank];

@@ -78,6 +78,11 @@ public final class Verifier {
             + CheckerLimits.FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
   }
 
+  /** Its view of the run, whose lookups others may share. */
+  public Run run() {
+    return run;
+  }
+
   /** The steps that the checker may take on any question, beyond its budget. */
   public long freeSteps() {
     return freeSteps;

@@ -1,7 +1,7 @@
 package io.cutcheck.verify.column;
 
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.trace.MapVariable;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 
@@ -12,7 +12,7 @@ import java.util.Arrays;
 final class MapTableBuilder {
   private static final int STEPS_PER_CHANGE = 4;
 
-  private final MapVariable map;
+  private final MapChanges map;
   private final Column column;
   private final int processCount;
 

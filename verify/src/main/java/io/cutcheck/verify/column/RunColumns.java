@@ -2,7 +2,6 @@ package io.cutcheck.verify.column;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.Run;
@@ -40,7 +39,7 @@ public final class RunColumns {
     var states = new VariableTableBuilder(run, column);
     return switch (column.source()) {
       case VARIABLE -> states.of(run.variable(column.name()), meter);
-      case SIZE -> states.of(run.map(column.name()).map(MapVariable::sizes), meter);
+      case SIZE -> states.ofSizes(run.map(column.name()), meter);
       case SEQ, TS, LABEL -> states.ofEvents(meter);
       case ENTRY, PRESENCE -> new MapTableBuilder(run, column).build(meter);
     };

@@ -2,6 +2,7 @@ package io.cutcheck.verify.column;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Variable;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.Optional;
@@ -25,6 +26,13 @@ final class VariableTableBuilder {
     return build(
         variable.map(it -> it.first(run.processes())).orElse(0),
         process -> variable.ifPresent(it -> addAssignments(it, process)),
+        meter);
+  }
+
+  StepTable ofSizes(Optional<MapChanges> map, Meter meter) {
+    return build(
+        map.map(it -> it.first(run.processes())).orElse(0),
+        process -> map.ifPresent(it -> addSizes(it, process)),
         meter);
   }
 
@@ -53,6 +61,14 @@ final class VariableTableBuilder {
   private void addAssignments(Variable variable, int process) {
     for (int at = variable.first(process), end = variable.first(process + 1); at < end; at++) {
       set(variable.state(at), variable.value(at));
+    }
+  }
+
+  private void addSizes(MapChanges map, int process) {
+    for (int at = map.first(process), end = map.first(process + 1); at < end; at++) {
+      if (at + 1 == end || map.state(at + 1) > map.state(at)) {
+        set(map.state(at), map.sizeAfter(at));
+      }
     }
   }
 

@@ -1,12 +1,12 @@
 package io.cutcheck.verify.formula;
 
-import io.cutcheck.trace.MapVariable;
+import io.cutcheck.verify.run.MapChanges;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Gives an integer, or the code of a text, the number that it has as a key of the map. */
-public record KeyLookup(MapVariable map, boolean isText) implements LongUnaryOperator {
+public record KeyLookup(MapChanges map, boolean isText) implements LongUnaryOperator {
   @Override
   public long applyAsLong(long value) {
     return isText ? map.keyOfCode(value) : map.keyOfInteger(value);

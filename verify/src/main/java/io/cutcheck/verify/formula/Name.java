@@ -2,7 +2,7 @@ package io.cutcheck.verify.formula;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.proof.JoinPlan;
-import io.cutcheck.trace.MapVariable;
+import io.cutcheck.verify.run.MapChanges;
 
 /** A quantified name. It ranges over a set that is the same at every cut. */
 public sealed interface Name {
@@ -31,5 +31,5 @@ public sealed interface Name {
   record Messages(int number, JoinPlan.Name written, Expr.MessageStage stage) implements Name {}
 
   /** The keys of a map, by their numbers. The map is null if the run lacks it. */
-  record Keys(int number, JoinPlan.Name written, MapVariable map) implements Name {}
+  record Keys(int number, JoinPlan.Name written, MapChanges map) implements Name {}
 }

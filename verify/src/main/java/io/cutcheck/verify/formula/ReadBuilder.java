@@ -2,7 +2,6 @@ package io.cutcheck.verify.formula;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.verify.column.Column;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.column.StepTable;
@@ -12,6 +11,7 @@ import io.cutcheck.verify.formula.JoinFormula.Axis;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Read;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +47,7 @@ final class ReadBuilder {
   }
 
   /** Null if the run lacks it. */
-  MapVariable map(String name) {
+  MapChanges map(String name) {
     return run.map(name).orElse(null);
   }
 
@@ -58,7 +58,7 @@ final class ReadBuilder {
 
   /** A map's column, at the key that a name stands for. */
   JoinFormula entry(StatePath state, Column column, Name.Keys key) {
-    MapVariable map = map(column.name());
+    MapChanges map = map(column.name());
     return map == null
         ? Constant.FALSE
         : new Read(state, table(column), new Attribute(key, new KeyTranslation(key.map(), map)));
@@ -66,13 +66,13 @@ final class ReadBuilder {
 
   /** The same at a key that is an integer, or the code of a text. */
   JoinFormula entry(StatePath state, Column column, JoinFormula key, boolean isText) {
-    MapVariable map = map(column.name());
+    MapChanges map = map(column.name());
     return map == null
         ? Constant.FALSE
         : new Read(
             state,
             table(column),
-            new Apply(new KeyLookup(map, isText), key, MapVariable.ABSENT, map.keyCount()));
+            new Apply(new KeyLookup(map, isText), key, MapChanges.ABSENT, map.keyCount()));
   }
 
   private StepTable table(Column column) {
@@ -80,7 +80,7 @@ final class ReadBuilder {
   }
 
   JoinFormula key(Name.Keys name, boolean asText) {
-    MapVariable map = name.map();
+    MapChanges map = name.map();
     return map == null
         ? Constant.FALSE
         : attribute(name, List.of(map, asText), asText ? map::keyCode : map::keyInteger);

@@ -6,8 +6,8 @@ import io.cutcheck.query.Span;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnboundNames;
 import io.cutcheck.query.fit.RunSchema;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TextTypes;
 import io.cutcheck.verify.witness.CutEvaluator;
@@ -130,7 +130,7 @@ record FixedNames(Run run, CutEvaluator evaluator, List<CutEvaluator.BoundMember
       case Expr.VariableOf it -> run.variableType(it.variable()).orElse(null) == ValueType.BOOLEAN;
       case Expr.FieldOf it -> run.fieldType(it.field()).orElse(null) == ValueType.BOOLEAN;
       case Expr.MapEntry it ->
-          run.map(it.map().map()).map(MapVariable::type).orElse(null) == ValueType.BOOLEAN;
+          run.map(it.map().map()).map(MapChanges::type).orElse(null) == ValueType.BOOLEAN;
       default -> false;
     };
   }

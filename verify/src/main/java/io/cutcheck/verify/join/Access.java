@@ -1,7 +1,6 @@
 package io.cutcheck.verify.join;
 
 import io.cutcheck.query.Glob;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.formula.Block;
@@ -16,6 +15,7 @@ import io.cutcheck.verify.formula.KeyTranslation;
 import io.cutcheck.verify.formula.MessageField;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.formula.StatePath;
+import io.cutcheck.verify.run.MapChanges;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
@@ -91,7 +91,7 @@ record Access(
   /** From a key of the entry's map to the name's own number for it. */
   private static IntToLongFunction keyOf(Read entry) {
     KeyTranslation translation = (KeyTranslation) ((Attribute) entry.key()).function();
-    return translation.from() == null ? _ -> MapVariable.ABSENT : translation.inverse();
+    return translation.from() == null ? _ -> MapChanges.ABSENT : translation.inverse();
   }
 
   private static Scans.Extent extent(boolean trimmed) {

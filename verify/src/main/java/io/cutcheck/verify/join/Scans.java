@@ -1,12 +1,12 @@
 package io.cutcheck.verify.join;
 
 import io.cutcheck.query.Expr;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.formula.MessageField;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.formula.StatePath;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntToLongFunction;
@@ -104,7 +104,7 @@ final class Scans {
                 int own = keys[row];
                 keys[row] = (int) keyOf.applyAsLong(own);
                 for (int at = table.firstSeries[own];
-                    at < table.firstSeries[own + 1] && keys[row] != MapVariable.ABSENT;
+                    at < table.firstSeries[own + 1] && keys[row] != MapChanges.ABSENT;
                     at++) {
                   if (isAllowed[table.processes[at]]) {
                     addSeries(context, table, path, at, extent, row, series);

@@ -1,96 +1,121 @@
 package io.cutcheck.verify.run;
 
-import io.cutcheck.trace.Field;
-import io.cutcheck.trace.MapVariable;
-import io.cutcheck.trace.Strings;
+import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.TimestampRanks;
-import io.cutcheck.trace.Variable;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.OptionalLong;
+import io.cutcheck.trace.Timestamps;
 import java.util.stream.IntStream;
 
 /**
- * Holds what a trace derives for its readers against its plain columns, in about linear time. The
- * engine relies on the same indexes, so one slip in them would otherwise mislead both alike. A
- * search is tried on both sides of each place where its answer changes.
+ * Holds the indexes that engine and checker both read against a trace's plain columns, in linear
+ * time. One slip in them would otherwise mislead both alike. They are those of the order of events
+ * and of timestamps, which are far quicker to check than to make again.
+ *
+ * <p>Most loops gather their tests in one number, which turns negative if any fails. Without a
+ * branch, their cache misses overlap.
  */
 record IndexAudit(Run run) {
-  /** Each event comes after all that it depends on, and has the receipts that its messages say. */
-  boolean agreesOnOrder() {
-    BitSet listed = new BitSet();
-    int[] cut = new int[run.processes()];
-    int[] slots = run.firstReceipts();
-    int rank = 0;
-    boolean agree = true;
-    for (int event : run.topologicalOrder()) {
-      agree &= run.rank(event) == rank++;
-      for (int slot = slots[event]; slot < slots[event + 1]; slot++) {
-        int message = run.received(slot);
-        agree &=
-            !listed.get(message)
-                && run.receive(message) == event
-                && run.send(message) == run.sendsReceived()[slot]
-                && run.isIn(run.send(message), cut);
-        listed.set(message);
-      }
-      agree &= ++cut[run.processOf(event)] == run.number(event);
+  static void require(boolean agrees, String name) {
+    if (!agrees) {
+      throw new IllegalStateException("the index of " + name + " disagrees with the run");
     }
-    for (int message = 0; message < run.messages(); message++) {
-      agree &= listed.get(message) == (run.receive(message) != Run.LOST);
-    }
-    return agree && Arrays.equals(cut, run.fullCut());
   }
 
-  /** Each event lists the messages that it sends, and all their deliveries add up. */
-  boolean agreesOnMessages() {
-    boolean agree = true;
-    int message = 0;
-    long duplicates = 0;
-    for (int event = 0; event <= run.events(); event++) {
-      agree &= run.firstSent(event) == message;
-      for (; message < run.messages() && run.send(message) == event; message++) {
-        int deliveries = run.deliveries(message);
-        agree &= run.receive(message) == Run.LOST ? deliveries == 0 : deliveries > 0;
-        duplicates += Math.max(0, deliveries - 1);
-      }
+  /** Each event comes after all that it depends on, and lists its own sends and receipts. */
+  boolean agreesOnOrder() {
+    return run.topologicalOrder().length == run.events()
+        && IntStream.range(0, run.processes()).allMatch(this::agreesOnEvents)
+        && agreesOnSends()
+        && agreesOnReceipts();
+  }
+
+  /** Ranks rise along the process and are places in the order. Its lists follow each other. */
+  private boolean agreesOnEvents(int process) {
+    int[] order = run.topologicalOrder();
+    int[] slots = run.firstReceipts();
+    int differences = 0;
+    int tests = 0;
+    for (int event = run.first(process), end = run.first(process + 1), least = 0;
+        event < end;
+        event++) {
+      int rank = run.rank(event);
+      differences |= order[rank] ^ event | run.processOf(event) ^ process;
+      tests |= rank - least | slots[event + 1] - slots[event];
+      tests |= run.firstSent(event + 1) - run.firstSent(event);
+      least = rank + 1;
     }
-    return agree
-        && message == run.messages()
-        && duplicates == run.trace.messages().duplicateCount();
+    return differences == 0 && tests >= 0;
+  }
+
+  private boolean agreesOnSends() {
+    int tests = 0;
+    for (int message = 0, end = run.messages(); message < end; message++) {
+      int send = run.send(message);
+      tests |= message - run.firstSent(send) | run.firstSent(send + 1) - 1 - message;
+    }
+    return tests >= 0 && run.firstSent(0) == 0 && run.firstSent(run.events()) == run.messages();
+  }
+
+  /** The slots have different messages, each at its receive, and as many as are not lost. */
+  private boolean agreesOnReceipts() {
+    int[] slots = run.firstReceipts();
+    int[] sends = run.sendsReceived();
+    int[] listed = new int[run.messages() / Integer.SIZE + 1];
+    int differences = 0;
+    int tests = 0;
+    for (int slot = 0; slot < sends.length; slot++) {
+      int message = run.received(slot);
+      differences |= run.send(message) ^ sends[slot] | listed[message >> 5] & 1 << message;
+      listed[message >> 5] |= 1 << message;
+    }
+    for (int slot = 0; slot < sends.length; slot++) {
+      int receive = run.receive(run.received(slot));
+      if (receive == Run.LOST) {
+        return false;
+      }
+      tests |= slot - slots[receive] | slots[receive + 1] - 1 - slot;
+      tests |= run.rank(receive) - 1 - run.rank(sends[slot]);
+    }
+    int received = 0;
+    for (int message = 0, end = run.messages(); message < end; message++) {
+      received += run.receive(message) == Run.LOST ? 0 : 1;
+    }
+    return differences == 0
+        && tests >= 0
+        && slots[0] == 0
+        && slots[run.events()] == received
+        && sends.length == received;
+  }
+
+  /** All deliveries add up. */
+  boolean agreesOnDeliveries() {
+    Messages messages = run.trace.messages();
+    boolean agree = true;
+    long duplicates = 0;
+    for (int message = 0; message < run.messages(); message++) {
+      int deliveries = messages.deliveries(message);
+      agree &= run.receive(message) == Run.LOST ? deliveries == 0 : deliveries > 0;
+      duplicates += Math.max(0, deliveries - 1);
+    }
+    return agree && duplicates == messages.duplicateCount();
   }
 
   /** Each state has its process's last timestamp. */
   boolean agreesOnTimesOfStates() {
+    Timestamps times = run.trace.timestamps();
     boolean agree = true;
     for (int process = 0; process < run.processes(); process++) {
       long last = 0;
-      agree &= run.timestampAt(process, 0) == 0;
       for (int state = 1; state <= run.length(process); state++) {
         int event = run.first(process) + state - 1;
         last = run.hasTimestamp(event) ? run.timestampFloor(event) : last;
-        agree &= run.timestampAt(process, state) == last;
+        agree &= times.floorAt(process, state) == last;
       }
     }
     return agree;
   }
 
-  boolean agreesOn(Field field) {
-    boolean agree = true;
-    int entry = 0;
-    for (int message = 0; message < run.messages(); message++) {
-      boolean isOn = entry < field.size() && field.message(entry) == message;
-      agree &= field.valueOf(message) == (isOn ? field.value(entry++) : 0);
-    }
-    return agree && entry == field.size();
-  }
-
-  boolean agreesOn(Strings strings) {
-    return IntStream.range(0, strings.size())
-        .allMatch(code -> strings.codeOf(strings.get(code)) == code);
-  }
-
-  boolean agreesOn(TimestampRanks ranks) {
+  boolean agreesOnTimestampRanks() {
+    TimestampRanks ranks = run.trace.timestampRanks();
     boolean agree = true;
     for (int rank = 2; rank <= ranks.count(); rank++) {
       agree &= compare(ranks.example(rank - 1), ranks.example(rank)) < 0;
@@ -109,119 +134,5 @@ record IndexAudit(Run run) {
     return run.hasIntegerTimestamps()
         ? Long.compare(run.timestampFloor(event), run.timestampFloor(other))
         : run.timestamp(event).compareTo(run.timestamp(other));
-  }
-
-  boolean agreesOn(Variable variable) {
-    boolean agree = true;
-    for (int process = 0; process < run.processes(); process++) {
-      long value = 0;
-      for (int at = variable.first(process); at < variable.first(process + 1); at++) {
-        int state = variable.state(at);
-        agree &= state == 0 || variable.valueAt(process, state - 1) == value;
-        value = variable.value(at);
-        agree &= variable.valueAt(process, state) == value;
-      }
-      agree &= variable.valueAt(process, run.length(process)) == value;
-    }
-    return agree;
-  }
-
-  boolean agreesOn(MapVariable map) {
-    boolean agree =
-        map.firstOfKey(0) == 0
-            && map.firstOfKey(map.keyCount()) == map.first(run.processes())
-            && agreesOnSizes(map);
-    boolean allIntegers = true;
-    for (int key = 0; key < map.keyCount(); key++) {
-      OptionalLong integer = integerOf(map.keyText(key));
-      allIntegers &= integer.isPresent();
-      agree &= map.keyOfCode(map.keyCode(key)) == key && agreesOnChanges(map, key);
-      agree &= findsNoStranger(map, key, -1) && findsNoStranger(map, key, 1);
-      agree &=
-          integer.isPresent()
-              ? map.keyInteger(key) == integer.getAsLong()
-                  && map.keyOfInteger(integer.getAsLong()) == key
-              : map.keyOfInteger(map.keyInteger(key)) != key;
-    }
-    return agree && map.hasIntegerKeys() == allIntegers;
-  }
-
-  /** Next to a key, a lookup finds nothing or the key that is there. */
-  private static boolean findsNoStranger(MapVariable map, int key, int step) {
-    long code = map.keyCode(key) + step;
-    long integer = map.keyInteger(key) + step;
-    int byCode = map.keyOfCode(code);
-    int byInteger = map.keyOfInteger(integer);
-    return (byCode < 0 || map.keyCode(byCode) == code)
-        && (byInteger < 0 || map.keyInteger(byInteger) == integer);
-  }
-
-  /** Spares most texts the cost of an exception. */
-  private static OptionalLong integerOf(String text) {
-    return text.chars().allMatch(c -> c == '-' || Character.isDigit(c))
-        ? TextTypes.integerOf(text)
-        : OptionalLong.empty();
-  }
-
-  /** All slots together are as many as the changes, so each change is in just one. */
-  private boolean agreesOnChanges(MapVariable map, int key) {
-    BitSet holders = new BitSet();
-    boolean agree = true;
-    int end = map.firstOfKey(key + 1);
-    int last = MapVariable.ABSENT;
-    for (int slot = map.firstOfKey(key); slot < end; slot++) {
-      int change = map.changeAt(slot);
-      int process = map.process(change);
-      int state = map.state(change);
-      agree &= change > last && map.key(change) == key;
-      agree &= map.first(process) <= change && change < map.first(process + 1);
-      int before = holders.get(process) ? last : MapVariable.ABSENT;
-      agree &= state == 0 || finds(map, process, state - 1, key, before);
-      agree &= finds(map, process, state, key, change);
-      if (slot + 1 == end || map.changeAt(slot + 1) >= map.first(process + 1)) {
-        agree &= finds(map, process, run.length(process), key, change);
-      }
-      holders.set(process);
-      last = change;
-    }
-    int other = holders.nextClearBit(Math.max(0, holders.nextSetBit(0)));
-    agree &=
-        other == run.processes() || finds(map, other, run.length(other), key, MapVariable.ABSENT);
-    BitSet listed = new BitSet();
-    map.addHolders(key, listed);
-    return agree && listed.equals(holders);
-  }
-
-  private static boolean finds(MapVariable map, int process, int state, int key, int change) {
-    boolean present = change >= 0 && !map.isRemoval(change);
-    return map.changeIn(process, state, key) == change
-        && map.contains(process, state, key) == present
-        && map.valueAt(process, state, key) == (present ? map.value(change) : 0);
-  }
-
-  private boolean agreesOnSizes(MapVariable map) {
-    Variable sizes = map.sizes();
-    int[] presentOn = new int[map.keyCount()];
-    Arrays.fill(presentOn, -1);
-    boolean agree = true;
-    for (int process = 0; process < run.processes(); process++) {
-      int end = map.first(process + 1);
-      int next = sizes.first(process);
-      long size = 0;
-      long assigned = 0;
-      for (int change = map.first(process); change < end; change++) {
-        size += (map.isRemoval(change) ? 0 : 1) - (presentOn[map.key(change)] == process ? 1 : 0);
-        presentOn[map.key(change)] = map.isRemoval(change) ? -1 : process;
-        if (size != assigned && (change + 1 == end || map.state(change + 1) > map.state(change))) {
-          agree &=
-              next < sizes.first(process + 1)
-                  && sizes.state(next) == map.state(change)
-                  && sizes.value(next++) == size;
-          assigned = size;
-        }
-      }
-      agree &= next == sizes.first(process + 1);
-    }
-    return agree && agreesOn(sizes);
   }
 }

@@ -49,7 +49,7 @@ public final class LogAudit implements LogFiles.LogReader {
     var indexes = new IndexAudit(audit.run);
     audit.requireOfRun(indexes.agreesOnOrder(), "the order of events");
     audit.requireOfRun(
-        trace.timestamps().firstIncomparable() >= 0 || indexes.agreesOn(trace.timestampRanks()),
+        trace.timestamps().firstIncomparable() >= 0 || indexes.agreesOnTimestampRanks(),
         "the order of timestamps");
   }
 

@@ -3,30 +3,27 @@ package io.cutcheck.verify.run;
 import io.cutcheck.query.Glob;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
-import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.TimestampRanks;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * All that the checker reads of a {@link Trace}: its events, messages and values, and nothing that
- * the engine has worked out. {@link LogAudit} holds the same against the raw logs.
+ * the engine has worked out. It looks values up itself, in the plain columns. {@link LogAudit}
+ * holds those lookups against the raw logs.
  *
  * <p>Processes are numbered in order of name, events from 0 process by process, and messages in the
  * order of their sends. A process's <em>state</em> is how many of its events are done. Every value
@@ -40,11 +37,13 @@ public final class Run {
   final Trace trace;
   private final Events events;
   private final Messages messages;
-  private final Map<String, Long> foreignCodes = new HashMap<>();
-  private final List<String> foreignTexts = new ArrayList<>();
+  private final Map<String, MapChanges> maps = new ConcurrentHashMap<>();
+  private final Map<String, FieldValues> fields = new ConcurrentHashMap<>();
 
-  /** The indexes that have passed their audit, or null if they are taken on trust. */
-  private final Set<Object> audited;
+  /** The names of the indexes that have passed their audit, or null if they are taken on trust. */
+  private final Set<String> audited;
+
+  private volatile Texts texts;
 
   /** A view for work on which no verdict rests, such as its reason. */
   public Run(Trace trace) {
@@ -52,14 +51,14 @@ public final class Run {
   }
 
   /**
-   * A view that holds each index against the plain columns before it first hands it out, and throws
-   * {@link IllegalStateException} if the two disagree.
+   * A view that holds each shared index against the plain columns before it first hands it out, and
+   * throws {@link IllegalStateException} if the two disagree.
    */
   public static Run audited(Trace trace) {
     return new Run(trace, ConcurrentHashMap.newKeySet());
   }
 
-  private Run(Trace trace, Set<Object> audited) {
+  private Run(Trace trace, Set<String> audited) {
     this.audited = audited;
     this.trace = trace;
     this.events = trace.events();
@@ -68,24 +67,15 @@ public final class Run {
 
   /** Audits what is read of events in too many places to be audited on first use. */
   public void auditOrder() {
-    audit(events, "the order of events", (audit, _) -> audit.agreesOnOrder());
-    audit(messages, "messages", (audit, _) -> audit.agreesOnMessages());
-    audit(trace.timestamps(), "the times of states", (audit, _) -> audit.agreesOnTimesOfStates());
+    audit("the order of events", IndexAudit::agreesOnOrder);
   }
 
   /** Threads that race only audit an index twice. */
-  private <T> T audit(T index, String name, BiPredicate<IndexAudit, T> agrees) {
-    if (audited != null && !audited.contains(index)) {
-      if (!agrees.test(new IndexAudit(this), index)) {
-        throw disagreement(name);
-      }
-      audited.add(index);
+  private void audit(String name, Predicate<IndexAudit> agrees) {
+    if (audited != null && !audited.contains(name)) {
+      IndexAudit.require(agrees.test(new IndexAudit(this)), name);
+      audited.add(name);
     }
-    return index;
-  }
-
-  private static IllegalStateException disagreement(String name) {
-    return new IllegalStateException("the index of " + name + " disagrees with the run");
   }
 
   public List<String> names() {
@@ -119,6 +109,7 @@ public final class Run {
 
   /** How often the run delivers the message, duplicates included. */
   public int deliveries(int message) {
+    audit("deliveries", IndexAudit::agreesOnDeliveries);
     return messages.deliveries(message);
   }
 
@@ -174,12 +165,17 @@ public final class Run {
 
   /** The process's last {@code ts} up to this state, rounded down; or 0. */
   public long timestampAt(int process, int state) {
+    if (state == 0 || hasTimestamp(first(process) + state - 1)) {
+      return state == 0 ? 0 : timestampFloor(first(process) + state - 1);
+    }
+    audit("the times of states", IndexAudit::agreesOnTimesOfStates);
     return trace.timestamps().floorAt(process, state);
   }
 
   /** Numbers the different timestamps from 1, in order. They must be short enough to compare. */
   public TimestampRanks timestampRanks() {
-    return audit(trace.timestampRanks(), "timestamps", IndexAudit::agreesOn);
+    audit("timestamps", IndexAudit::agreesOnTimestampRanks);
+    return trace.timestampRanks();
   }
 
   /** True only if {@link #timestampFloor} is exact for every event. */
@@ -189,20 +185,36 @@ public final class Run {
 
   /** Nothing, if no process has the variable. */
   public Optional<Variable> variable(String name) {
-    return Optional.ofNullable(trace.variables().get(name))
-        .map(it -> audit(it, name, IndexAudit::agreesOn));
+    return Optional.ofNullable(trace.variables().get(name));
   }
 
-  /** Nothing, if no process ever has a key in a map of this name. */
-  public Optional<MapVariable> map(String name) {
+  /** The last value that the process has assigned up to this state, or 0. */
+  public static long valueAt(Variable variable, int process, int state) {
+    int found = -1;
+    for (int low = variable.first(process), end = variable.first(process + 1); low < end; ) {
+      int middle = (low + end) >>> 1;
+      if (variable.state(middle) > state) {
+        end = middle;
+      } else {
+        found = middle;
+        low = middle + 1;
+      }
+    }
+    return found < 0 ? 0 : variable.value(found);
+  }
+
+  /** Nothing, if no process ever has a key in a map of this name. A name has one object. */
+  public Optional<MapChanges> map(String name) {
     return Optional.ofNullable(trace.maps().get(name))
-        .map(it -> audit(it, name, IndexAudit::agreesOn));
+        .map(it -> maps.computeIfAbsent(name, _ -> new MapChanges(this, it)));
   }
 
-  /** The field's value in each message. */
+  /** The field's value in each message. These are {@link FieldValues}, if some message has it. */
   public IntToLongFunction field(String name) {
     Field field = trace.fields().get(name);
-    return field == null ? _ -> 0 : audit(field, name, IndexAudit::agreesOn)::valueOf;
+    return field == null
+        ? _ -> 0
+        : fields.computeIfAbsent(name, _ -> new FieldValues(field, messages()));
   }
 
   /** Nothing, if no process has the variable. */
@@ -216,26 +228,25 @@ public final class Run {
   }
 
   /** Equal strings, and only they, have equal codes. The empty string has 0. */
-  public synchronized long code(String text) {
-    int code = trace.strings().codeOf(text);
-    if (code == Strings.ABSENT) {
-      // Only the whole table can show that a string is not in it.
-      audit(trace.strings(), "strings", IndexAudit::agreesOn);
-    } else if (audited != null && !trace.strings().get(code).equals(text)) {
-      throw disagreement("strings");
-    }
-    return code != Strings.ABSENT ? code : foreignCodes.computeIfAbsent(text, this::newForeignCode);
-  }
-
-  /** A string that the run does not have gets a negative code. */
-  private long newForeignCode(String text) {
-    foreignTexts.add(text);
-    return -foreignTexts.size();
+  public long code(String text) {
+    return texts().code(text);
   }
 
   /** The string with this code. */
-  public synchronized String text(long code) {
-    return code >= 0 ? trace.strings().get(code) : foreignTexts.get((int) (-1 - code));
+  public String text(long code) {
+    return texts().text(code);
+  }
+
+  Texts texts() {
+    Texts known = texts;
+    return known != null ? known : readTexts();
+  }
+
+  private synchronized Texts readTexts() {
+    if (texts == null) {
+      texts = new Texts(trace.strings());
+    }
+    return texts;
   }
 
   public int processes() {

@@ -1,7 +1,6 @@
 package io.cutcheck.verify.run;
 
 import io.cutcheck.query.Expr;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -17,16 +16,16 @@ public final class TextTypes {
    *
    * @param mapOfKey gives the map that a name's keys come from, or null if the run lacks it
    */
-  public static boolean isText(Expr expr, Run run, Function<String, MapVariable> mapOfKey) {
+  public static boolean isText(Expr expr, Run run, Function<String, MapChanges> mapOfKey) {
     return switch (expr) {
       case Expr.StringLiteral _, Expr.NameOf _ -> true;
       case Expr.StateProperty it -> it.property() == Expr.Property.LABEL;
       case Expr.EnvelopeOf it -> it.part() == Expr.Envelope.SRC || it.part() == Expr.Envelope.DST;
       case Expr.VariableOf it -> isText(run.variableType(it.variable()));
       case Expr.FieldOf it -> isText(run.fieldType(it.field()));
-      case Expr.MapEntry it -> isText(run.map(it.map().map()).map(MapVariable::type));
+      case Expr.MapEntry it -> isText(run.map(it.map().map()).map(MapChanges::type));
       case Expr.KeyName it -> {
-        MapVariable map = mapOfKey.apply(it.name());
+        MapChanges map = mapOfKey.apply(it.name());
         yield map == null || !map.hasIntegerKeys();
       }
       case Expr.Conditional it -> isText(it.then(), run, mapOfKey);
@@ -36,9 +35,17 @@ public final class TextTypes {
 
   /** The integer whose plain decimal text this is, if there is one. */
   public static OptionalLong integerOf(String text) {
+    int start = text.startsWith("-") ? 1 : 0;
+    if (start == text.length() || text.charAt(start) == '0' && text.length() > 1) {
+      return OptionalLong.empty();
+    }
+    for (int at = start; at < text.length(); at++) {
+      if (text.charAt(at) < '0' || text.charAt(at) > '9') {
+        return OptionalLong.empty();
+      }
+    }
     try {
-      long value = Long.parseLong(text);
-      return Long.toString(value).equals(text) ? OptionalLong.of(value) : OptionalLong.empty();
+      return OptionalLong.of(Long.parseLong(text));
     } catch (NumberFormatException _) {
       return OptionalLong.empty();
     }

@@ -1,9 +1,7 @@
 package io.cutcheck.verify.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.IntNode;
 import io.cutcheck.trace.Field;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The part of a {@link LogAudit} that is about variables, maps and fields. Each value in the logs
@@ -64,11 +61,13 @@ final class ValueAudit {
     fieldValues += data.size();
     boolean agree = true;
     for (Map.Entry<String, JsonNode> entry : data.properties()) {
-      Field field = trace.fields().get(entry.getKey());
       agree &=
-          field != null
+          run.field(entry.getKey()) instanceof FieldValues field
               && field.isOn(message)
-              && is(entry.getValue(), field.type(), field.valueOf(message));
+              && is(
+                  entry.getValue(),
+                  run.fieldType(entry.getKey()).orElseThrow(),
+                  field.applyAsLong(message));
     }
     return agree;
   }
@@ -78,7 +77,7 @@ final class ValueAudit {
     if (next < variable.first(process + 1) && variable.state(next) == state) {
       passed.merge(variable, 1, Integer::sum);
     }
-    return is(value, variable.type(), variable.valueAt(process, state));
+    return is(value, variable.type(), Run.valueAt(variable, process, state));
   }
 
   /** An object is applied as in RFC 7386, and a null empties the map. */
@@ -90,24 +89,26 @@ final class ValueAudit {
       touched.add(entry.getKey());
       logged.compute(entry.getKey(), (_, _) -> entry.getValue().isNull() ? null : entry.getValue());
     }
-    MapVariable map = run.map(name).orElse(null);
+    MapChanges map = run.map(name).orElse(null);
     if (map == null) {
       return logged.isEmpty();
     }
-    boolean agree = agreeOn(map.sizes(), IntNode.valueOf(logged.size()), state);
-    for (int change = map.first(process) + passed.getOrDefault(map, 0);
-        change < map.first(process + 1) && map.state(change) == state;
-        change++) {
+    boolean agree = true;
+    int change = map.first(process) + passed.getOrDefault(map, 0);
+    for (; change < map.first(process + 1) && map.state(change) == state; change++) {
       passed.merge(map, 1, Integer::sum);
-      agree &= map.changeIn(process, state, map.key(change)) == change;
+      agree &= map.lastChange(process, state, map.key(change)) == change;
+      agree &= !map.isRemoval(change) || map.value(change) == 0;
       touched.add(map.keyText(map.key(change)));
     }
+    agree &= logged.size() == (change == map.first(process) ? 0 : map.sizeAfter(change - 1));
+
     for (String text : touched) {
-      int key = map.keyOfCode(run.code(text));
+      int last = map.lastChange(process, state, map.keyOfCode(run.code(text)));
       JsonNode value = logged.get(text);
-      agree &= map.contains(process, state, key) == (value != null);
+      agree &= (last != MapChanges.ABSENT && !map.isRemoval(last)) == (value != null);
       if (value != null) {
-        agree &= is(value, map.type(), map.valueAt(process, state, key));
+        agree = agree && is(value, map.type(), map.value(last));
         keysSeen.computeIfAbsent(name, _ -> new HashSet<>()).add(text);
       }
     }
@@ -125,11 +126,10 @@ final class ValueAudit {
 
   /** Whether the trace has no change on the present process that its log lacks. */
   boolean isLogUsedUp() {
-    return Stream.concat(
-                trace.variables().values().stream(),
-                trace.maps().values().stream().map(MapVariable::sizes))
+    return trace.variables().values().stream()
             .allMatch(it -> it.first(process) + passed.getOrDefault(it, 0) == it.first(process + 1))
-        && trace.maps().values().stream()
+        && trace.maps().keySet().stream()
+            .map(name -> run.map(name).orElseThrow())
             .allMatch(
                 it -> it.first(process) + passed.getOrDefault(it, 0) == it.first(process + 1));
   }
@@ -137,11 +137,13 @@ final class ValueAudit {
   /** Whether the trace has no field's value and no key that the logs lack. */
   boolean hasNothingMore() {
     return trace.fields().values().stream().mapToLong(Field::size).sum() == fieldValues
-        && trace.maps().values().stream()
-            .allMatch(map -> hasJust(keysSeen.getOrDefault(map.name(), Set.of()), map));
+        && trace.maps().keySet().stream()
+            .allMatch(
+                name ->
+                    hasJust(keysSeen.getOrDefault(name, Set.of()), run.map(name).orElseThrow()));
   }
 
-  private boolean hasJust(Set<String> keys, MapVariable map) {
+  private boolean hasJust(Set<String> keys, MapChanges map) {
     boolean agree = keys.size() == map.keyCount();
     boolean allIntegers = true;
     for (String text : keys) {

@@ -1,6 +1,6 @@
 package io.cutcheck.verify.witness;
 
-import io.cutcheck.trace.MapVariable;
+import io.cutcheck.verify.run.MapChanges;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -34,7 +34,7 @@ record CompiledExpr(
   record NameRead(LoopName name, LongSupplier seen, MapKey key) {}
 
   /** An expression for the number of a key in this map. */
-  record MapKey(MapVariable map, CompiledExpr number) {}
+  record MapKey(MapChanges map, CompiledExpr number) {}
 
   /** A value that depends on the names only through these parts. */
   static CompiledExpr of(LongSupplier code, List<CompiledExpr> parts) {
@@ -94,7 +94,7 @@ record CompiledExpr(
   }
 
   /** Of a state: itself, where only this map will be read, and only at this key if one is given. */
-  CompiledExpr forMap(MapVariable map, MapKey key) {
+  CompiledExpr forMap(MapChanges map, MapKey key) {
     // The map is the same in two states of a process that have seen the same changes.
     LongSupplier version =
         () -> PackedState.of(PackedState.process(value()), PackedState.endOfChanges(value(), map));

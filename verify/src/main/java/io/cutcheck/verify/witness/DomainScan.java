@@ -4,7 +4,7 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.MessageStage;
 import io.cutcheck.query.Glob;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.trace.MapVariable;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -25,7 +25,7 @@ final class DomainScan {
   private final Domain domain;
 
   /** Null, unless the members are keys of a map that has some. */
-  private final MapVariable map;
+  private final MapChanges map;
 
   /** The keys that are present once {@link #replayedProcess} has made the changes so far. */
   private final IntSet present = new IntLinkedOpenHashSet();

@@ -13,9 +13,9 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Binding;
-import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -79,7 +79,7 @@ record ExprCompiler(
       case Expr.MapEntry it -> entry(it.map(), it.key(), false);
       case Expr.HasKey it -> entry(it.map(), it.key(), true).negatedIf(it.negated());
       case Expr.MapSize(Expr.MapRef map, _) ->
-          state(map.state()).attribute(lastAssigned(run.map(map.map()).map(MapVariable::sizes)));
+          state(map.state()).attribute(sizeOf(run.map(map.map())));
       case Expr.KeyName it -> key(it.name(), false);
       case Expr.Before it ->
           binary((a, b) -> flag(order.isBefore(a, b)), state(it.earlier()), state(it.later()));
@@ -158,7 +158,15 @@ record ExprCompiler(
   /** In a state: the last value that its process has assigned, or 0. */
   private static LongUnaryOperator lastAssigned(Optional<Variable> variable) {
     Variable known = variable.orElse(null);
-    return state -> known == null ? 0 : known.valueAt(process(state), number(state));
+    return state -> known == null ? 0 : Run.valueAt(known, process(state), number(state));
+  }
+
+  private static LongUnaryOperator sizeOf(Optional<MapChanges> map) {
+    MapChanges known = map.orElse(null);
+    return state -> {
+      int end = known == null ? 0 : PackedState.endOfChanges(state, known);
+      return known == null || end == known.first(process(state)) ? 0 : known.sizeAfter(end - 1);
+    };
   }
 
   private LongUnaryOperator property(Expr.Property property) {
@@ -193,7 +201,7 @@ record ExprCompiler(
         scope.get(name).domain instanceof Domain.PresentKeys present
             ? present.map().map()
             : ((Domain.AllKeys) scope.get(name).domain).map();
-    MapVariable map = run.map(mapName).orElse(null);
+    MapChanges map = run.map(mapName).orElse(null);
     if (map == null) {
       return constant(0); // never evaluated, since the name has no members
     }
@@ -204,7 +212,7 @@ record ExprCompiler(
 
   /** The value at a key, or whether the key is present. An integer stands for its decimal text. */
   private CompiledExpr entry(Expr.MapRef reference, Expr keyExpr, boolean presence) {
-    MapVariable map = run.map(reference.map()).orElse(null);
+    MapChanges map = run.map(reference.map()).orElse(null);
     if (map == null) {
       return constant(0);
     }
@@ -215,9 +223,8 @@ record ExprCompiler(
     return of(
             () -> {
               long at = state.value();
-              return presence
-                  ? flag(map.contains(process(at), number(at), (int) slot.value()))
-                  : map.valueAt(process(at), number(at), (int) slot.value());
+              int change = map.lastChange(process(at), number(at), (int) slot.value());
+              return change < 0 || map.isRemoval(change) ? 0 : presence ? 1 : map.value(change);
             },
             state,
             slot)

@@ -1,6 +1,6 @@
 package io.cutcheck.verify.witness;
 
-import io.cutcheck.trace.MapVariable;
+import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 
 /** A state as one {@code long}: its process, and how many events that process has done. */
@@ -29,7 +29,7 @@ final class PackedState {
   }
 
   /** The number after that of the map's last change that the state has seen. */
-  static int endOfChanges(long state, MapVariable map) {
+  static int endOfChanges(long state, MapChanges map) {
     int low = map.first(process(state));
     for (int high = map.first(process(state) + 1); low < high; ) {
       int middle = (low + high) >>> 1;
