@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
@@ -128,6 +129,21 @@ class GraphReportsTest {
           .isEqualTo(Finding.Level.IN_FULL);
       assertThat(new Verifier(RUN).verify(forgery, proofs).isRefused()).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-7, -7, HELD",
+    "7, 07, NEVER_HELD",
+    "7, +7, NEVER_HELD",
+    "0, -0, NEVER_HELD",
+    "9223372036854775807, 9223372036854775807, HELD",
+    "1, 18446744073709551617, NEVER_HELD"
+  })
+  void anIntegerIsTheSameNodeAsItsPlainDecimalText(String integer, String text, Status truth) {
+    Verdict verdict = check("possibly cycle((%s, \"%s\") for p in procs)".formatted(integer, text));
+    assertThat(verdict.status()).isEqualTo(truth);
+    assertThat(Certification.in(verdict)).contains("confirmed in full");
   }
 
   @Test

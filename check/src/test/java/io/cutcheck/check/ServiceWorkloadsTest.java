@@ -6,6 +6,7 @@ import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
 import io.cutcheck.generate.Shape;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
@@ -70,6 +71,27 @@ class ServiceWorkloadsTest {
     Verdict verdict =
         checkerOf(Recipe.of(1, 24, 12_000).service(Shape.ORDERED, 100, false))
             .check(Question.adHoc(query).withBudget(0), CheckOptions.DEFAULT);
+    assertThat(verdict.status()).isEqualTo(truth);
+    assertThat(Certification.in(verdict)).contains("confirmed in full");
+  }
+
+  /** Listed one by one, these edges would be over a hundred million. */
+  @ParameterizedTest
+  @CsvSource({
+    "commit, begin, inf, NEVER_HELD",
+    "commit, begin, 500, NEVER_HELD",
+    "begin, commit, inf, HELD"
+  })
+  void edgesThatOnlyBeforeTiesTakeLinearTime(String first, String second, String skew, Status truth)
+      throws Exception {
+    String query =
+        "possibly cycle((a.txn, b.txn) for a in events if label(a) == \"%s\" for b in events if label(b) == \"%s\" and before(a, b))"
+            .formatted(first, second);
+    Verdict verdict =
+        checkerOf(Recipe.of(1, 24, 48_000).service(Shape.TRANSACTIONS, 100, false))
+            .check(
+                Question.adHoc(query).withSkew(ClockSkew.parse(skew)).withBudget(0),
+                CheckOptions.DEFAULT);
     assertThat(verdict.status()).isEqualTo(truth);
     assertThat(Certification.in(verdict)).contains("confirmed in full");
   }

@@ -28,7 +28,13 @@ public final class RandomGraphQueries {
           "(p.holds[k], k) for p in procs for k in p.holds if count(q.up for q in procs) < 2 or"
               + " ended",
           "(k, e.holds[k]) for e in events for k in e.holds for p in procs if before(e, p) and"
-              + " name(e) != name(p) and p.x > 1");
+              + " name(e) != name(p) and p.x > 1",
+          "(k, j) for e in events for k in e.holds for f in events if before(e, f) for j in"
+              + " f.waits",
+          "(j, m.u) for m in inflight for p in procs if before(prev(p), sender(m)) for j in"
+              + " p.waits",
+          "(k, j) for p in procs for e in events if e.up for k in p.holds for j in e.waits if"
+              + " before(p, prev(e))");
 
   private final RandomChoices random;
 

@@ -5,94 +5,161 @@ import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Carries vector clocks along a run's order, with a column for each of some processes. A clock is
- * kept only while a later event needs it. Cost: the messages times the columns.
+ * Carries vector clocks along a run's messages, with a column for each of some processes. A clock
+ * is kept only while a later event needs it. The ticks of a skew are one chain, so a number for
+ * each event says what passes through them. Cost: the messages times the columns.
  */
 final class ClockSweep {
   /** Clocks are merged many columns at a time. */
   private static final int COLUMNS_PER_STEP = 8;
 
+  /** The column with the rank of the last tick. The others have the last event of their process. */
+  private static final int TICK = 0;
+
   private final EventOrder order;
   private final Events events;
+  private final Edges needs;
+  private final int firstTick;
+
+  /** By event, the rank of the first tick after it; null without ticks. */
+  private final int[] deadlines;
+
   private final int[] columnOfProcess;
-  private int width;
+  private int width = TICK + 1;
+  private int[] clock;
 
-  /** Is shown each event, after all in its past. */
-  interface Visitor {
-    /**
-     * @param clock by column, the last event of that process that is this one or in its past; or -1
-     */
-    void visit(int event, int[] clock);
-  }
-
-  /** It has a column for the process of each of these events. Negative ones are ignored. */
+  /** Negative events are ignored. The others are those that it can be asked about. */
   ClockSweep(EventOrder order, IntStream asked) {
     this.order = order;
     this.events = order.events();
+    this.needs = order.needs();
+    this.firstTick = events.first(order.trace().processNames().size());
+    this.deadlines = firstTick == events.count() ? null : firstAfter(order, it -> it >= firstTick);
     this.columnOfProcess = new int[events.processCount()];
-    Arrays.fill(columnOfProcess, -1);
-    asked
-        .filter(event -> event >= 0)
-        .map(events::processOf)
-        .forEach(
-            process -> {
-              if (columnOfProcess[process] < 0) {
-                columnOfProcess[process] = width++;
-              }
-            });
+    asked.forEach(
+        event -> {
+          if (event >= 0 && event < firstTick && columnOf(event) == TICK) {
+            columnOfProcess[events.processOf(event)] = width++;
+          }
+        });
+    this.clock = new int[width];
+    Arrays.fill(clock, -1);
+  }
+
+  /** By event, the least rank of a marked one that it is before; or the number of events. */
+  static int[] firstAfter(EventOrder order, IntPredicate isMarked) {
+    Events events = order.events();
+    Edges needs = order.needs();
+    int[] firsts = new int[events.count()];
+    Arrays.fill(firsts, firsts.length);
+    for (int rank = firsts.length - 1; rank >= 0; rank--) {
+      int event = order.eventAt(rank);
+      int first = isMarked.test(event) ? rank : firsts[event];
+      if (events.numberOf(event) > 1) {
+        firsts[event - 1] = Math.min(firsts[event - 1], first);
+      }
+      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+        firsts[needs.target(edge)] = Math.min(firsts[needs.target(edge)], first);
+      }
+    }
+    return firsts;
   }
 
   int columnOf(int event) {
     return columnOfProcess[events.processOf(event)];
   }
 
-  /** The clock from before any event. */
-  int[] start() {
-    int[] clock = new int[width];
-    Arrays.fill(clock, -1);
-    return clock;
+  /** Whether an event, which has this column, is the present one or before it. At first none is. */
+  boolean has(int column, int event) {
+    return clock[column] >= event || deadlines != null && deadlines[event] <= clock[TICK];
   }
 
-  void run(Meter meter, Visitor visitor) {
-    Edges needs = order.needs();
+  /** The same, for any event that it can be asked about, or a tick. */
+  boolean has(int event) {
+    return event < firstTick ? has(columnOf(event), event) : order.ranks()[event] <= clock[TICK];
+  }
+
+  /**
+   * Whether it has the past of an event. It must have been told of that one, and of what it needs.
+   */
+  boolean hasAllBefore(int event) {
+    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+      if (!has(needs.target(edge))) {
+        return false;
+      }
+    }
+    return events.numberOf(event) == 1 || has(event - 1);
+  }
+
+  /** Makes each event but the ticks the present one, after all in its past. */
+  void run(Meter meter, IntConsumer visitor) {
     int[] users = new int[events.count()];
-    for (int edge = 0; edge < needs.count(); edge++) {
+    for (int edge = 0; edge < needs.first(firstTick); edge++) {
       users[needs.target(edge)]++;
     }
-    long clocks = events.processCount();
-    requireRoom(clocks);
+    int[] ranks = order.ranks();
+    requireRoom(events.processCount());
     int[][] current = new int[events.processCount()][];
-    Arrays.setAll(current, _ -> start());
-    int[][] saved = new int[events.count()][];
-    Deque<int[]> spare = new ArrayDeque<>();
+    Arrays.setAll(current, _ -> clock.clone());
+    int[] lastReceipts = new int[current.length];
+    // Once an event is done, users has the place of its clock in these.
+    List<int[]> saved = new ArrayList<>();
+    IntArrayList usersLeft = new IntArrayList();
+    IntArrayList spare = new IntArrayList();
     for (int rank = 0; rank < events.count(); rank++) {
       int event = order.eventAt(rank);
+      if (event >= firstTick) {
+        continue;
+      }
       int process = events.processOf(event);
-      int[] clock = current[process];
+      int own = columnOfProcess[process];
+      clock = current[process];
+      int tick = clock[TICK];
       for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
         int needed = needs.target(edge);
-        merge(clock, saved[needed]);
-        if (--users[needed] == 0) {
-          spare.push(saved[needed]);
-          saved[needed] = null;
+        if (needed >= firstTick) {
+          tick = Math.max(tick, ranks[needed]);
+          continue;
+        }
+        int place = users[needed];
+        int[] sent = saved.get(place);
+        if (own != TICK && sent[own] >= lastReceipts[process]) {
+          // As with most replies, the sender knows all that this process has heard.
+          System.arraycopy(sent, 0, clock, 0, width);
+        } else {
+          merge(clock, sent);
+        }
+        lastReceipts[process] = event;
+        if (--usersLeft.elements()[place] == 0) {
+          spare.push(place);
         }
       }
       meter.charge(
           2 + (long) (needs.first(event + 1) - needs.first(event)) * width / COLUMNS_PER_STEP);
-      if (columnOfProcess[process] >= 0) {
-        clock[columnOfProcess[process]] = event;
+      clock[TICK] = Math.max(clock[TICK], tick);
+      if (own != TICK) {
+        clock[own] = event;
       }
-      visitor.visit(event, clock);
+      visitor.accept(event);
       if (users[event] > 0) {
-        requireRoom(spare.isEmpty() ? ++clocks : clocks);
-        saved[event] = spare.isEmpty() ? new int[width] : spare.pop();
-        System.arraycopy(clock, 0, saved[event], 0, width);
+        if (spare.isEmpty()) {
+          requireRoom(current.length + saved.size() + 1L);
+          spare.push(saved.size());
+          saved.add(new int[width]);
+          usersLeft.add(0);
+        }
+        usersLeft.set(spare.topInt(), users[event]);
+        users[event] = spare.popInt();
+        System.arraycopy(clock, 0, saved.get(users[event]), 0, width);
       }
     }
   }

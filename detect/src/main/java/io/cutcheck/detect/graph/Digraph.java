@@ -37,43 +37,46 @@ final class Digraph {
     return (long) nodes + leaving.members().length;
   }
 
-  /** By node, a number for its strongly connected component (Tarjan 1972), without recursion. */
+  /**
+   * By node, a number for its strongly connected component (Tarjan 1972), without recursion. As in
+   * Pearce's variant, one array has all that is known of a node, so an arc costs one miss of the
+   * cache.
+   */
   int[] components() {
+    int[] targets = new int[leaving.members().length];
+    Arrays.setAll(targets, place -> heads[leaving.member(place)]);
+    // 0 until it is seen; then the least height in unplaced that it reaches; then its component.
     int[] low = new int[nodes];
-    int[] number = new int[nodes];
-    int[] component = new int[nodes];
-    int[] next = leaving.starts().clone();
-    Arrays.fill(component, -1);
-    IntArrayList unplaced = new IntArrayList();
-    IntArrayList path = new IntArrayList();
-    for (int root = 0, count = 0; root < nodes; root++) {
-      if (number[root] == 0) {
-        path.push(root);
-      }
-      while (!path.isEmpty()) {
-        int node = path.topInt();
-        if (number[node] == 0) {
-          number[node] = ++count;
-          low[node] = count;
-          unplaced.push(node);
+    int[] unplaced = new int[nodes + 1];
+    int[] path = new int[nodes];
+    int[] places = new int[nodes];
+    for (int root = 0, height = 0; root < nodes; root++) {
+      path[0] = root;
+      for (int top = low[root] == 0 ? 0 : -1; top >= 0; ) {
+        int node = path[top];
+        if (low[node] == 0) {
+          unplaced[++height] = node;
+          low[node] = height;
+          places[top] = leaving.start(node);
         }
-        if (next[node] == leaving.end(node)) {
-          path.popInt();
-          while (low[node] == number[node] && component[node] < 0) {
-            component[unplaced.popInt()] = node;
-          }
+        int place = places[top];
+        int end = leaving.end(node);
+        for (; place < end && low[targets[place]] != 0; place++) {
+          low[node] = Math.min(low[node], low[targets[place]]);
+        }
+        if (place < end) {
+          places[top] = place;
+          path[++top] = targets[place];
           continue;
         }
-        int head = heads[leaving.member(next[node])];
-        if (number[head] == 0) {
-          path.push(head);
-        } else {
-          low[node] = component[head] < 0 ? Math.min(low[node], low[head]) : low[node];
-          next[node]++;
+        top--;
+        for (int least = low[node]; height >= least && unplaced[least] == node; height--) {
+          low[unplaced[height]] = Integer.MAX_VALUE - node;
         }
       }
     }
-    return component;
+    Arrays.setAll(low, node -> Integer.MAX_VALUE - low[node]);
+    return low;
   }
 
   /** The arcs of a cycle, which is the shortest through one of its nodes. */

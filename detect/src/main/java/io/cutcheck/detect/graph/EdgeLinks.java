@@ -43,13 +43,13 @@ final class EdgeLinks {
     this.earlierAndLonger = new int[earlier.length];
     Buckets births =
         Buckets.of(open.length, order.events().count() + 1, at -> edges.ons.getInt(open[at]) + 1);
-    ClockSweep.Visitor visitor =
-        (event, clock) -> {
+    IntConsumer visitor =
+        event -> {
           for (int place = births.start(event + 1); place < births.end(event + 1); place++) {
-            add(open[births.member(place)], clock);
+            add(open[births.member(place)]);
           }
         };
-    visitor.visit(EdgeList.NO_EVENT, sweep.start());
+    visitor.accept(EdgeList.NO_EVENT);
     sweep.run(meter, visitor);
   }
 
@@ -59,18 +59,18 @@ final class EdgeLinks {
         edges.size(), firsts.size(), firsts.elements(), seconds.elements(), _ -> true);
   }
 
-  private void add(int edge, int[] clock) {
+  private void add(int edge) {
     int off = edges.offs.getInt(edge);
     int column = off == EdgeList.NO_EVENT ? -1 : sweep.columnOf(off);
-    if (column >= 0 && clock[column] >= off) {
+    if (column >= 0 && sweep.has(column, off)) {
       return;
     }
     born.add(edge);
     int tail = edges.tails.getInt(edge);
     int head = edges.heads.getInt(edge);
     enter(2 * tail, 2 * edge, column);
-    forEachAlive(2 * head, clock, other -> link(edge, other));
-    forEachAlive(2 * tail + 1, clock, other -> link(other, edge));
+    forEachAlive(2 * head, other -> link(edge, other));
+    forEachAlive(2 * tail + 1, other -> link(other, edge));
     enter(2 * head + 1, 2 * edge + 1, column);
   }
 
@@ -112,16 +112,17 @@ final class EdgeLinks {
     meter.charge(1 + at / 6);
   }
 
-  private void forEachAlive(int side, int[] clock, IntConsumer action) {
+  private void forEachAlive(int side, IntConsumer action) {
     if (lists[side] == null) {
       return;
     }
     int[] triples = lists[side].elements();
     long steps = 1 + lists[side].size() / 6;
     for (int at = 0, end = lists[side].size(); at < end; at += 3) {
-      int known = triples[at] < 0 ? Integer.MIN_VALUE : clock[triples[at]];
-      for (int entry = triples[at + 2] > known ? triples[at + 1] : -1; entry >= 0; steps++) {
-        boolean isAlive = offOf(entry) > known;
+      int column = triples[at];
+      int entry = column >= 0 && sweep.has(column, triples[at + 2]) ? -1 : triples[at + 1];
+      for (; entry >= 0; steps++) {
+        boolean isAlive = column < 0 || !sweep.has(column, offOf(entry));
         if (isAlive) {
           action.accept(entry / 2);
         }

@@ -2,6 +2,7 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.join.JoinSolver;
+import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;
@@ -11,7 +12,9 @@ import io.cutcheck.query.Query;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Trace;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
 
 /**
  * What the work on one question is given.
@@ -39,6 +42,20 @@ public record GraphContext(
 
   Reachability reachability(Meter meter) {
     return new Reachability(order, indexes.clusters(), meter);
+  }
+
+  /**
+   * From the code of a process's name and the number of a state to its event, or for a state 0 to
+   * the complement of the process.
+   */
+  LongBinaryOperator times(StringCodes codes) {
+    Long2IntOpenHashMap processes = new Long2IntOpenHashMap();
+    for (int process = 0; process < trace().processNames().size(); process++) {
+      processes.put(codes.nameOf(process), process);
+    }
+    Events events = order.events();
+    return (name, number) ->
+        number == 0 ? ~processes.get(name) : events.event(processes.get(name), (int) number);
   }
 
   /** Runs a search, which only the budget pays for. */

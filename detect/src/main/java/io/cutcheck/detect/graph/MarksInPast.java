@@ -1,18 +1,19 @@
 package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
  * For each mark of one kind, the <em>asker</em>, which marks of the other kind and of its key are
  * in its past: those before its {@link #end}, but for a sparse bitmap of missing ones. Until {@link
- * #findMissing} is called, it knows only the run's own schedule.
+ * #findMissing} is called, it knows only the schedule of their times.
  */
 final class MarksInPast {
   /**
@@ -30,6 +31,8 @@ final class MarksInPast {
   private final Marks items;
   private final Marks askers;
   private final EventOrder order;
+  private final boolean withOwnEvent;
+  private final int[] keys;
   private final int[] ends;
 
   /**
@@ -42,15 +45,17 @@ final class MarksInPast {
     this.ends = new int[askers.size()];
     this.from = new int[ends.length];
     this.to = new int[ends.length];
-    int[] ranks = order.ranks();
-    for (int asker = 0, item = 0; asker < ends.length; asker++) {
-      int key = askers.key(asker);
-      int limit = ranks[askers.events[asker]] + (withOwnEvent ? 1 : 0);
-      item = Math.max(item, items.first(key));
-      while (item < items.first(key + 1) && ranks[items.events[item]] < limit) {
-        item++;
+    this.keys = new int[ends.length];
+    this.withOwnEvent = withOwnEvent;
+    for (int key = 0; key < askers.keys(); key++) {
+      int item = items.first(key);
+      for (int asker = askers.first(key); asker < askers.first(key + 1); asker++) {
+        while (item < items.first(key + 1) && items.times[item] <= askers.times[asker]) {
+          item++;
+        }
+        keys[asker] = key;
+        ends[asker] = item;
       }
-      ends[asker] = item;
     }
   }
 
@@ -72,54 +77,62 @@ final class MarksInPast {
   }
 
   /**
-   * An asker has all that the last one of its process and key had, so each process finds an item
-   * once.
+   * An asker has all that an earlier one had, if it has that one's past. That is so of the last of
+   * its own process, and where one server answers for a key, of the last that it answered.
    */
   void findMissing(Meter meter) {
-    Events events = order.events();
-    ClockSweep sweep = new ClockSweep(order, IntStream.of(items.events));
-    int[] columns = IntStream.of(items.events).map(sweep::columnOf).toArray();
-    Buckets atEvent = Buckets.of(ends.length, events.count(), asker -> askers.events[asker]);
-    int[] earlier = new int[ends.length];
-    int[] lastOfProcess = new int[events.processCount()];
-    Arrays.fill(lastOfProcess, -1);
-    for (int asker = 0; asker < ends.length; asker++) {
-      int process = events.processOf(askers.events[asker]);
-      earlier[asker] =
-          lastOfProcess[process] >= askers.first(askers.key(asker)) ? lastOfProcess[process] : -1;
-      lastOfProcess[process] = asker;
-    }
+    Edges needs = order.needs();
+    BitSet asked = new BitSet();
+    IntStream.of(askers.events).forEach(asked::set);
+    IntStream withNeeds =
+        asked.stream()
+            .mapMulti(
+                (event, all) -> {
+                  all.accept(event);
+                  for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
+                    all.accept(needs.target(edge));
+                  }
+                });
+    ClockSweep sweep =
+        new ClockSweep(order, IntStream.concat(IntStream.of(items.events), withNeeds));
+    Buckets atEvent =
+        Buckets.of(ends.length, order.events().count(), asker -> askers.events[asker]);
     sweep.run(
         meter,
-        (event, clock) -> {
+        event -> {
           for (int place = atEvent.start(event); place < atEvent.end(event); place++) {
-            int asker = atEvent.member(place);
-            meter.charge(findMissing(asker, earlier[asker], clock, columns));
+            meter.charge(findMissing(atEvent.member(place), sweep));
           }
         });
   }
 
   /** Returns the steps that it took. */
-  private long findMissing(int asker, int earlier, int[] clock, int[] columns) {
-    int[] itemEvents = items.events;
-    from[asker] = words.size();
-    long steps = 0;
-    for (int word = earlier < 0 ? 0 : from[earlier]; earlier >= 0 && word < to[earlier]; word++) {
-      long missing = 0;
-      for (long rest = words.getLong(word); rest != 0; rest &= rest - 1, steps++) {
-        int item = markIn(word, rest);
-        missing |= (long) (clock[columns[item]] - itemEvents[item] >>> 31) << item;
-      }
-      append(asker, places.getInt(word), missing);
+  private long findMissing(int asker, ClockSweep sweep) {
+    int first = askers.first(keys[asker]);
+    int earlier = asker - 1;
+    while (earlier >= first
+        && !(withOwnEvent
+            ? sweep.has(askers.events[earlier])
+            : sweep.hasAllBefore(askers.events[earlier]))) {
+      earlier--;
     }
-    int start = earlier < 0 ? items.first(askers.key(asker)) : ends[earlier];
-    for (int item = start, end = ends[asker]; item < end; ) {
-      int place = item >> 6;
-      long missing = 0;
-      for (int stop = Math.min(end, place + 1 << 6); item < stop; item++) {
-        missing |= (long) (clock[columns[item]] - itemEvents[item] >>> 31) << item;
+    from[asker] = words.size();
+    long steps = asker - earlier;
+    int start = items.first(keys[asker]);
+    if (earlier >= first) {
+      start = ends[earlier];
+      for (int word = from[earlier]; word < to[earlier]; word++) {
+        long missing = 0;
+        for (long rest = words.getLong(word); rest != 0; rest &= rest - 1, steps++) {
+          missing |= sweep.has(items.events[markIn(word, rest)]) ? 0 : rest & -rest;
+        }
+        append(asker, places.getInt(word), missing);
       }
-      append(asker, place, missing);
+    }
+    for (int item = start; item < ends[asker]; item++) {
+      if (!sweep.has(items.events[item])) {
+        append(asker, item >> 6, 1L << item);
+      }
     }
     to[asker] = words.size();
     return 4 + (steps + ends[asker] - start) / 2;

@@ -5,35 +5,34 @@ import io.cutcheck.detect.join.scan.RowCursor;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Tabular;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigInteger;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Numbers nodes, or registers' keys, from 0. An integer and its decimal text are one node. */
 final class NodeTable {
   private static final int NONE = -1;
-
-  /** What the first value of a tuple extends. */
-  private static final int EMPTY_TUPLE = -2;
+  private static final Pattern DECIMAL = Pattern.compile("0|-?[1-9][0-9]{0,18}");
 
   private final StringCodes codes;
-  private final Map<String, Integer> byText = new HashMap<>();
   private final Long2IntOpenHashMap byCode = new Long2IntOpenHashMap();
   private final Long2IntOpenHashMap byInteger = new Long2IntOpenHashMap();
   private final Long2IntOpenHashMap tuples = new Long2IntOpenHashMap();
 
-  // By node: the text of a single value; or the shorter tuple that it extends, and by which value.
-  private final List<String> texts = new ArrayList<>();
-  private final IntArrayList prefixes = new IntArrayList();
-  private final IntArrayList lasts = new IntArrayList();
+  /**
+   * By node, its key in one of the maps. A tuple's is two nodes: all but its last value, or {@link
+   * #NONE}; and that value.
+   */
+  private final LongArrayList contents = new LongArrayList();
 
   NodeTable(StringCodes codes) {
     this.codes = codes;
+    List.of(byCode, byInteger, tuples).forEach(map -> map.defaultReturnValue(NONE));
   }
 
   StringCodes codes() {
@@ -41,68 +40,83 @@ final class NodeTable {
   }
 
   int size() {
-    return texts.size();
+    return contents.size();
   }
 
-  /** A node that no value names. */
-  int fresh() {
-    return add(null, NONE, NONE);
-  }
-
-  private int add(String text, int prefix, int last) {
-    texts.add(text);
-    prefixes.add(prefix);
-    lasts.add(last);
-    return texts.size() - 1;
+  /** The first of so many nodes that no value names. */
+  int fresh(int count) {
+    contents.addElements(size(), new long[count]);
+    return size() - count;
   }
 
   /** The node in a row's columns, from this one on. */
-  int of(Tabular.NodeExpr shape, RowCursor row, int firstColumn) {
-    return combine(shape, at -> single(row.value(firstColumn + at), row.isText(firstColumn + at)));
+  int of(Tabular.NodeExpr shape, RowCursor row, int first) {
+    return combine(
+        shape,
+        at ->
+            row.isText(first + at)
+                ? text(row.value(first + at))
+                : intern(byInteger, row.value(first + at)));
   }
 
   /** The node with these values, each a {@code Long} or a {@code String}. */
   int of(Tabular.NodeExpr shape, Function<Expr, Object> values) {
-    return combine(shape, at -> single(values.apply(shape.values().get(at)).toString()));
+    return combine(
+        shape,
+        at -> {
+          Object value = values.apply(shape.values().get(at));
+          return value instanceof Long integer
+              ? intern(byInteger, integer)
+              : text(codes.codeOf((String) value));
+        });
   }
 
   private int combine(Tabular.NodeExpr shape, IntUnaryOperator singles) {
-    if (!shape.isTuple()) {
-      return singles.applyAsInt(0);
+    int node = singles.applyAsInt(0);
+    int length = shape.values().size();
+    for (int at = 1; at < length; at++) {
+      node = extended(node, singles.applyAsInt(at));
     }
-    int node = EMPTY_TUPLE;
-    for (int at = 0; at < shape.values().size(); at++) {
-      int prefix = node;
-      int last = singles.applyAsInt(at);
-      node =
-          tuples.computeIfAbsent(
-              (long) prefix << Integer.SIZE | last, _ -> add(null, prefix, last));
-    }
-    return node;
+    return shape.isTuple() && length == 1 ? extended(NONE, node) : node;
   }
 
-  private int single(long value, boolean isText) {
-    Long2IntOpenHashMap known = isText ? byCode : byInteger;
-    int node = known.getOrDefault(value, NONE);
+  private int extended(int prefix, int last) {
+    return intern(tuples, (long) prefix << Integer.SIZE | last);
+  }
+
+  private int intern(Long2IntOpenHashMap known, long content) {
+    int node = known.putIfAbsent(content, size());
+    if (node != NONE) {
+      return node;
+    }
+    contents.add(content);
+    return size() - 1;
+  }
+
+  private int text(long code) {
+    int node = byCode.get(code);
     if (node == NONE) {
-      node = single(isText ? codes.textOf(value) : Long.toString(value));
-      known.put(value, node);
+      String text = codes.textOf(code);
+      boolean isInteger =
+          DECIMAL.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
+      node = isInteger ? intern(byInteger, Long.parseLong(text)) : intern(byCode, code);
+      byCode.put(code, node);
     }
     return node;
-  }
-
-  private int single(String text) {
-    return byText.computeIfAbsent(text, _ -> add(text, NONE, NONE));
   }
 
   GraphNode describe(int node) {
-    if (texts.get(node) != null) {
-      return new GraphNode(List.of(texts.get(node)), false);
+    long content = contents.getLong(node);
+    if (tuples.get(content) != node) {
+      return new GraphNode(
+          List.of(byInteger.get(content) == node ? Long.toString(content) : codes.textOf(content)),
+          false);
     }
-    List<String> parts = new ArrayList<>();
-    for (int at = node; at != EMPTY_TUPLE; at = prefixes.getInt(at)) {
-      parts.addFirst(texts.get(lasts.getInt(at)));
-    }
-    return new GraphNode(parts, true);
+    return new GraphNode(
+        Stream.of((int) (content >> Integer.SIZE), (int) content)
+            .filter(part -> part != NONE)
+            .flatMap(part -> describe(part).texts().stream())
+            .toList(),
+        true);
   }
 }

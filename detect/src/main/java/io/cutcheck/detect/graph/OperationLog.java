@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -54,7 +55,7 @@ final class OperationLog {
   private final Reachability order;
   private final Meter meter;
   private final NodeTable nodes;
-  private final Long2IntOpenHashMap processOfName = new Long2IntOpenHashMap();
+  private final LongBinaryOperator states;
   private final Int2IntOpenHashMap keyOfNode = new Int2IntOpenHashMap();
   private final IntArrayList nodeOfKey = new IntArrayList();
   private final List<Long2IntOpenHashMap> valuesOfKey = new ArrayList<>();
@@ -69,9 +70,7 @@ final class OperationLog {
     this.meter = context.meter();
     this.order = context.reachability(meter);
     this.nodes = new NodeTable(new StringCodes(trace));
-    for (int process = 0; process < trace.processNames().size(); process++) {
-      processOfName.put(nodes.codes().nameOf(process), process);
-    }
+    this.states = context.times(nodes.codes());
     int[] end = context.order().greatest();
     for (Expr.Aggregate generator : form.generators()) {
       Tabular.Row shape = (Tabular.Row) generator.body();
@@ -213,8 +212,7 @@ final class OperationLog {
   }
 
   private int timeOf(long name, long number) {
-    int process = processOfName.get(name);
-    return number == 0 ? ~process : trace.events().event(process, (int) number);
+    return (int) states.applyAsLong(name, number);
   }
 
   private String placeOf(int time) {

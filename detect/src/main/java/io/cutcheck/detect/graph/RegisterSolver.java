@@ -19,9 +19,9 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /**
- * Decides {@code not linearizable}, for registers whose values are unique. It first tries the run's
- * own schedule, which needs no clocks, and then all schedules. Cost: the messages times the
- * processes, and the concurrent pairs of a call and an answer on one key.
+ * Decides {@code not linearizable}, for registers whose values are unique. It first tries one
+ * schedule, which needs no clocks, and then all schedules. Cost: the messages times the processes,
+ * and the concurrent pairs of a call and an answer on one key.
  */
 public final class RegisterSolver {
   private static final String METHOD = "registers";
@@ -79,12 +79,11 @@ public final class RegisterSolver {
       return fails(key, anomaly, List.of());
     }
     context.meter().charge((long) STEPS_PER_MARK * (log.values() + log.answers.size()));
-    Marks calls = Marks.calls(blocks, order);
-    Marks answers = Marks.answers(blocks, order);
-    MarksInPast past =
-        possibly
-            ? new MarksInPast(calls, answers, false, order)
-            : new MarksInPast(answers, calls, true, order);
+    Marks askers =
+        possibly ? Marks.answers(blocks, order.ranks()) : Marks.calls(blocks, order.ranks());
+    Marks calls = possibly ? Marks.calls(blocks, askers.latestTimes(order, false)) : askers;
+    Marks answers = possibly ? askers : Marks.answers(blocks, askers.latestTimes(order, true));
+    MarksInPast past = new MarksInPast(possibly ? calls : answers, askers, !possibly, order);
     Optional<Conflict> conflict = conflict(calls, answers, past);
     if (conflict.isPresent() != possibly) {
       past.findMissing(context.meter());

@@ -108,8 +108,8 @@ public final class EngineLimits {
   public static final long PROJECTION_EDGES = 1L << 23;
   public static final int CUT_COUNT_WORDS = 1 << 21;
 
-  /** The edges of one graph, or the operations of one query, at about 60 bytes each. */
-  public static final int GENERATED_ROWS = 8 << 20;
+  /** The edges of one graph, or the operations of one query, at about 50 bytes each. */
+  public static final int GENERATED_ROWS = 12 << 20;
 
   /** The bindings of a {@code for} that are decided one by one, at about 150 bytes each. */
   public static final int OPEN_BINDINGS = 1 << 20;

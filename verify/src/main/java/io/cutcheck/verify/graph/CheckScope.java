@@ -12,6 +12,7 @@ import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.CutEvaluator;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +54,23 @@ public record CheckScope(JoinChecker joins, ClockSkew skew, Meter meter) {
       meter.charge(2);
       return precedence.needs(
           run.processOf(other), run.number(other), run.processOf(event), run.number(event));
+    };
+  }
+
+  /**
+   * Reads a state from two columns of a row, as its event; a state 0 as its process's complement.
+   */
+  interface RowTimes {
+    int at(long[] row, int column);
+  }
+
+  RowTimes times() {
+    Run run = run();
+    Long2IntOpenHashMap processes = new Long2IntOpenHashMap();
+    run.names().forEach(name -> processes.put(run.code(name), processes.size()));
+    return (row, column) -> {
+      int process = processes.get(row[column]);
+      return row[column + 1] == 0 ? ~process : run.first(process) + (int) row[column + 1] - 1;
     };
   }
 

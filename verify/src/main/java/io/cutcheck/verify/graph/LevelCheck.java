@@ -6,7 +6,6 @@ import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -43,7 +42,7 @@ final class LevelCheck {
     this.levels = levels;
     this.run = scope.run();
     this.meter = scope.meter();
-    this.sweep = new PastSweep(scope);
+    this.sweep = new PastSweep(scope, _ -> true);
     this.ordering = scope.ordering();
     this.answeredAt = new Chains(run.events(), history.found.size());
     IntStream.range(0, history.found.size())
@@ -102,8 +101,8 @@ final class LevelCheck {
 
   /**
    * Whether some key fails in some schedule, whatever this order is. A failure has an answer that
-   * lacks a call of a lower level, so only the chains of such pairs are tried. A process need not
-   * look again at the calls that an earlier answer of its own had.
+   * lacks a call of a lower level, so only the chains of such pairs are tried. An answer need not
+   * look again at the calls that an earlier one had, if it has that one's past.
    */
   boolean anyScheduleFails() {
     int[] callLevels = IntStream.of(calls).map(this::levelOf).toArray();
@@ -115,15 +114,21 @@ final class LevelCheck {
     for (int at = calls.length - 1; at >= 0; at--) {
       firstOfKey[history.keyOfOperation(calls[at])] = at;
     }
-    Long2IntOpenHashMap known = new Long2IntOpenHashMap();
+    // By key, its answers so far, each with the first call that it may lack.
+    IntArrayList[] known = new IntArrayList[firstOfKey.length];
+    Arrays.setAll(known, _ -> new IntArrayList(2));
     return sweep.anyEvent(
         event -> {
           for (int read = answeredAt.first(event);
               read != Chains.END;
               read = answeredAt.after(read)) {
             int key = history.keyOfOperation(read);
-            long place = (long) run.processOf(event) << Integer.SIZE | key;
-            int start = known.getOrDefault(place, firstOfKey[key]);
+            IntArrayList answers = known[key];
+            int earlier = answers.size() - 2;
+            while (earlier >= 0 && !sweep.hasPastOf(answers.getInt(earlier))) {
+              earlier -= 2;
+            }
+            int start = earlier < 0 ? firstOfKey[key] : answers.getInt(earlier + 1);
             int done = start;
             int at = start;
             for (int level = levelOf(read); at < calls.length && callLevels[at] < level; at++) {
@@ -133,8 +138,9 @@ final class LevelCheck {
                 return true;
               }
             }
-            meter.charge(8 + (at - start) / 4);
-            known.put(place, done);
+            meter.charge(8 + (answers.size() - earlier + at - start) / 4);
+            answers.add(event);
+            answers.add(done);
           }
           return false;
         });

@@ -2,8 +2,6 @@ package io.cutcheck.verify.graph;
 
 import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -15,23 +13,11 @@ final class Ranks {
 
   private Ranks() {}
 
-  static int[] of(int nodes, IntList tails, IntList heads, Meter meter) {
+  static int[] of(int nodes, IntArrayList tails, IntArrayList heads, Meter meter) {
     meter.charge(STEPS_PER_ITEM * ((long) nodes + tails.size()));
-    IntArrayList finished = byFinishingTime(nodes, Chains.of(nodes, tails), heads);
-    Chains entering = Chains.of(nodes, heads);
     int[] ranks = new int[nodes];
-    IntArrayList work = new IntArrayList();
-    for (int rank = 1; !finished.isEmpty(); rank++) {
-      for (work.push(finished.popInt()); !work.isEmpty(); ) {
-        int node = work.popInt();
-        if (ranks[node] == 0) {
-          ranks[node] = rank;
-          for (int arc = entering.first(node); arc != Chains.END; arc = entering.after(arc)) {
-            work.push(tails.getInt(arc));
-          }
-        }
-      }
-    }
+    int[] finished = search(IntStream.range(0, nodes).toArray(), tails, heads, ranks);
+    search(finished, heads, tails, ranks);
     for (int arc = 0; arc < tails.size(); arc++) {
       if (ranks[tails.getInt(arc)] > ranks[heads.getInt(arc)]) {
         throw new IllegalStateException("the checker's own ranks go down along an arc");
@@ -40,20 +26,39 @@ final class Ranks {
     return ranks;
   }
 
-  private static IntArrayList byFinishingTime(int nodes, Chains leaving, IntList heads) {
-    IntArrayList finished = new IntArrayList(nodes);
-    BitSet entered = new BitSet();
+  /**
+   * Searches depth first from each root in turn, and returns the nodes, the last to be left first.
+   *
+   * @param trees gets, by node, the place of the root from which it was found
+   */
+  private static int[] search(int[] roots, IntArrayList from, IntArrayList to, int[] trees) {
+    int[] starts = new int[roots.length + 1];
+    from.forEach(node -> starts[node]++);
+    for (int node = 0; node < roots.length; node++) {
+      starts[node + 1] += starts[node];
+    }
+    int[] neighbours = new int[from.size()];
+    for (int arc = 0; arc < neighbours.length; arc++) {
+      neighbours[--starts[from.getInt(arc)]] = to.getInt(arc);
+    }
+    int[] finished = new int[roots.length];
+    boolean[] entered = new boolean[roots.length];
     // A complement stands for leaving that node.
-    IntArrayList work = IntArrayList.toList(IntStream.range(0, nodes));
-    while (!work.isEmpty()) {
-      int node = work.popInt();
-      if (node < 0) {
-        finished.add(~node);
-      } else if (!entered.get(node)) {
-        entered.set(node);
-        work.push(~node);
-        for (int arc = leaving.first(node); arc != Chains.END; arc = leaving.after(arc)) {
-          work.push(heads.getInt(arc));
+    IntArrayList work = new IntArrayList();
+    for (int tree = 0, left = roots.length; tree < roots.length; tree++) {
+      for (work.add(roots[tree]); !work.isEmpty(); ) {
+        int node = work.removeInt(work.size() - 1);
+        if (node < 0) {
+          finished[--left] = ~node;
+        } else if (!entered[node]) {
+          entered[node] = true;
+          trees[node] = tree;
+          work.add(~node);
+          for (int at = starts[node]; at < starts[node + 1]; at++) {
+            if (!entered[neighbours[at]]) {
+              work.add(neighbours[at]);
+            }
+          }
         }
       }
     }

@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * The operations that the generators of a {@code not linearizable} yield at the full cut. Values
@@ -46,7 +45,7 @@ final class RegisterHistory {
   private final CheckScope scope;
   private final CheckScope.EventOrdering ordering;
   private final NodeNumbers nodes;
-  private final Long2IntOpenHashMap processes = new Long2IntOpenHashMap();
+  private final CheckScope.RowTimes states;
   private final Int2IntOpenHashMap keyOfNode = new Int2IntOpenHashMap();
   private final IntArrayList nodeOfKey = new IntArrayList();
   private final List<Long2IntOpenHashMap> valuesByKey = new ArrayList<>();
@@ -59,8 +58,7 @@ final class RegisterHistory {
     this.scope = scope;
     this.ordering = scope.ordering();
     this.nodes = new NodeNumbers(run);
-    IntStream.range(0, run.processes())
-        .forEach(process -> processes.put(run.code(run.names().get(process)), process));
+    this.states = scope.times();
     int[] full = CutInterval.whole(scope.order()).upper();
     for (Expr.Aggregate generator : form.generators()) {
       Tabular.Row shape = (Tabular.Row) generator.body();
@@ -94,10 +92,10 @@ final class RegisterHistory {
     int key = keyOf(nodes.of(shape.nodes().getFirst(), row, types, 0));
     int times = row.length - 2 * shape.times().size();
     int value = valueOf(key, row[times - 1]);
-    int call = timeAt(row, times);
+    int call = states.at(row, times);
     areText = types[times - 1];
     if (shape.kind() == Tabular.RowKind.READ) {
-      int answer = timeAt(row, times + 2);
+      int answer = states.at(row, times + 2);
       isValid &= answer >= 0 && (call < 0 || call != answer && ordering.isNoLater(call, answer));
       found.add(value);
       calledAt.add(call);
@@ -111,11 +109,6 @@ final class RegisterHistory {
       storedAt.set(value, call);
       replaced.set(value, old);
     }
-  }
-
-  private int timeAt(long[] row, int column) {
-    int process = processes.get(row[column]);
-    return row[column + 1] == 0 ? ~process : run.first(process) + (int) row[column + 1] - 1;
   }
 
   private int keyOf(int node) {

@@ -5,8 +5,7 @@ import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -25,67 +24,29 @@ final class Successions {
   private final Meter meter;
   private final PastSweep sweep;
 
-  // By node, the edges born so far.
-  private final Side[] leaving;
-  private final Side[] entering;
+  /**
+   * By side of a node, 2n for leaving and 2n + 1 for entering, the edges born so far. There are
+   * three numbers for each process on which some die: the process, the last of those deaths, and
+   * its entry.
+   */
+  private final IntArrayList[] sides;
 
   /**
-   * The edges on one side of a node, by the process on which they die, in the order of their
-   * deaths.
+   * An edge has an entry for each side, 2e and 2e + 1. By entry, the next that dies no later, or
+   * -1.
    */
-  private final class Side {
-    private final IntArrayList processes = new IntArrayList(1);
-    private final IntArrayList lastDeaths = new IntArrayList(1);
-    private final List<IntArrayList> lists = new ArrayList<>(1);
-
-    void add(int edge) {
-      int death = edges.deaths.getInt(edge);
-      int process = death == TimedEdges.NEVER ? TimedEdges.NEVER : run.processOf(death);
-      int group = processes.indexOf(process);
-      if (group < 0) {
-        group = processes.size();
-        processes.add(process);
-        lastDeaths.add(death);
-        lists.add(new IntArrayList(2));
-      }
-      IntArrayList list = lists.get(group);
-      int place = list.size();
-      while (place > 0 && edges.deaths.getInt(list.getInt(place - 1)) > death) {
-        place--;
-      }
-      meter.charge(4L + group / 4 + list.size() - place);
-      list.add(place, edge);
-      lastDeaths.set(group, edges.deaths.getInt(list.topInt()));
-    }
-
-    void forEachAlive(IntConsumer action) {
-      meter.charge(processes.size() / 2);
-      for (int group = 0; group < processes.size(); group++) {
-        int process = processes.getInt(group);
-        if (isAlive(process, lastDeaths.getInt(group))) {
-          IntArrayList list = lists.get(group);
-          for (int place = list.size() - 1;
-              place >= 0 && isAlive(process, edges.deaths.getInt(list.getInt(place)));
-              place--) {
-            action.accept(list.getInt(place));
-          }
-        }
-      }
-    }
-
-    private boolean isAlive(int process, int death) {
-      return death == TimedEdges.NEVER || !sweep.has(process, death);
-    }
-  }
+  private final int[] sooner;
 
   /** Among the edges that pass the test. */
   Successions(TimedEdges edges, IntPredicate counts, CheckScope scope) {
     this.edges = edges;
     this.run = scope.run();
     this.meter = scope.meter();
-    this.sweep = new PastSweep(scope);
-    this.leaving = new Side[edges.nodes.count()];
-    this.entering = new Side[leaving.length];
+    BitSet deadly = new BitSet();
+    edges.deaths.forEach(death -> deadly.set(processOf(death) + 1));
+    this.sweep = new PastSweep(scope, process -> deadly.get(process + 1));
+    this.sides = new IntArrayList[2 * edges.nodes.count()];
+    this.sooner = new int[2 * edges.count()];
     Chains bornAt = new Chains(run.events() + 1, edges.count());
     IntStream.range(0, edges.count())
         .filter(counts)
@@ -103,17 +64,69 @@ final class Successions {
 
   /** A loop follows itself. */
   private void add(int edge) {
-    side(leaving, edges.tails.getInt(edge)).add(edge);
-    side(leaving, edges.heads.getInt(edge)).forEachAlive(other -> pair(edge, other));
-    side(entering, edges.tails.getInt(edge)).forEachAlive(other -> pair(other, edge));
-    side(entering, edges.heads.getInt(edge)).add(edge);
+    int tail = edges.tails.getInt(edge);
+    int head = edges.heads.getInt(edge);
+    insert(side(2 * tail), 2 * edge);
+    forEachAlive(side(2 * head), other -> pair(edge, other));
+    forEachAlive(side(2 * tail + 1), other -> pair(other, edge));
+    insert(side(2 * head + 1), 2 * edge + 1);
   }
 
-  private Side side(Side[] sides, int node) {
-    if (sides[node] == null) {
-      sides[node] = new Side();
+  private IntArrayList side(int number) {
+    if (sides[number] == null) {
+      sides[number] = new IntArrayList(3);
     }
-    return sides[node];
+    return sides[number];
+  }
+
+  private void insert(IntArrayList side, int entry) {
+    int death = deathOf(entry);
+    int process = processOf(death);
+    int[] groups = side.elements();
+    int at = 0;
+    while (at < side.size() && groups[at] != process) {
+      at += 3;
+    }
+    long steps = 4 + at / 12;
+    if (at == side.size()) {
+      side.addElements(at, new int[] {process, death, entry});
+      sooner[entry] = -1;
+    } else if (death >= groups[at + 1]) {
+      sooner[entry] = groups[at + 2];
+      groups[at + 1] = death;
+      groups[at + 2] = entry;
+    } else {
+      int later = groups[at + 2];
+      for (; sooner[later] >= 0 && deathOf(sooner[later]) > death; steps++) {
+        later = sooner[later];
+      }
+      sooner[entry] = sooner[later];
+      sooner[later] = entry;
+    }
+    meter.charge(steps);
+  }
+
+  private void forEachAlive(IntArrayList side, IntConsumer action) {
+    meter.charge(side.size() / 6);
+    int[] groups = side.elements();
+    for (int at = 0, end = side.size(); at < end; at += 3) {
+      int entry = isAlive(groups[at], groups[at + 1]) ? groups[at + 2] : -1;
+      for (; entry >= 0 && isAlive(groups[at], deathOf(entry)); entry = sooner[entry]) {
+        action.accept(entry / 2);
+      }
+    }
+  }
+
+  private int deathOf(int entry) {
+    return edges.deaths.getInt(entry / 2);
+  }
+
+  private int processOf(int death) {
+    return death == TimedEdges.NEVER ? TimedEdges.NEVER : run.processOf(death);
+  }
+
+  private boolean isAlive(int process, int death) {
+    return death == TimedEdges.NEVER || !sweep.has(process, death);
   }
 
   private void pair(int first, int second) {

@@ -91,8 +91,8 @@ public final class CheckerLimits {
   /** The entries of the vector clocks that one sweep holds at a time, at four bytes each. */
   public static final long SWEPT_CLOCK_ENTRIES = 64_000_000;
 
-  /** The edges of one graph, or the operations of one query, at about 60 bytes each. */
-  public static final int MOST_ROWS = 12_000_000;
+  /** The edges of one graph, or the operations of one query, at about 40 bytes each. */
+  public static final int MOST_ROWS = 18_000_000;
 
   /** The bindings of a {@code for} that are kept, at about 250 bytes each. */
   public static final int MOST_BINDINGS = 1 << 20;

@@ -4,24 +4,34 @@ import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Numbers nodes from 0. Equal nodes, and only they, have one number; an integer is its decimal
  * text.
  */
 public final class NodeNumbers {
+  private static final int ABSENT = -1;
+  private static final int MOST_DIGITS = 20;
+
   private final Run run;
-  private final Map<GraphNode, Integer> numbers = new HashMap<>();
-  private final List<GraphNode> nodes = new ArrayList<>();
   private final Long2IntOpenHashMap ofCode = new Long2IntOpenHashMap();
   private final Long2IntOpenHashMap ofInteger = new Long2IntOpenHashMap();
 
+  /**
+   * A tuple is a pair of numbers: that of the shorter tuple, or {@link #ABSENT}, and of a value.
+   */
+  private final Long2IntOpenHashMap ofPair = new Long2IntOpenHashMap();
+
+  /** By number, what one of the maps has it under. */
+  private final LongArrayList keys = new LongArrayList();
+
   public NodeNumbers(Run run) {
     this.run = run;
+    List.of(ofCode, ofInteger, ofPair).forEach(map -> map.defaultReturnValue(ABSENT));
   }
 
   /** The node whose values start at this place of a row. */
@@ -29,41 +39,76 @@ public final class NodeNumbers {
     if (!shape.isTuple()) {
       return single(values[start], areText[start]);
     }
-    List<String> texts = new ArrayList<>();
-    for (int at = start; at < start + shape.values().size(); at++) {
-      texts.add(nodes.get(single(values[at], areText[at])).texts().getFirst());
+    // From the back, where a tuple tends to have a tag that many share.
+    int rest = ABSENT;
+    for (int at = start + shape.values().size() - 1; at >= start; at--) {
+      rest = prepend(single(values[at], areText[at]), rest);
     }
-    return of(new GraphNode(texts, true));
-  }
-
-  private int single(long value, boolean isText) {
-    return (isText ? ofCode : ofInteger)
-        .computeIfAbsent(
-            value,
-            _ ->
-                of(new GraphNode(List.of(isText ? run.text(value) : Long.toString(value)), false)));
+    return rest;
   }
 
   public int of(GraphNode node) {
-    return numbers.computeIfAbsent(
-        node,
-        _ -> {
-          nodes.add(node);
-          return nodes.size() - 1;
-        });
+    int rest = ABSENT;
+    for (String text : node.texts().reversed()) {
+      int value = single(run.code(text), true);
+      rest = node.isTuple() ? prepend(value, rest) : value;
+    }
+    return rest;
   }
 
-  /** A number that no node has. */
+  private int prepend(int value, int rest) {
+    return numberIn(ofPair, (long) rest << Integer.SIZE | value);
+  }
+
+  private int single(long value, boolean isText) {
+    int number = isText ? ofCode.get(value) : numberIn(ofInteger, value);
+    if (number == ABSENT) {
+      String text = run.text(value);
+      number =
+          isDecimal(text) ? numberIn(ofInteger, Long.parseLong(text)) : numberIn(ofCode, value);
+      ofCode.put(value, number);
+    }
+    return number;
+  }
+
+  private static boolean isDecimal(String text) {
+    int sign = text.startsWith("-") ? 1 : 0;
+    return text.length() > sign
+        && text.length() <= MOST_DIGITS
+        && text.chars().skip(sign).allMatch(it -> it >= '0' && it <= '9')
+        && Long.toString(new BigInteger(text).longValue()).equals(text);
+  }
+
+  private int numberIn(Long2IntOpenHashMap numbers, long key) {
+    int number = numbers.get(key);
+    if (number == ABSENT) {
+      number = count();
+      numbers.put(key, number);
+      keys.add(key);
+    }
+    return number;
+  }
+
+  /** A number that no node has. It is the next after all so far. */
   public int spare() {
-    nodes.add(null);
-    return nodes.size() - 1;
+    keys.add(0);
+    return count() - 1;
   }
 
   public GraphNode node(int number) {
-    return nodes.get(number);
+    long key = keys.getLong(number);
+    if (ofPair.get(key) != number) {
+      return new GraphNode(
+          List.of(ofInteger.get(key) == number ? Long.toString(key) : run.text(key)), false);
+    }
+    List<String> texts = new ArrayList<>();
+    for (int rest = number; rest != ABSENT; rest = (int) (keys.getLong(rest) >> Integer.SIZE)) {
+      texts.addAll(node((int) keys.getLong(rest)).texts());
+    }
+    return new GraphNode(texts, true);
   }
 
   public int count() {
-    return nodes.size();
+    return keys.size();
   }
 }
