@@ -39,4 +39,5 @@ The migration fills that in from the old reports. Where this engine leaves the q
 
 `LostWitnessTest.oneThatNoBudgetFindsComesBackToo` now passes. It had a row with nothing but a status, from which no witness could come; it now has the row that an earlier engine leaves.
 
-`AmpleBudget` and `failed` remain for a report that was lost before the migration read it, for witnesses beyond 64 KiB in one check, and for `linearizable` and `for …: definitely`, whose evidence is no single cut. Those two can meet it only with an engine after 3.0. A proof that this engine can't make is still `no_proof`.
+The row also keeps the key that is not linearizable, and that a `for …: definitely` needs no witness.
+`AmpleBudget` and `failed` remain for a report that was lost before the migration read it, and for witnesses beyond 64 KiB in one check. A proof that this engine can't make is still `no_proof`.

@@ -16,7 +16,7 @@ public record GraphNode(List<String> texts, boolean isTuple) implements Json {
   }
 
   /** From a {@link JsonReader#tree}. */
-  static GraphNode read(Object tree) {
+  public static GraphNode read(Object tree) {
     return switch (tree) {
       case List<?> items -> new GraphNode(items.stream().map(String::valueOf).toList(), true);
       case long[] items ->

@@ -17,6 +17,7 @@ import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.simulation.RowFixtures;
+import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
@@ -64,6 +65,26 @@ class LostWitnessTest {
             new Outcome.Held(
                 "recorded", new Outcome.Witness(List.of("a", "b"), List.of(0, 70_000))));
     assertThat(Certification.isPartial(restored)).isTrue();
+  }
+
+  @Test
+  void soDoAKeyThatIsNotLinearizableAndAHeldThatNeedsNoWitness() {
+    var cut = new Outcome.Witness(List.of("a", "b"), List.of(3, 0));
+    Question question = Question.adHoc("possibly true");
+    var open = Verdict.of(question, new Outcome.Incomplete("search", "nothing", 0), List.of());
+    for (Outcome.Witness witness :
+        List.of(
+            cut.withKey(new GraphNode(List.of("a \"key\"\n\uD800"), false)),
+            cut.withKey(new GraphNode(List.of("7", ""), true)),
+            Outcome.Witness.NONE)) {
+      var first = Verdict.of(question, new Outcome.Held("graph", witness), List.of());
+      var recorded = new RecordedVerdicts(byAnEarlierEngine(first));
+
+      Verdict again = recorded.orWithKeptWitness(0, open, List.of("a", "b"));
+
+      assertThat(recorded.restoredFrom(report(again)).orElseThrow().verdicts().getFirst().outcome())
+          .isEqualTo(new Outcome.Held("recorded", witness));
+    }
   }
 
   @Test
