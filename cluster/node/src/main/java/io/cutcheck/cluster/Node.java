@@ -118,6 +118,7 @@ public final class Node implements AutoCloseable {
               tasks);
       Scheduler scheduler = services.jobs().scheduler();
       store.limitRepair(settings.repairBytesASecond(), scheduler::isBusy, scheduler::usesAllCores);
+      store.slowRepairWhile(scheduler::hasLateUploads);
       new Gauges(metrics).watch(this::ready, coordination, log, store, services.jobs());
       settings.place().credentials().ifPresent(new Gauges(metrics)::watch);
       addRoutes(new SourceBuckets(s3, settings.s3().sources(), store.scratch()));

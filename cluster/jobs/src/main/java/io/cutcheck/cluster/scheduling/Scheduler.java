@@ -24,6 +24,7 @@ public final class Scheduler {
   private static final double USE_MEMORY_NANOS = Duration.ofSeconds(15).toNanos();
 
   private static final double BUSY_FROM = 0.2;
+  private static final Duration LATE_FROM = Duration.ofSeconds(1);
 
   /**
    * How busy the node is.
@@ -170,6 +171,15 @@ public final class Scheduler {
   /** Whether every core has work other than spare work, at this moment. */
   public synchronized boolean usesAllCores() {
     return permits.stream().filter(p -> p.workClass != WorkClass.SPARE).count() >= cores;
+  }
+
+  /** Whether a validation or a first check has been here for longer than a small one should. */
+  public synchronized boolean hasLateUploads() {
+    return permits.stream()
+        .anyMatch(
+            p ->
+                p.workClass == WorkClass.UPLOAD
+                    && clock.hasElapsed(LATE_FROM, p.history.requestedAtNanos()));
   }
 
   /** The core time that a class of work has had since the node started. */

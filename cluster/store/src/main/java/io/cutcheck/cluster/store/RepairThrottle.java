@@ -20,6 +20,9 @@ import java.util.function.BooleanSupplier;
  *
  * <p>A large fetch also yields to checks: it starts when a core is idle, if that happens soon. So
  * the nearer a cluster is to its full load, the less of its share repair takes, down to about half.
+ *
+ * <p>A small file costs calls and syncs, and hardly any bytes. A rate of files that is safe on a
+ * cold or slow node would be far too low on others, so these yield only while uploads are late.
  */
 final class RepairThrottle {
   /** A run may be fetched at this debt, so that small ones follow each other without a pause. */
@@ -39,10 +42,13 @@ final class RepairThrottle {
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
 
+  private static final Duration A_FILE_WHILE_LATE = Duration.ofMillis(150);
+
   private final Clock clock;
   private final Semaphore line = new Semaphore(1, true);
   private volatile BooleanSupplier busy = () -> false;
   private volatile BooleanSupplier coresInUse = () -> false;
+  private volatile BooleanSupplier uploadsAreLate = () -> false;
   private volatile long bytesASecond = Long.MAX_VALUE;
   private long paidAtNanos;
 
@@ -57,11 +63,18 @@ final class RepairThrottle {
     coresInUse = whileCoresAreInUse;
   }
 
+  void yieldWhile(BooleanSupplier late) {
+    uploadsAreLate = late;
+  }
+
   /** Waits until this node may fetch a file, after those that asked before, and charges for it. */
   void awaitTurn(long bytes) throws InterruptedException {
     long start = clock.nanoTime();
     boolean first = clock.<Boolean>await(LONGEST_WAIT, line::tryAcquire);
     try {
+      if (uploadsAreLate.getAsBoolean()) {
+        clock.sleep(A_FILE_WHILE_LATE);
+      }
       awaitWhileBusy(this::isPaid, start);
       long paidAt = clock.nanoTime();
       Duration yielding = timeFor(bytes).multipliedBy(YIELDS_FOR_TIMES);

@@ -193,6 +193,11 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public void slowRepairWhile(BooleanSupplier uploadsAreLate) {
+    throttle.yieldWhile(uploadsAreLate);
+  }
+
+  @Override
   public ScratchFolder scratch() {
     return scratch;
   }

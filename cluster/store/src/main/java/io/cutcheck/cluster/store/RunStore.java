@@ -100,6 +100,9 @@ public interface RunStore {
    */
   void limitRepair(long bytesASecond, BooleanSupplier whileBusy, BooleanSupplier coresInUse);
 
+  /** Meanwhile this node restores only a few files a second, however small they are. */
+  default void slowRepairWhile(BooleanSupplier uploadsAreLate) {}
+
   ScratchFolder scratch();
 
   /** The folders in which this node must be able to make files, or it can store nothing. */

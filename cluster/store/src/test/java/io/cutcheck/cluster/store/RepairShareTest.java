@@ -73,6 +73,25 @@ class RepairShareTest {
         });
   }
 
+  /** No rate of bytes holds these files back, and a node that has just started is not yet busy. */
+  @Test
+  void smallFilesYieldToLateUploadsAndStillComeBack() {
+    play(
+        Load.IDLE,
+        (cluster, stores) -> {
+          cluster.nodes().forEach(node -> stores.of(node).slowRepairWhile(() -> true));
+          cluster.node("n1").kill();
+          int lost = withFewerCopiesThan(3, cluster, stores).size();
+          while (withFewerCopiesThan(3, cluster, stores).size() == lost) {
+            cluster.clock().sleep(Duration.ofMillis(100));
+          }
+          cluster.clock().sleep(Duration.ofMillis(500));
+          assertThat(withFewerCopiesThan(3, cluster, stores)).hasSizeGreaterThan(lost / 3);
+          cluster.clock().sleep(Duration.ofSeconds(10));
+          assertThat(withFewerCopiesThan(3, cluster, stores)).isEmpty();
+        });
+  }
+
   @Test
   void repairYieldsToCoresThatAreNeverIdleAndStillEnds() {
     var took = new ArrayList<Duration>();
