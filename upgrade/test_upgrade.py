@@ -13,7 +13,7 @@ import time
 import pytest
 
 from differences import differences
-from lab import FIXTURES, KEEPERS, REPOSITORY, Lab, eventually, has_history, launcher_of
+from lab import FIXTURES, KEEPERS, REPOSITORY, Lab, eventually, has_history, jar_of, launcher_of
 from reads import read_settled
 from record import logs
 
@@ -44,7 +44,11 @@ def assert_reads_as_before(lab):
     lab.await_ready()
     eventually("the end of the upgrade", lambda: any("the upgrade is complete" in lab.log(node) for node in KEEPERS))
     answers = json.loads((lab.folder / "answers.json").read_text())
-    found = [it for path, old in answers.items() for it in differences(lab.fixture, path, old, read_settled(lab, path))]
+    found = []
+    for path, old in answers.items():
+        if path.endswith("/drain"):  # No node may go before one that has only just joined has its copy of the archive.
+            eventually("the archive's copies", lambda: all(lab.send("GET", "/readyz?warm=true", node=node)[0] == 200 for node in KEEPERS))
+        found += differences(lab.fixture, path, old, read_settled(lab, path))
     assert not found, "\n".join(found[:60])
     assert lab.json("/v1/cluster")["alarms"] == []
 
@@ -148,6 +152,35 @@ def test_a_restored_catalog_is_refused_until_the_old_version_has_rebuilt_it(lab)
     lab.start(NEW)
     lab.await_ready()
     assert (lab.json("/v1/runs?pinned=true")["runs"], lab.json("/v1/runs")["runs"]) == (pinned, runs)
+
+
+@on([it for it in FIXTURES if str(it) == "54240ace-disks"])
+def test_a_split_catalog_is_refused_until_version_2_1_has_rebuilt_it(lab):
+    for node in (0, 1):
+        tool = ["-cp", str(jar_of(NEW)), str(REPOSITORY / "upgrade/DropRun.java"), str(lab.data(node) / "keeper"), "monday-3"]
+        assert lab.java(lab.folder / "split.log", {}, *tool).wait() == 0
+    lab.start(NEW)
+    await_refusal(lab, "catalog is not sound")
+
+    lab.stop()
+    lab.start(old_program("5939ae0c"))
+
+    def is_stuck(node):
+        return "too many disks are damaged" in lab.log(node) and "disk is damaged" in lab.log(node)
+
+    eventually("2.1 to start", lambda: lab.send("GET", "/readyz")[0] == 200 or sum(map(is_stuck, KEEPERS)) > 1)
+    damaged = list(filter(is_stuck, KEEPERS))
+    lab.stop()
+    for node in damaged:
+        shutil.rmtree(lab.data(node) / "keeper")
+    lab.start(old_program("5939ae0c"))
+    lab.await_ready()
+    eventually("the rebuild", lambda: lab.send("POST", "/admin/rebuild", b"")[0] == 200)
+    eventually("the run", lambda: all(lab.send("GET", "/v1/runs/monday-3", node=node)[0] == 200 for node in KEEPERS))
+    lab.stop()
+    lab.start(NEW)
+    lab.await_ready()
+    assert lab.call("GET", "/v1/runs/monday-3/logs")[0] == 200
 
 
 @on([it for it in FIXTURES if it.store == "disks"])

@@ -112,3 +112,5 @@ and the leader imports from its own. An odd leader could so upgrade a tree witho
 So the migration now has every server's node hash the locked tree, before the last check and again before the seal (`TreeCopies`). It refuses if they differ, and begins again if they have changed.
 That costs two more walks of the tree. `TreeComparison`, its thread and the sessions' end for an outvoted tree are deleted, with their four tests in `SessionEndTest` and `ForeignDiskTest`, two of which were expected to fail.
 `SplitTreeTest` plays both cases on the tree of 1.0, and each fails without the comparison.
+The first message named too short a cure, as a reviewer's wish for a test of it showed: a follower that has logged another tree's digests counts as damaged at its next start, and two such wait for the operator.
+`test_a_split_catalog_is_refused_until_version_2_1_has_rebuilt_it` now carries the cure out on real nodes.

@@ -87,10 +87,20 @@ final class Preconditions {
       return true;
     } catch (UpgradeRefused refused) {
       lock.unlock();
-      throw remember(refused);
+      throw remember(orSplit(refused));
     } catch (Unavailable waiting) {
       lock.unlock();
       throw waiting;
+    }
+  }
+
+  /** A split explains what a tree lacks, and needs another cure. */
+  private UpgradeRefused orSplit(UpgradeRefused refused) {
+    try {
+      trees.requireAlike();
+      return refused;
+    } catch (UpgradeRefused split) {
+      return split;
     }
   }
 

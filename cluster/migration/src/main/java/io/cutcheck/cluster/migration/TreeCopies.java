@@ -35,8 +35,9 @@ record TreeCopies(Migration.OwnServer server, Survey survey) {
     if (digests.size() > 1) {
       throw new UpgradeRefused(
           "the older version's catalog is not sound: its ZooKeeper servers hold different ones."
-              + " Nothing was changed. Start all nodes with 2.1, run its \"cutcheck cluster rebuild"
-              + " --server URL\", and upgrade again");
+              + " Nothing was changed. Start all nodes with 2.1. If they log that too many disks"
+              + " are damaged, start those again without their \"keeper\" folders. Then run its"
+              + " \"cutcheck cluster rebuild --server URL\", and upgrade again");
     }
     return digests;
   }
