@@ -165,9 +165,19 @@ public final class Checker {
     return verdict.withOutcome(verdict.outcome().withReplay(Optional.of(schedule)));
   }
 
-  /** Has the engine settle what fitting left in doubt, with the work that any budget allows. */
+  /** Haste may spare a question only the search that would have ended without a warning. */
   private Fit fit(Question question, SafePoint safePoint) {
-    Fit fit = fitter.fit(question, safePoint);
+    Fit hasty = fitter.fitHastily(question, safePoint);
+    Fit settled = settled(hasty, safePoint);
+    if (hasty.doubts().isEmpty() || settled.warnings().isEmpty()) {
+      return settled;
+    }
+    Fit patient = fitter.fit(question, safePoint);
+    return patient.equals(hasty) ? settled : settled(patient, safePoint);
+  }
+
+  /** Has the engine settle what fitting left in doubt, with the work that any budget allows. */
+  private Fit settled(Fit fit, SafePoint safePoint) {
     List<String> warnings = new ArrayList<>(fit.warnings());
     for (Fit.Doubt doubt : fit.doubts()) {
       Decision decision =

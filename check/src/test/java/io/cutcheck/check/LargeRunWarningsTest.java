@@ -107,6 +107,16 @@ class LargeRunWarningsTest {
   }
 
   @Test
+  void hasteLeavesToTheEngineWhatAPatientSearchFinds() {
+    String early = "any(m.amount < 0 for m in sent for n in sent if m.txn + 49999 == n.txn)";
+    Question question = Question.adHoc("possibly " + early);
+    var fitter = new Fitter(payments().trace());
+    assertThat(fitter.fit(question).doubts()).isEmpty();
+    assertThat(fitter.fitHastily(question, SafePoint.ON_INTERRUPT).doubts()).hasSize(1);
+    assertThat(warnings(early)).isEmpty();
+  }
+
+  @Test
   void whatIsNotWorkedOutIsSaid() {
     assertThat(warnings((JOIN + " or ").repeat(17) + "false"))
         .singleElement()

@@ -131,12 +131,21 @@ public sealed interface Expr
 
   /** This expression and all those inside it, each before its children. */
   default Stream<Expr> descendants() {
-    return Stream.concat(Stream.of(this), children().stream().flatMap(Expr::descendants));
+    List<Expr> all = new ArrayList<>();
+    addDescendants(all);
+    return all.stream();
+  }
+
+  private void addDescendants(List<Expr> all) {
+    all.add(this);
+    for (Expr child : children()) {
+      child.addDescendants(all);
+    }
   }
 
   /** Whether this expression is a {@link Tabular} form, or has one inside. */
   default boolean hasTabularForm() {
-    return this instanceof Tabular || children().stream().anyMatch(Expr::hasTabularForm);
+    return descendants().anyMatch(Tabular.class::isInstance);
   }
 
   /** A decimal integer. A minus sign directly before one is part of it. */

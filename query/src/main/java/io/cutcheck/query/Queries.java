@@ -48,7 +48,8 @@ public final class Queries {
         throw tokens.unexpected("an operator or the end of the query");
       }
       requireShallow(predicate, 0);
-      return new Query(expansion.text(), modality, predicate, expansion.source());
+      var contradictions = new SelfContradictions(predicate, expansion.source());
+      return new Query(expansion.text(), modality, predicate, expansion.source(), contradictions);
     } catch (QueryError e) {
       throw expansion.source().locate(e);
     }

@@ -9,8 +9,14 @@ import java.util.Objects;
  *     definitions expanded
  * @param predicate for a peak, its integer expression
  * @param source the way back from that text to what was written
+ * @param contradictions what is wrong with it as it was written, on any run
  */
-public record Query(String text, Modality modality, Expr predicate, SourceMap source) {
+public record Query(
+    String text,
+    Modality modality,
+    Expr predicate,
+    SourceMap source,
+    SelfContradictions contradictions) {
   public String written() {
     return source.written();
   }
@@ -30,7 +36,7 @@ public record Query(String text, Modality modality, Expr predicate, SourceMap so
 
   /** Another question, made from this one's expressions. */
   public Query asking(Modality newModality, Expr newPredicate) {
-    return new Query(text, newModality, newPredicate, source);
+    return new Query(text, newModality, newPredicate, source, contradictions);
   }
 
   /** For a peak: whether its expression has this value at some consistent cut. */
@@ -53,7 +59,7 @@ public record Query(String text, Modality modality, Expr predicate, SourceMap so
             predicate,
             new Expr.IntegerLiteral(value, place),
             predicate.span().through(place));
-    return new Query(longer, Modality.POSSIBLY, comparison, source);
+    return new Query(longer, Modality.POSSIBLY, comparison, source, contradictions);
   }
 
   @Override

@@ -23,21 +23,27 @@ public final class SelfContradictions {
     }
   }
 
+  private final Expr predicate;
   private final SourceMap source;
   private final Set<String> found = new LinkedHashSet<>();
 
   /** Where the expression under study is written. What it uses from elsewhere is only a name. */
   private Frame frame;
 
-  private SelfContradictions(Query query) {
-    this.source = query.source();
+  private List<String> warnings;
+
+  SelfContradictions(Expr predicate, SourceMap source) {
+    this.predicate = predicate;
+    this.source = source;
   }
 
-  /** A warning for each. */
-  public static List<String> in(Query query) {
-    SelfContradictions search = new SelfContradictions(query);
-    search.visit(query.predicate());
-    return search.found.stream().limit(MOST_WARNINGS).toList();
+  /** A warning for each. They are looked for once, however many runs the query is asked of. */
+  public synchronized List<String> warnings() {
+    if (warnings == null) {
+      visit(predicate);
+      warnings = found.stream().limit(MOST_WARNINGS).toList();
+    }
+    return warnings;
   }
 
   private void visit(Expr expr) {

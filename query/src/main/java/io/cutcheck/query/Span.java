@@ -1,10 +1,13 @@
 package io.cutcheck.query;
 
+import java.util.regex.Pattern;
+
 /** A stretch of a query's text, as character offsets from 0, the end excluded. */
 @JsonForm.Tuple
 public record Span(int start, int end) {
   private static final int CONTEXT_CHARS = 100;
   private static final int LONGEST_EXCERPT = 80;
+  private static final Pattern SPACES = Pattern.compile("\\s\\s+|[\\s&&[^ ]]");
 
   /** From this span's start to the other's end. */
   public Span through(Span other) {
@@ -18,7 +21,7 @@ public record Span(int start, int end) {
 
   /** The text that this span covers, on one line and short enough to quote in a message. */
   public String excerpt(String text) {
-    String line = in(text).replaceAll("\\s+", " ");
+    String line = SPACES.matcher(in(text)).replaceAll(" ");
     return Surrogates.shorten(line, LONGEST_EXCERPT);
   }
 

@@ -3,6 +3,7 @@ package io.cutcheck.trace;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -17,6 +18,7 @@ final class ByteWords {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final int REPLACEMENT_CHARACTER = 0xfffd;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   // Secret, so that nobody can prepare names that collide. No result depends on a hash's value.
@@ -152,6 +154,10 @@ final class ByteWords {
 
   /** Decodes UTF-8 that is valid, except that an escape may have put a lone surrogate in it. */
   static String decode(byte[] bytes, int from, int length) {
+    String plain = new String(bytes, from, length, StandardCharsets.UTF_8);
+    if (plain.indexOf(REPLACEMENT_CHARACTER) < 0) {
+      return plain;
+    }
     var text = new StringBuilder(length);
     for (int at = from; at < from + length; ) {
       int lead = bytes[at++];

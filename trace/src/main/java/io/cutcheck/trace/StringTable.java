@@ -105,6 +105,9 @@ final class StringTable {
     boolean negative = texts[starts[number]] == '-';
     long value = 0;
     for (int at = starts[number] + (negative ? 1 : 0); at < starts[number + 1]; at++) {
+      if (texts[at] < '0' || texts[at] > '9') {
+        return OptionalLong.empty();
+      }
       value = value * 10 + texts[at] - '0';
     }
     value = negative ? -value : value;

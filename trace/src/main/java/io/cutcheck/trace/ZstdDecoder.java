@@ -12,12 +12,10 @@ import java.nio.ByteBuffer;
  * not used: it takes a second frame that is cut off for a clean end.
  */
 final class ZstdDecoder implements AutoCloseable {
-  private static final int BUFFER_BYTES = 1 << 17;
+  private static final int BUFFER_BYTES = 1 << 16;
 
   private final ZstdDecompressCtx context = new ZstdDecompressCtx();
-  private final byte[] staging = new byte[BUFFER_BYTES];
-  private final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES);
-  private final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final ByteBuffer input = ByteBuffer.allocate(BUFFER_BYTES);
   private InputStream source;
   private boolean betweenFrames;
 
@@ -25,36 +23,34 @@ final class ZstdDecoder implements AutoCloseable {
     context.reset();
     source = compressed;
     input.limit(0);
-    output.limit(0);
     betweenFrames = false;
   }
 
   /** Reads as many bytes as asked for, or fewer at the end. An exception means damage. */
   int read(byte[] into, int from, int length) throws IOException {
-    int done = 0;
-    while (done < length && (output.hasRemaining() || decode())) {
-      int count = Math.min(length - done, output.remaining());
-      output.get(into, from + done, count);
-      done += count;
+    ByteBuffer output = ByteBuffer.wrap(into, from, length);
+    for (boolean more = true; more && output.hasRemaining(); ) {
+      more = decode(output);
     }
-    return done;
+    return output.position() - from;
   }
 
   /** False at a clean end. */
-  private boolean decode() throws IOException {
+  private boolean decode(ByteBuffer output) throws IOException {
     if (!input.hasRemaining()) {
-      input.clear().put(staging, 0, source.readNBytes(staging, 0, BUFFER_BYTES)).flip();
+      input.clear().limit(source.readNBytes(input.array(), 0, BUFFER_BYTES));
     }
     boolean starved = !input.hasRemaining();
     if (starved && betweenFrames) {
       return false;
     }
+    int before = output.position();
     try {
-      betweenFrames = context.decompressDirectByteBufferStream(output.clear(), input);
+      betweenFrames = context.decompressByteBufferStream(output, input);
     } catch (ZstdException e) {
       throw explain(Math.abs(e.getErrorCode()));
     }
-    if (!output.flip().hasRemaining() && starved && !betweenFrames) {
+    if (output.position() == before && starved && !betweenFrames) {
       throw new IOException("it is cut off");
     }
     return true;

@@ -6,7 +6,6 @@ import io.cutcheck.query.Fit;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
-import io.cutcheck.query.SelfContradictions;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Timestamps;
@@ -37,15 +36,28 @@ public final class Fitter {
   }
 
   public Fit fit(Question question, SafePoint safePoint) {
-    return fit(question.query(), question.unset(), question.skew(), safePoint);
+    return fit(question.query(), question.unset(), question.skew(), false, safePoint);
+  }
+
+  /**
+   * The same, but a filter on several names soon becomes a doubt. That is much quicker where the
+   * engine then finds that it selects something. If not, the warnings are those of {@link #fit}.
+   */
+  public Fit fitHastily(Question question, SafePoint safePoint) {
+    return fit(question.query(), question.unset(), question.skew(), true, safePoint);
   }
 
   /** {@code unset} has the types of the names that the run is allowed to lack. */
   public Fit fit(Query query, Map<String, UnsetType> unset, ClockSkew skew) {
-    return fit(query, unset, skew, SafePoint.ON_INTERRUPT);
+    return fit(query, unset, skew, false, SafePoint.ON_INTERRUPT);
   }
 
-  private Fit fit(Query query, Map<String, UnsetType> unset, ClockSkew skew, SafePoint safePoint) {
+  private Fit fit(
+      Query query,
+      Map<String, UnsetType> unset,
+      ClockSkew skew,
+      boolean hasty,
+      SafePoint safePoint) {
     RunSchema schema = new RunSchema(trace, unset);
     try {
       ValueType type = query.modality().isPeak() ? ValueType.INTEGER : ValueType.BOOLEAN;
@@ -57,8 +69,8 @@ public final class Fitter {
     } catch (QueryError e) {
       return new Fit(query, Optional.of(query.source().locate(e)), List.of(), List.of());
     }
-    List<String> warnings = new ArrayList<>(SelfContradictions.in(query));
-    var found = QueryWarnings.about(query, schema, columns, safePoint);
+    List<String> warnings = new ArrayList<>(query.contradictions().warnings());
+    var found = QueryWarnings.about(query, schema, columns, hasty, safePoint);
     warnings.addAll(found.warnings());
     if (trace.events().count() == 0) {
       warnings.add("this run has no events, so only its initial state was checked");

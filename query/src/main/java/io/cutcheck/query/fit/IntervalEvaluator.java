@@ -27,6 +27,9 @@ final class IntervalEvaluator {
    */
   private static final long JOINING_TERMS_PER_ITEM = 8;
 
+  /** That makes a hasty search about as dear as the engine's join. */
+  private static final long ITEMS_PER_HASTY_TERM = 8;
+
   private static final long TERMS_FOR_ANY_RUN = 4_000_000;
   private static final long TERMS_FOR_ANY_SEARCH = 20_000;
   private static final int TERMS_BETWEEN_SAFE_POINTS = 1 << 16;
@@ -34,10 +37,8 @@ final class IntervalEvaluator {
   private static final class Allowance {
     private long terms;
 
-    Allowance(long termsPerItem, Trace trace) {
-      terms =
-          TERMS_FOR_ANY_RUN
-              + termsPerItem * ((long) trace.events().count() + trace.messages().count());
+    Allowance(long terms) {
+      this.terms = terms;
     }
   }
 
@@ -47,23 +48,32 @@ final class IntervalEvaluator {
   private final Map<Expr.InList, LongSet> lists = new IdentityHashMap<>();
   private final Allowance scanning;
   private final Allowance joining;
+  private final Allowance hastyJoining;
   private Allowance left;
+  private boolean hasty;
 
   IntervalEvaluator(RunSchema schema, ColumnBounds columns, SafePoint safePoint) {
     Trace trace = schema.trace();
     this.schema = schema;
     this.reads = new ReadBounds(trace, columns);
     this.safePoint = safePoint;
-    this.scanning = new Allowance(SCANNING_TERMS_PER_ITEM, trace);
-    this.joining = new Allowance(JOINING_TERMS_PER_ITEM, trace);
+    long items = (long) trace.events().count() + trace.messages().count();
+    this.scanning = new Allowance(TERMS_FOR_ANY_RUN + SCANNING_TERMS_PER_ITEM * items);
+    this.joining = new Allowance(TERMS_FOR_ANY_RUN + JOINING_TERMS_PER_ITEM * items);
+    this.hastyJoining = new Allowance(items / ITEMS_PER_HASTY_TERM);
     this.left = scanning;
   }
 
   /** Begins a search, which may do a little work however much the earlier ones have done. */
   void begin(boolean linear) {
     safePoint.reach();
-    left = linear ? scanning : joining;
+    left = linear ? scanning : hasty ? hastyJoining : joining;
     left.terms = Math.max(left.terms, TERMS_FOR_ANY_SEARCH);
+  }
+
+  /** Whether the searches through several names that begin from now on give up much sooner. */
+  void setHasty(boolean hasty) {
+    this.hasty = hasty;
   }
 
   /** Counts other work as one term. */

@@ -46,6 +46,7 @@ final class QueryWarnings {
   private final RunSchema schema;
   private final Trace trace;
   private final boolean imported;
+  private final boolean hasty;
   private final IntervalEvaluator evaluator;
   private final OccurringStrings strings;
   private final UnsetReads unsetReads;
@@ -77,11 +78,13 @@ final class QueryWarnings {
     }
   }
 
-  private QueryWarnings(Query query, RunSchema schema, ColumnBounds columns, SafePoint safePoint) {
+  private QueryWarnings(
+      Query query, RunSchema schema, ColumnBounds columns, boolean hasty, SafePoint safePoint) {
     this.query = query;
     this.schema = schema;
     this.trace = schema.trace();
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
+    this.hasty = hasty;
     this.safePoint = safePoint;
     this.evaluator = new IntervalEvaluator(schema, columns, safePoint);
     this.doubts = new Doubts(query, schema);
@@ -91,8 +94,8 @@ final class QueryWarnings {
   }
 
   static QueryWarnings about(
-      Query query, RunSchema schema, ColumnBounds columns, SafePoint safePoint) {
-    QueryWarnings warnings = new QueryWarnings(query, schema, columns, safePoint);
+      Query query, RunSchema schema, ColumnBounds columns, boolean hasty, SafePoint safePoint) {
+    QueryWarnings warnings = new QueryWarnings(query, schema, columns, hasty, safePoint);
     warnings.visit(query.predicate(), new Position(null, List.of(), null, List.of(), false));
     return warnings;
   }
@@ -224,17 +227,22 @@ final class QueryWarnings {
     var groups =
         parts.stream()
             .collect(groupingBy(part -> part.reads().keySet(), LinkedHashMap::new, toList()));
+    evaluator.setHasty(hasty);
     boolean selects =
         !empty
             && groups.entrySet().stream()
                 .sorted(comparingInt(group -> group.getKey().size()))
                 .allMatch(group -> solver(group.getValue()).maySatisfy())
             && (groups.size() == 1 || solver(parts).maySatisfy());
+    evaluator.setHasty(false);
+    if (selects && !evaluator.isExhausted()) {
+      return;
+    }
     String subject = "the filter " + query.quote(filter.condition().span());
     String warning = subject + " never selects anything in this run";
     if (!selects) {
       found.add(warning);
-    } else if (evaluator.isExhausted()) {
+    } else {
       String undecided = notWorkedOut(subject + " ever selects anything");
       if (!doubts.add(parts, filter.scope(), false, warning, undecided)) {
         found.add(undecided);
