@@ -80,6 +80,20 @@ public record BatchDigest(
       return unreached || !groups.isEmpty();
     }
 
+    private Row naming(int most) {
+      return new Row(
+          name,
+          query,
+          description,
+          owner,
+          expect,
+          counts,
+          partlyConfirmed,
+          unreached,
+          peak == null ? null : peak.naming(most),
+          Group.naming(groups, most));
+    }
+
     private Row withIssues(Function<Fingerprint, String> issueOf) {
       List<Group> named = groups.stream().map(group -> group.withIssue(name, issueOf)).toList();
       return new Row(
@@ -111,6 +125,22 @@ public record BatchDigest(
       List<CommonTag> tags,
       List<String> leadUp,
       String issue) {
+    private static List<Group> naming(List<Group> groups, int most) {
+      return groups.stream()
+          .map(
+              it ->
+                  new Group(
+                      it.kind,
+                      it.key,
+                      it.count,
+                      it.runs.stream().limit(most).toList(),
+                      it.fewestEvents,
+                      it.tags,
+                      it.leadUp,
+                      it.issue))
+          .toList();
+    }
+
     private Group withIssue(String question, Function<Fingerprint, String> issueOf) {
       String id = "failed".equals(kind) ? issueOf.apply(new Fingerprint(question, key)) : null;
       return new Group(kind, key, count, runs, fewestEvents, tags, leadUp, id);
@@ -146,6 +176,28 @@ public record BatchDigest(
         notices,
         rows,
         some,
+        costs);
+  }
+
+  /** With at most so many runs in each list of names. */
+  public BatchDigest naming(int most) {
+    return new BatchDigest(
+        batch,
+        suite,
+        runs,
+        running,
+        failed,
+        doubtful,
+        passed,
+        ungrouped,
+        since,
+        shortfall,
+        gate,
+        tags,
+        issues,
+        Group.naming(notices, most),
+        queries.stream().map(row -> row.naming(most)).toList(),
+        some.stream().limit(most).toList(),
         costs);
   }
 

@@ -43,4 +43,24 @@ public record BatchResults(
    */
   public record QueryResult(
       String name, int failed, int decided, Integer reached, boolean unreached, PeakSpread peak) {}
+
+  /** With at most so many runs for each peak. */
+  public BatchResults naming(int most) {
+    List<QueryResult> shorter =
+        queries.stream()
+            .map(
+                it ->
+                    it.peak == null
+                        ? it
+                        : new QueryResult(
+                            it.name,
+                            it.failed,
+                            it.decided,
+                            it.reached,
+                            it.unreached,
+                            it.peak.naming(most)))
+            .toList();
+    return new BatchResults(
+        batch, suite, runs, running, failed, doubtful, passed, shortfall, gate, shorter);
+  }
 }

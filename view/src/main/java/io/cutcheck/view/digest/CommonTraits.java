@@ -1,7 +1,6 @@
 package io.cutcheck.view.digest;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,21 +17,17 @@ final class CommonTraits {
   private CommonTraits() {}
 
   /** The tags that most of the group has, and that are at most half as common in passing runs. */
-  static List<BatchDigest.CommonTag> tags(List<RunTraits> group, List<RunTraits> passing) {
+  static List<BatchDigest.CommonTag> tags(List<RunTraits> group, PassingRuns passing) {
     Map<String, Integer> common = common(group.stream().map(RunTraits::tags), group.size());
-    if (common.isEmpty() || passing.isEmpty()) {
+    if (common.isEmpty() || passing.count() == 0) {
       return List.of();
     }
-    Map<String, Integer> elsewhere = new HashMap<>();
-    passing.stream()
-        .flatMap(run -> run.tags().stream())
-        .filter(common::containsKey)
-        .forEach(tag -> elsewhere.merge(tag, 1, Integer::sum));
+    Map<String, Integer> elsewhere = passing.having(common.keySet());
     return common.keySet().stream()
         .map(
             tag ->
                 new BatchDigest.CommonTag(
-                    tag, common.get(tag), elsewhere.getOrDefault(tag, 0), passing.size()))
+                    tag, common.get(tag), elsewhere.get(tag), passing.count()))
         .filter(tag -> 2L * tag.passingWith() * group.size() <= (long) tag.runs() * tag.passing())
         .sorted(Comparator.comparingInt(BatchDigest.CommonTag::passingWith))
         .limit(MOST_LISTED)

@@ -27,7 +27,7 @@ public final class DigestAccumulator {
   private final int mostNames;
   private final List<Map<Status, Integer>> counts = new ArrayList<>();
   private final List<RunGroups> groups = new ArrayList<>();
-  private final List<List<RunTraits>> passing = new ArrayList<>();
+  private final List<PassingRuns> passing = new ArrayList<>();
   private final Map<Integer, List<PeakSpread.RunValue>> peaks = new HashMap<>();
   private final int[] partlyConfirmed;
   private final long[] millis;
@@ -53,7 +53,7 @@ public final class DigestAccumulator {
     for (Question _ : questions) {
       counts.add(new EnumMap<>(Status.class));
       groups.add(new RunGroups(mostNames));
-      passing.add(new ArrayList<>());
+      passing.add(new PassingRuns(tags));
     }
   }
 
@@ -123,9 +123,8 @@ public final class DigestAccumulator {
                   new Fingerprint(questions.get(index).name(), verdict.key()), verdict.subjects()));
         }
         troubled = true;
-      } else if (verdict.status() != Status.RUNNING) {
-        passing.get(index).add(run);
       }
+      passing.get(index).add(run, kind == null && verdict.status() != Status.RUNNING);
     }
     if (warning != null) {
       notice(Kind.WARNED, warning, run.name());
@@ -210,9 +209,9 @@ public final class DigestAccumulator {
 
   /** The failures, to be sorted into issues with those of other nights. */
   public NightFailures failures(String batch, String suite) {
-    var night = new NightVersions();
-    night.add(suite, this);
-    return night.join(batch);
+    var night = new NightFailures(batch, suite);
+    failures.forEach(night::add);
+    return night;
   }
 
   Map<String, List<Failure>> failuresByRun() {
@@ -241,7 +240,7 @@ public final class DigestAccumulator {
         null,
         CommonTraits.commonest(tags, runs),
         List.of(),
-        notices.list(List.of()),
+        notices.list(PassingRuns.none()),
         rows,
         some,
         QuestionCosts.of(

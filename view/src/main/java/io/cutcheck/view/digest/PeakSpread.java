@@ -46,6 +46,11 @@ public record PeakSpread(
             .toList());
   }
 
+  PeakSpread naming(int most) {
+    return new PeakSpread(
+        of, runs, min, p10, median, p90, max, worst.stream().limit(most).toList());
+  }
+
   /** By nearest rank. */
   private static long percentile(long[] sorted, int percent) {
     return sorted[(int) Math.ceilDiv((long) percent * sorted.length, 100) - 1];

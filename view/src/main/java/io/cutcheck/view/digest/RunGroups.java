@@ -49,7 +49,7 @@ final class RunGroups {
   /**
    * @param passing the runs that had no problem with the query
    */
-  List<BatchDigest.Group> list(List<RunTraits> passing) {
+  List<BatchDigest.Group> list(PassingRuns passing) {
     List<BatchDigest.Group> groups = new ArrayList<>();
     kinds.forEach(
         (kind, keys) -> {
@@ -65,14 +65,13 @@ final class RunGroups {
           }
           ranked.removeAll(listed);
           if (!ranked.isEmpty()) {
-            groups.add(group(kind, OTHERS, ranked, List.of()));
+            groups.add(group(kind, OTHERS, ranked, PassingRuns.none()));
           }
         });
     return groups;
   }
 
-  private BatchDigest.Group group(
-      Kind kind, String title, List<String> keys, List<RunTraits> passing) {
+  private BatchDigest.Group group(Kind kind, String title, List<String> keys, PassingRuns passing) {
     List<Member> members = keys.stream().flatMap(key -> kinds.get(kind).get(key).stream()).toList();
     List<RunTraits> runs =
         members.stream()

@@ -19,7 +19,6 @@ final class BatchReader {
   private static final int MOST_AT_ONCE = 2;
   private static final int SMALLEST_PAGE = 64;
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
-  private static final long MOST_TAG_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   /**
    * What a batch has besides its members.
@@ -91,7 +90,7 @@ final class BatchReader {
     var rejections = new TreeMap<String, Rejection>();
     ReadMembers.Page first = null;
     int members = 0;
-    long tagBytes = 0;
+
     for (String after = null; ; ) {
       ReadMembers.Page page =
           catalog.readRecent(
@@ -104,16 +103,10 @@ final class BatchReader {
                   Math.max(enough, SMALLEST_PAGE)));
       first = first == null ? page : first;
       page.rejections().forEach(rejection -> rejections.put(rejection.name(), rejection));
-      page.runs().forEach(each);
-      members += page.runs().size();
-      tagBytes +=
-          page.runs().stream().flatMap(run -> run.tags().stream()).mapToLong(String::length).sum();
-      if (tagBytes > MOST_TAG_BYTES) {
-        throw new Unavailable(
-            "the tags of this batch's runs are too long for this node's heap; ask a node with"
-                + " more");
-      }
-      stored += (int) page.runs().stream().filter(run -> !run.expired()).count();
+      List<ReadMembers.Run> runs = page.runs().unpacked();
+      runs.forEach(each);
+      members += runs.size();
+      stored += (int) runs.stream().filter(run -> !run.expired()).count();
       if (page.last() || stored >= enough) {
         return new Rest(
             page.batch(),
@@ -123,7 +116,7 @@ final class BatchReader {
             first.inDoubt() || page.inDoubt(),
             first.batch().changed() == page.batch().changed());
       }
-      after = page.runs().getLast().name();
+      after = runs.getLast().name();
     }
   }
 }

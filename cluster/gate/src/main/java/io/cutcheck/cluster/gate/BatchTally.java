@@ -41,23 +41,29 @@ final class BatchTally {
       BatchResults results,
       BatchFailures failures,
       boolean doubted,
-      boolean mayLackRuns) {}
+      boolean mayLackRuns) {
+    Counted naming(int most) {
+      return new Counted(
+          row, digest.naming(most), results.naming(most), failures, doubted, mayLackRuns);
+    }
+  }
 
   private final BatchHead.Version version;
   private final List<Question> questions;
   private final DigestAccumulator accumulator;
   private final BitSet ungrouped = new BitSet();
+  private final TagPool tags = new TagPool();
   private final BatchReader.Rest rest;
   private boolean doubted;
 
-  /** It names so many runs in each group. With none it reads no tags. */
+  /** It names so many runs in each group. */
   BatchTally(BatchReader reader, BatchRow batch, BatchHead.Version version, Suite suite, int names)
       throws Unavailable {
     this.version = version;
     questions = suite.questions();
     accumulator = new DigestAccumulator(suite, names);
-    var detail = names == 0 ? ReadMembers.Detail.FAILURES : ReadMembers.Detail.TAGS;
-    rest = reader.read(batch, version.exact(), detail, this::add);
+
+    rest = reader.read(batch, version.exact(), ReadMembers.Detail.ALL, this::add);
     accumulator.addCosts(rest.millis());
     for (Rejection rejection : rest.rejections()) {
       accumulator.addWithout(
@@ -89,9 +95,9 @@ final class BatchTally {
         run.warnings().stream()
             .findFirst()
             .orElse(results.warned() ? own == null ? "see the report" : own.key() : null);
-    doubted |=
-        warning != null || verdicts.stream().anyMatch(it -> it.warned() || it.partlyConfirmed());
-    accumulator.add(new RunTraits(run.name(), run.events(), run.tags()), verdicts, warning);
+    doubted |= warning != null;
+    accumulator.add(
+        new RunTraits(run.name(), run.events(), tags.shared(run.tags())), verdicts, warning);
     accumulator.addPeaks(run.name(), results.peaks());
     if (run.setAside()) {
       accumulator.notice(Kind.UNCHECKED, "set aside, because its job keeps failing", run.name());
@@ -103,6 +109,7 @@ final class BatchTally {
     Status status = ResultLetters.status(results.statuses(), at);
     boolean warned = ResultLetters.warned(results.statuses(), at);
     boolean partial = results.partlyConfirmed().contains(at);
+    doubted |= warned || partial;
     var bare = new VerdictSummary(status, warned, partial, null, List.of());
     Kind kind = bare.problemKind(questions.get(at).expect());
     if (kind == null) {

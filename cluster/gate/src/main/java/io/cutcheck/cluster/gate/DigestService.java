@@ -31,6 +31,10 @@ import java.util.Optional;
  */
 public final class DigestService {
   private static final int MOST_ISSUES = 100;
+
+  /** Whoever wants at most so many names shares one count: the gate, the page and the issues. */
+  private static final int SHARED_NAMES = 10;
+
   private static final long CACHED_BYTES = 24 << 20;
   private static final Comparator<Judgement> GRAVITY =
       Comparator.comparing(Judgement::state).thenComparingInt(Judgement::news);
@@ -136,7 +140,7 @@ public final class DigestService {
 
   Judged judge(BatchRow batch, BatchHead.Version version, Baseline asked, Asker asker, int names)
       throws Unavailable, InterruptedException {
-    Counted counted = count(batch, version, names);
+    Counted counted = count(batch, version, names).naming(names);
     BatchRow row = counted.row();
     Baseline baseline = asked.within(row);
     ReadRecords.Records records =
@@ -210,8 +214,10 @@ public final class DigestService {
     return all;
   }
 
-  private Counted count(BatchRow batch, BatchHead.Version version, int names)
+  /** It may name more runs than are wanted. */
+  Counted count(BatchRow batch, BatchHead.Version version, int wanted)
       throws Unavailable, InterruptedException {
+    int names = Math.max(wanted, SHARED_NAMES);
     var key = new Key(batch.id(), batch.changed(), version, names);
     if (cache.getIfPresent(key) instanceof Counted kept) {
       return kept;

@@ -145,26 +145,41 @@ final class IssueLister {
       return kept;
     }
     // It is never of a state before the key's, and a later one has another key.
-    Failed failed = reader.inTurn(() -> count(head, key.versions));
+    Failed failed =
+        key.versions.size() == 1
+            ? ofOnly(head, key.versions.getFirst())
+            : reader.inTurn(() -> count(head, key.versions));
     cache.asMap().keySet().removeIf(old -> old.batchId == key.batchId && old.changed < key.changed);
     cache.put(key, failed);
     return failed;
   }
 
+  private Failed ofOnly(BatchHead head, BatchHead.Version version)
+      throws Unavailable, InterruptedException {
+    BatchFailures only = digests.count(head.row(), version, 0).failures();
+    return joined(List.of(only), only.runs());
+  }
+
   private Failed count(BatchHead head, List<BatchHead.Version> versions) throws Unavailable {
     var night = new NightVersions();
     var byVersion = new ArrayList<BatchFailures>();
-    var asked = new TreeMap<String, Night.Asked>();
     for (BatchHead.Version version : versions) {
       var tally = new BatchTally(reader, head.row(), version, suites.suite(version.exact()), 0);
       night.add(version.shown(), tally.accumulator());
       byVersion.add(tally.counted().failures());
-      for (Night.Asked it : byVersion.getLast().asked().values()) {
+    }
+    return joined(byVersion, night.join(head.row().name()));
+  }
+
+  private static Failed joined(List<BatchFailures> byVersion, NightFailures all) {
+    var asked = new TreeMap<String, Night.Asked>();
+    for (BatchFailures version : byVersion) {
+      for (Night.Asked it : version.asked().values()) {
         var any = new Night.Asked(it.question(), ANY, it.decided(), it.closed());
         asked.merge(it.question(), any, Night.Asked::plus);
       }
     }
-    NightFailures all = night.join(head.row().name());
-    return new Failed(byVersion, new BatchFailures(head.row().id(), all.runs(), true, asked, all));
+    long id = byVersion.getFirst().batchId();
+    return new Failed(byVersion, new BatchFailures(id, all.runs(), true, asked, all));
   }
 }

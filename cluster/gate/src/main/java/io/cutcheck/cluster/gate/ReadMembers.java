@@ -13,7 +13,6 @@ import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
-import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Results;
 import java.util.ArrayList;
@@ -31,15 +30,15 @@ public record ReadMembers(
   private static final int PAGE_BYTES = 2 << 20;
   private static final int MOST_REJECTIONS = 10_000;
 
-  /** How much is read of each member. From STATUSES on, each includes those before it. */
+  /** How much is read of each member. */
   public enum Detail {
     /**
      * Its run's statuses, whoever asked for them. They are shown, and no batch is judged by them.
      */
     KNOWN_STATUSES,
     STATUSES,
-    FAILURES,
-    TAGS
+    /** With its failures and tags. */
+    ALL
   }
 
   /**
@@ -59,11 +58,15 @@ public record ReadMembers(
       List<Failure> failures) {
     /** Roughly. */
     int bytes() {
-      return 250
-          + (results == null ? 0 : results.statuses().length() + 16 * results.peaks().size())
-          + tags.stream().mapToInt(tag -> 8 + tag.length()).sum()
-          + 300 * warnings.size()
-          + failures.stream().mapToInt(it -> 250 + 60 * it.leadUp().size()).sum();
+      int bytes = 250 + 300 * warnings.size();
+      bytes += results == null ? 0 : results.statuses().length() + 16 * results.peaks().size();
+      for (String tag : tags) {
+        bytes += 8 + tag.length();
+      }
+      for (Failure failure : failures) {
+        bytes += 250 + 60 * failure.leadUp().size();
+      }
+      return bytes;
     }
   }
 
@@ -75,7 +78,7 @@ public record ReadMembers(
   public record Page(
       BatchRow batch,
       boolean inDoubt,
-      List<Run> runs,
+      PackedMembers runs,
       List<Rejection> rejections,
       List<Long> millis,
       boolean last) {}
@@ -89,10 +92,11 @@ public record ReadMembers(
             .orElseThrow(() -> Refusal.busy("the batch " + batch + " has just been deleted"))
             .readable();
     var runs = new ArrayList<Run>();
+    var join = new ResultJoin(rows, batchId, version);
     int bytes = 0;
     var members = MemberTable.MEMBERS.after(rows, after, batchId).iterator();
     while (bytes < PAGE_BYTES && runs.size() < limit && members.hasNext()) {
-      runs.add(run(rows, members.next().value()));
+      runs.add(run(rows, join, members.next().value()));
       bytes += runs.getLast().bytes();
     }
     boolean last = !members.hasNext();
@@ -101,26 +105,21 @@ public record ReadMembers(
             ? Rejections.REJECTIONS.values(rows, batchId).limit(MOST_REJECTIONS).toList()
             : List.of();
     List<Long> millis = last && version != null ? CostTable.of(rows, batchId, version) : List.of();
-    return new Page(row, Doubt.covers(rows, row), runs, rejections, millis, last);
+    return new Page(row, Doubt.covers(rows, row), PackedMembers.of(runs), rejections, millis, last);
   }
 
-  private Run run(Rows rows, MemberRow member) {
+  private Run run(Rows rows, ResultJoin join, MemberRow member) {
     String name = member.run();
-    ResultRow result =
-        version == null ? null : ResultTable.RESULTS.get(rows, batchId, version, name).orElse(null);
+    ResultRow result = version == null ? null : join.result(name);
     if (result == null && version != null && detail == Detail.KNOWN_STATUSES) {
       result = CheckTable.CHECKS.get(rows, member.runId(), version).map(ResultRow::of).orElse(null);
     }
     List<Failure> failures =
-        result == null || detail.compareTo(Detail.FAILURES) < 0
-            ? List.of()
-            : result.fingerprints().stream()
-                .flatMap(it -> ResultTable.FAILURES.get(rows, batchId, version, it, name).stream())
-                .toList();
+        result == null || detail != Detail.ALL ? List.of() : join.failures(result);
     List<String> tags =
-        detail == Detail.TAGS
-            ? member.tags().values().entrySet().stream()
-                .map(tag -> tag.getKey() + "=" + tag.getValue())
+        detail == Detail.ALL
+            ? member.tags().settings().entrySet().stream()
+                .map(tag -> tag.getKey() + "=" + tag.getValue().value())
                 .toList()
             : List.of();
     return new Run(
