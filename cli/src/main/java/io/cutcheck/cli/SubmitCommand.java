@@ -1,10 +1,6 @@
 package io.cutcheck.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.client.BatchUploader;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
@@ -19,25 +15,21 @@ import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Suite;
+import io.cutcheck.trace.FolderOfRuns;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.view.SavedPage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadPoolExecutor;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -60,18 +52,14 @@ import picocli.CommandLine.Spec;
     })
 final class SubmitCommand implements Callable<Integer> {
   private static final int MOST_UPLOADS = 64;
-  private static final int REPORTS_AT_ONCE = 16;
-
-  /** A run on its way. Its logs are absent, and its path null, unless it is on this machine. */
-  private record Item(String name, Path path, Optional<RunSource> logs, Future<RunResult> result) {}
 
   @Spec private CommandSpec spec;
 
   @Parameters(
       paramLabel = "RUN",
       description =
-          "A folder of logs, or a tar of one. With s3://BUCKET/PATH, whose last part may have a *,"
-              + " the cluster fetches it.")
+          "A folder of logs, a tar of one, or a folder of such runs. With s3://BUCKET/PATH, whose"
+              + " last part may have a *, the cluster fetches it.")
   private List<String> runs = List.of();
 
   @Mixin private ServerOptions servers;
@@ -133,32 +121,30 @@ final class SubmitCommand implements Callable<Integer> {
       description = "Give up when the cluster has served nothing for this long (default: 60s).")
   private Duration patience;
 
+  /** What each argument that is on this machine stands for. */
+  private final Map<String, List<Path>> localRuns = new HashMap<>();
+
   private ClusterClient cluster;
   private String suite;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkUsage();
+    findRuns();
     SuiteFile asked = SuiteFile.read(suiteFile, suiteOptions.overrides());
     PrintWriter err = spec.commandLine().getErr();
-    ThreadPoolExecutor uploaders = null;
-    ExecutorService readers = pool(REPORTS_AT_ONCE);
+
     try (ClusterClient client = servers.connect(servers.urls(), patience)) {
       cluster = client;
       declare();
       suite = store(asked.toml());
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
-      uploaders = pool(parallel > 0 ? parallel : usualParallel());
-      failureLimit.watch(cluster, batch, suite, runs.isEmpty() ? null : stopper(uploaders));
-      return print(asked.suite(), runs.isEmpty() ? recheck(readers) : upload(uploaders, readers));
+      return runs.isEmpty() ? print(asked.suite(), recheck()) : upload(asked.suite());
     } catch (ClusterException e) {
       if (e.isRefusal()) {
         throw new UsageError("cutcheck: " + e.getMessage());
       }
       throw e;
-    } finally {
-      readers.shutdownNow();
-      Optional.ofNullable(uploaders).ifPresent(ExecutorService::shutdownNow);
     }
   }
 
@@ -191,59 +177,39 @@ final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private Queue<Item> upload(ExecutorService uploaders, ExecutorService readers)
-      throws IOException, InterruptedException {
+  private int upload(Suite questions) throws IOException, InterruptedException {
     var uploader =
         new BatchUploader(
             cluster, new UploadOptions(suite, batch, tags.tags(), suiteOptions.anyGiven()));
-    var items = new ArrayDeque<Item>();
-    for (String argument : runs) {
-      if (S3Location.isOne(argument)) {
-        for (S3Location run : BucketRuns.expand(argument, cluster)) {
-          items.add(
-              item(
-                  run.name(),
-                  null,
-                  Optional.empty(),
-                  uploaders.submit(() -> uploader.upload(run)),
-                  readers));
+    try (var sender = new RunSender(uploader, parallel > 0 ? parallel : usualParallel())) {
+      for (String argument : runs) {
+        if (S3Location.isOne(argument)) {
+          BucketRuns.expand(argument, cluster).forEach(sender::add);
+        } else {
+          localRuns.get(argument).forEach(sender::add);
         }
-      } else {
-        Path path = Path.of(argument);
-        RunSource logs = InputFiles.run(path);
-        items.add(
-            item(
-                logs.name(),
-                path,
-                Optional.of(logs),
-                uploaders.submit(() -> uploader.upload(logs.name(), path)),
-                readers));
       }
+      failureLimit.watch(cluster, batch, suite, sender::stop);
+      return print(questions, sender.start());
     }
-    return items;
   }
 
-  private Queue<Item> recheck(ExecutorService readers) throws IOException, InterruptedException {
+  private List<Delivery> recheck() throws IOException, InterruptedException {
+    failureLimit.watch(cluster, batch, suite, null);
     JsonNode members = cluster.get("/v1/batches/" + batch);
     cluster.checkBatch(batch, suite, suiteOptions.anyGiven());
-    var items = new ArrayDeque<Item>();
+    var items = new ArrayList<Delivery>();
     for (JsonNode name : members.path("runs")) {
       List<String> warnings =
           members.path("warnings").path(name.asText()).valueStream().map(JsonNode::asText).toList();
-      var stored = new NamedResult(name.asText(), new UploadResult.Stored(false, warnings, null));
       items.add(
-          item(
-              stored.run(),
-              null,
-              Optional.empty(),
-              CompletableFuture.completedFuture(stored),
-              readers));
+          Delivery.done(
+              new NamedResult(name.asText(), new UploadResult.Stored(false, warnings, null))));
     }
     for (JsonNode upload : members.path("rejected")) {
       String run = upload.path("run").asText();
-      var rejected = new NamedResult(run, UploadResult.refused(run, upload.path("problem")));
       items.add(
-          item(run, null, Optional.empty(), CompletableFuture.completedFuture(rejected), readers));
+          Delivery.done(new NamedResult(run, UploadResult.refused(run, upload.path("problem")))));
     }
     return items;
   }
@@ -268,10 +234,26 @@ final class SubmitCommand implements Callable<Integer> {
     }
     gateOptions.check(batch);
     failureLimit.check(await && batch != null);
+  }
+
+  private void findRuns() throws IOException {
+    for (String argument : runs.stream().filter(run -> !S3Location.isOne(run)).toList()) {
+      Path path = Path.of(argument);
+      InputFiles.run(path);
+      List<Path> inside = FolderOfRuns.runsIn(path);
+      localRuns.put(argument, inside.isEmpty() ? List.of(path) : inside);
+      if (!inside.isEmpty()) {
+        spec.commandLine()
+            .getErr()
+            .println(
+                TextFormat.printable(
+                    "cutcheck: " + argument + " has " + TextFormat.count(inside.size(), "run")));
+      }
+    }
     List<String> names =
-        runs.stream()
-            .filter(run -> !S3Location.isOne(run))
-            .map(run -> InputFiles.run(Path.of(run)).name())
+        localRuns.values().stream()
+            .flatMap(List::stream)
+            .map(run -> RunSource.of(run).name())
             .toList();
     // In a batch, a run with an illegal name is rejected like any other, so that it is missed.
     for (String name : batch == null ? names : List.of(batch)) {
@@ -286,67 +268,32 @@ final class SubmitCommand implements Callable<Integer> {
     return Math.clamp(2L * nodes.mapToInt(n -> n.path("cores").asInt()).sum(), 4, MOST_UPLOADS);
   }
 
-  private Item item(
-      String name,
-      Path path,
-      Optional<RunSource> logs,
-      Future<NamedResult> upload,
-      ExecutorService readers) {
-    return new Item(
-        name, path, logs, readers.submit(() -> result(upload.get().run(), upload.get().result())));
-  }
-
-  private RunResult result(String run, UploadResult upload)
-      throws IOException, InterruptedException {
-    JsonNode json =
-        switch (upload) {
-          case UploadResult.Rejected rejected -> rejected.report();
-          case UploadResult.Conflict(String message) when runs.isEmpty() ->
-              throw new UsageError(run + ": " + message);
-          case UploadResult.Conflict _ ->
-              throw new UsageError(run + ": the cluster has other logs under this name");
-          case UploadResult.Stored stored ->
-              withWarnings(
-                  await
-                      ? cluster.awaitReport(run, stored.sha256(), suite, proofs)
-                      : cluster.report(run, suite, 0, false),
-                  stored.warnings());
-        };
-    return RunResult.parse(json.toString().getBytes(UTF_8));
-  }
-
-  /** The cluster's report is about the first upload of these logs. */
-  private static ObjectNode withWarnings(ObjectNode report, List<String> ofThisUpload) {
-    ArrayNode warnings = report.withArrayProperty("warnings");
-    List<String> known = warnings.valueStream().map(JsonNode::asText).toList();
-    ofThisUpload.stream().filter(warning -> !known.contains(warning)).forEach(warnings::add);
-    return report;
-  }
-
   /** In the order given, as check does. Lets go of each report, since a night has many. */
-  private int print(Suite questions, Queue<Item> items) throws IOException, InterruptedException {
+  private int print(Suite questions, List<Delivery> items)
+      throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     var page = new SavedPage(questions, TraceLoader.ADMITTED);
     page.describe(batch, suite, tags.tags());
-    RunLabels labels = RunLabels.of(items.stream().map(Item::path).toList());
+    RunLabels labels = RunLabels.of(items.stream().map(Delivery::path).toList());
     ResultPrinter results = output.open(out, spec.commandLine().getErr(), labels, questions, page);
     if (runs.isEmpty()) {
       results.judgeAsBatch();
     }
-    while (!items.isEmpty()) {
-      Item item = items.remove();
-      try {
-        RunResult result = failureLimit.await(item.result());
-        if (await || result instanceof Rejection) {
-          results.add(result, item.logs());
-        } else {
-          results.addStored(result);
+    try (var reports =
+        new ReportFetcher(cluster, new ReportFetcher.Wanted(suite, await, proofs), items)) {
+      for (Delivery item : items) {
+        try {
+          RunResult result = failureLimit.await(reports.next());
+          if (await || result instanceof Rejection) {
+            results.add(result, item.logs());
+          } else {
+            results.addStored(result);
+          }
+        } catch (CancellationException neverSent) {
+          labels.next(item.name());
+        } catch (ExecutionException e) {
+          results.addFailure(item.name(), e);
         }
-      } catch (ExecutionException e) {
-        if (e.getCause() instanceof CancellationException) {
-          break; // Neither it nor any later run was sent.
-        }
-        results.addFailure(item.name(), e);
       }
     }
     var gate = new BatchGate(cluster, batch, spec.commandLine().getErr());
@@ -370,18 +317,5 @@ final class SubmitCommand implements Callable<Integer> {
     return batch != null && output.writesFiles()
         ? Optional.of(GateAnswer.ungated(gate.describe()))
         : Optional.empty();
-  }
-
-  private static FailureLimit.UploadStopper stopper(ThreadPoolExecutor uploaders) {
-    return () -> {
-      var waiting = new ArrayList<Runnable>();
-      uploaders.getQueue().drainTo(waiting);
-      waiting.forEach(upload -> ((Future<?>) upload).cancel(false));
-      uploaders.close();
-    };
-  }
-
-  private static ThreadPoolExecutor pool(int threads) {
-    return (ThreadPoolExecutor) Executors.newFixedThreadPool(threads, Thread.ofVirtual().factory());
   }
 }

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.BiConsumer;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
@@ -39,7 +40,7 @@ final class TarArchive {
   /** Hard links let a small tar name one large file many times. */
   static final int MOST_EXPANSION = 16;
 
-  private static final String COMPRESSED =
+  static final String COMPRESSED =
       "not a tar but a compressed file: decompress it, and compress each log instead";
   private static final byte[] ZEROS = new byte[1 << 14];
 
@@ -57,6 +58,12 @@ final class TarArchive {
 
   /** Leaves the channel open. */
   TarArchive(FileChannel channel, Limits limits) throws IOException, RejectedRun {
+    this(channel, limits, (_, _) -> {});
+  }
+
+  /** Also shows the listener every header, with its path. */
+  TarArchive(FileChannel channel, Limits limits, BiConsumer<String, TarArchiveEntry> listener)
+      throws IOException, RejectedRun {
     this.channel = channel;
     this.frames = SeekableZstd.of(channel);
     this.fileSize = frames.isPresent() ? frames.get().size() : channel.size();
@@ -68,6 +75,7 @@ final class TarArchive {
         TarArchiveEntry header = readHeaders();
         packingBytes += position - start;
         add(header);
+        listener.accept(normalise(header.getName()), header);
         requireLittlePacking();
         Archive.requireFew(entries);
         if (contentBytes > MOST_EXPANSION * fileSize) {

@@ -19,9 +19,21 @@ final class TarWriter {
     boolean nested = entries.stream().anyMatch(entry -> !entry.folder().isEmpty());
     String top = nested && archive.tar() == null ? "run/" : "";
     var buffered = new BufferedOutputStream(out, 1 << 16);
-    var tar = new TarArchiveOutputStream(buffered, "UTF-8");
+    TarArchiveOutputStream tar = open(buffered);
+    add(top, entries, tar);
+    tar.finish();
+    buffered.flush();
+  }
+
+  static TarArchiveOutputStream open(OutputStream out) {
+    var tar = new TarArchiveOutputStream(out, "UTF-8");
     tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
     tar.setBigNumberMode(TarArchiveOutputStream.BIGNUMBER_POSIX);
+    return tar;
+  }
+
+  static void add(String top, List<Archive.Entry> entries, TarArchiveOutputStream tar)
+      throws IOException {
     for (Archive.Entry entry : entries) {
       byte type = entry.content() == null ? TarConstants.LF_FIFO : TarConstants.LF_NORMAL;
       var header = new TarArchiveEntry(top + entry.path(), type, true);
@@ -35,7 +47,5 @@ final class TarWriter {
       }
       tar.closeArchiveEntry();
     }
-    tar.finish();
-    buffered.flush();
   }
 }

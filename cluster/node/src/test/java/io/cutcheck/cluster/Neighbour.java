@@ -78,6 +78,7 @@ public final class Neighbour implements AutoCloseable {
         0,
         List.of(),
         runs.get(),
+        runs.get(),
         0,
         0,
         0,

@@ -1,19 +1,28 @@
 package io.cutcheck.cluster.client;
 
 import static java.net.http.HttpRequest.BodyPublishers.noBody;
+import static java.net.http.HttpRequest.BodyPublishers.ofByteArray;
 import static java.net.http.HttpRequest.BodyPublishers.ofFile;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
-import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.TarOfRuns;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 
 /**
  * Uploads runs whose names may recur from night to night. A run keeps its own name unless other
@@ -21,24 +30,82 @@ import java.util.Optional;
  */
 public record BatchUploader(ClusterClient cluster, UploadOptions options) {
   private static final String NO_TAR = "These logs could not be packed.\n";
+  private static final int ROUNDS = 3;
+  private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(1);
 
   /** What became of an upload, and under which name. */
-  public record NamedResult(String run, UploadResult result) {}
-
-  private interface Logs {
-    UploadResult sendAs(String run) throws IOException, InterruptedException;
+  public record NamedResult(String run, UploadResult result) {
+    static NamedResult of(String run, int status, JsonNode body, String detail, String sha256)
+        throws ClusterException {
+      if (status == 409) {
+        return new NamedResult(run, new UploadResult.Conflict(detail));
+      }
+      if (body.has("rejected")) {
+        ObjectNode report = JsonNodeFactory.instance.objectNode().put("run", run);
+        return new NamedResult(
+            run, new UploadResult.Rejected(report.set("rejected", body.get("rejected"))));
+      }
+      if (status != 200 && status != 201) {
+        throw new ClusterException(status, detail);
+      }
+      List<String> warnings = body.path("warnings").valueStream().map(JsonNode::asText).toList();
+      return new NamedResult(run, new UploadResult.Stored(status == 201, warnings, sha256));
+    }
   }
 
   /** Uploads a folder or a tar. */
   public NamedResult upload(String run, Path logs) throws IOException, InterruptedException {
     try (PackedRun packed = pack(run, logs)) {
-      return upload(
-          run,
-          Optional.of(packed.file()),
-          name -> cluster.put(name, ofFile(packed.file()), null, options));
+      return send(run, ofFile(packed.file()), null);
     } catch (RejectedRun e) {
       return new NamedResult(run, UploadResult.rejected(run, e));
     }
+  }
+
+  /**
+   * Uploads small folders, whose names are legal and differ, to the batch in one call. The results
+   * are by those names. A run that has none is to be uploaded by itself, which also tells what is
+   * wrong.
+   */
+  public Map<String, NamedResult> uploadTogether(List<RunSource> folders)
+      throws IOException, InterruptedException {
+    String path =
+        "/v1/batches/" + ClusterClient.escape(options.batch()) + "/runs" + options.parameters(true);
+    var results = new HashMap<String, NamedResult>();
+    List<RunSource> left = folders;
+    for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
+      Thread.sleep(BETWEEN_ROUNDS.multipliedBy(round));
+      var tar = new ByteArrayOutputStream();
+      try {
+        TarOfRuns.write(left, tar);
+      } catch (IOException | RejectedRun unreadable) {
+        break;
+      }
+      JsonNode answers = cluster.post(path, ofByteArray(tar.toByteArray())).path("runs");
+      if (answers.size() != left.size()) {
+        throw new ClusterException(0, "the answer is not about the runs that were sent");
+      }
+      var again = new ArrayList<RunSource>();
+      for (int at = 0; at < left.size(); at++) {
+        JsonNode answer = answers.get(at);
+        int status = answer.path("status").asInt();
+        if (status >= 500) {
+          again.add(left.get(at));
+        } else if (status < 300 || status == 409 || answer.has("rejected")) {
+          String detail = answer.path("problem").path("detail").asText();
+          results.put(
+              left.get(at).name(),
+              NamedResult.of(
+                  answer.path("run").asText(),
+                  status,
+                  answer,
+                  detail,
+                  answer.path("sha256").textValue()));
+        }
+      }
+      left = again;
+    }
+    return results;
   }
 
   /** If that fails, the batch gets something to reject instead, lest it pass without the run. */
@@ -49,7 +116,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
     } catch (IOException | RejectedRun e) {
       try {
         if (options.batch() != null) {
-          upload(run, Optional.empty(), name -> cluster.put(name, ofString(NO_TAR), null, options));
+          send(run, ofString(NO_TAR), null);
         }
       } catch (IOException untold) {
         e.addSuppressed(untold);
@@ -60,65 +127,27 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
 
   /** Has the cluster fetch a tar or a folder of logs from a bucket. */
   public NamedResult upload(S3Location logs) throws IOException, InterruptedException {
-    return upload(
-        logs.name(), Optional.empty(), name -> cluster.put(name, noBody(), logs, options));
+    return send(logs.name(), noBody(), logs);
   }
 
-  private NamedResult upload(String run, Optional<Path> file, Logs logs)
-      throws IOException, InterruptedException {
-    if (!NameRule.isValid(run)) {
-      return new NamedResult(run, misnamed(run, logs));
-    }
-    String name = nameFor(run, file);
-    UploadResult result = logs.sendAs(name);
-    // Another batch may have taken the name meanwhile.
-    String other = result instanceof UploadResult.Conflict ? nameFor(run, file) : name;
-    return new NamedResult(other, other.equals(name) ? result : logs.sendAs(other));
-  }
-
-  /** They are sent though they will be refused, since their batch must hear of them. */
-  private static UploadResult misnamed(String run, Logs logs)
+  /**
+   * Logs with an illegal name are sent though they will be refused, since their batch must hear of
+   * them.
+   */
+  private NamedResult send(String run, BodyPublisher tar, S3Location from)
       throws IOException, InterruptedException {
     try {
-      logs.sendAs(run);
+      NamedResult result = cluster.put(run, tar, from, options, true);
+      if (NameRule.isValid(run)) {
+        return result;
+      }
     } catch (ClusterException e) {
-      if (e.status() != 400) {
+      if (NameRule.isValid(run) || e.status() != 400) {
         throw e;
       }
     }
     String message = "on a cluster, a name must match " + NameRule.RULE;
     var problem = new Problem(Problem.Code.MALFORMED, message, null, 0);
-    return UploadResult.rejected(run, new RejectedRun(List.of(problem)));
-  }
-
-  private String nameFor(String run, Optional<Path> file) throws IOException, InterruptedException {
-    if (options.batch() == null) {
-      return run;
-    }
-    String qualified = NameRule.qualified(run, options.batch());
-    if (find(qualified).isPresent()) {
-      return qualified;
-    }
-    JsonNode stored = find(run).orElse(null);
-    boolean usable =
-        stored == null
-            || stored
-                .path("batches")
-                .valueStream()
-                .anyMatch(batch -> batch.asText().equals(options.batch()))
-            || file.isPresent()
-                && Sha256.of(file.get()).hash().equals(stored.path("sha256").asText());
-    return usable ? run : qualified;
-  }
-
-  private Optional<JsonNode> find(String run) throws IOException, InterruptedException {
-    try {
-      return Optional.of(cluster.describeRun(run));
-    } catch (ClusterException e) {
-      if (e.status() == 404) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+    return new NamedResult(run, UploadResult.rejected(run, new RejectedRun(List.of(problem))));
   }
 }

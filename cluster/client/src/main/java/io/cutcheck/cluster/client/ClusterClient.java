@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.client.BatchUploader.NamedResult;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +67,12 @@ public final class ClusterClient implements AutoCloseable {
       throws IOException, InterruptedException {
     try (PackedRun packed = PackedRun.of(logs)) {
       return put(
-          run, ofFile(packed.file()), null, new UploadOptions(suite, batch, Map.of(), false));
+              run,
+              ofFile(packed.file()),
+              null,
+              new UploadOptions(suite, batch, Map.of(), false),
+              false)
+          .result();
     } catch (RejectedRun e) {
       return UploadResult.rejected(run, e);
     }
@@ -85,29 +92,21 @@ public final class ClusterClient implements AutoCloseable {
   /**
    * Sends the tar, or has the cluster fetch the logs {@code from} a bucket, if that is not null.
    */
-  UploadResult put(String run, BodyPublisher tar, S3Location from, UploadOptions options)
+  NamedResult put(
+      String run, BodyPublisher tar, S3Location from, UploadOptions options, boolean qualify)
       throws IOException, InterruptedException {
-    var parameters =
-        new QueryString()
-            .add("from", from)
-            .add("suite", options.suite())
-            .add("batch", options.batch())
-            .add("altered", options.altered() ? true : null)
-            .addTags(options.tags());
+    var parameters = options.parameters(qualify).add("from", from).add("batch", options.batch());
     var response = servers.send("PUT", runPath(run) + parameters, tar);
-    if (response.statusCode() == 409) {
-      return new UploadResult.Conflict(detail(response));
-    }
-    if (response.statusCode() == 422) {
-      JsonNode problems = JSON.readTree(response.body()).get("rejected");
-      if (problems != null) {
-        return new UploadResult.Rejected(
-            JSON.createObjectNode().put("run", run).<ObjectNode>set("rejected", problems));
-      }
-    }
-    var warnings = json(response).path("warnings").valueStream().map(JsonNode::asText);
-    return new UploadResult.Stored(
-        response.statusCode() == 201, warnings.toList(), sha256(response));
+    int status = response.statusCode();
+    JsonNode body =
+        status == 409 || status == 422 ? JSON.readTree(response.body()) : json(response);
+    return NamedResult.of(
+        body.path("run").asText(run), status, body, detail(response), sha256(response));
+  }
+
+  /** Any POST that answers with a JSON object. */
+  ObjectNode post(String path, BodyPublisher body) throws IOException, InterruptedException {
+    return json(servers.send("POST", path, body));
   }
 
   /** Checks a stored run against another suite. */
@@ -133,6 +132,30 @@ public final class ClusterClient implements AutoCloseable {
     return json(response);
   }
 
+  /**
+   * The reports of some of these runs, as they stand. Any other must be asked for by itself.
+   *
+   * @param runs by their names, the hashes that they must have; null for any
+   */
+  public Map<String, ObjectNode> reports(Map<String, String> runs, String suite)
+      throws IOException, InterruptedException {
+    String body = JSON.writeValueAsString(Map.of("runs", runs.keySet()));
+    var reports = new HashMap<String, ObjectNode>();
+    for (JsonNode entry :
+        post("/v1/suites/" + escape(suite) + "/reports", ofString(body)).path("reports")) {
+      String run = entry.path("run").asText();
+      if (runs.get(run) == null || runs.get(run).equals(entry.path("sha256").asText())) {
+        reports.put(run, (ObjectNode) entry.get("report"));
+      }
+    }
+    return reports;
+  }
+
+  /** Whether no verdict of the report is running. */
+  public static boolean hasEnded(JsonNode report) {
+    return report.path("verdicts").valueStream().noneMatch(ClusterClient::isRunning);
+  }
+
   /** Null unless the call has succeeded. */
   private static String sha256(HttpResponse<?> response) {
     return response.headers().firstValue("Cutcheck-Run-Sha256").orElse(null);
@@ -150,7 +173,7 @@ public final class ClusterClient implements AutoCloseable {
     // A job whose nodes were merely killed gets out of being set aside between two polls.
     for (int setAside = 0; ; ) {
       ObjectNode report = report(run, sha256, suite, POLL_SECONDS, proofs);
-      if (report.path("verdicts").valueStream().noneMatch(ClusterClient::isRunning)) {
+      if (hasEnded(report)) {
         return report;
       }
       var why = report.findValuesAsText("progress").stream().filter(p -> p.startsWith("set aside"));

@@ -10,5 +10,13 @@ import java.util.Map;
  * @param altered whether the command line has changed the suite, so that its bare name stands for
  *     this version in the batch only while there is no other
  */
-public record UploadOptions(
-    String suite, String batch, Map<String, String> tags, boolean altered) {}
+public record UploadOptions(String suite, String batch, Map<String, String> tags, boolean altered) {
+  /** All but the batch. */
+  QueryString parameters(boolean qualify) {
+    return new QueryString()
+        .add("suite", suite)
+        .add("altered", altered ? true : null)
+        .add("qualify", qualify && batch != null ? true : null)
+        .addTags(tags);
+  }
+}

@@ -41,6 +41,17 @@ public interface Bucket {
   /** Empty if there is no such object, or if the reader returns null. */
   <T> Optional<T> get(String key, ObjectReader<T> reader) throws IOException;
 
+  /** The same for so many bytes from an offset on. The reader may be given fewer, or more. */
+  default <T> Optional<T> get(String key, long offset, long bytes, ObjectReader<T> reader)
+      throws IOException {
+    return get(
+        key,
+        in -> {
+          in.readNBytes(Math.toIntExact(offset));
+          return reader.read(in);
+        });
+  }
+
   /** Passes on the objects whose keys begin with the prefix, in the order of their keys. */
   void list(String prefix, ObjectVisitor visitor) throws IOException;
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** A stream was longer than allowed. */
 public final class TooLarge extends IOException {
-  TooLarge(long limit) {
+  public TooLarge(long limit) {
     super("more than " + limit + " bytes");
   }
 }

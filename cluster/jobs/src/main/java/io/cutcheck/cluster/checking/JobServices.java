@@ -14,6 +14,7 @@ import io.cutcheck.cluster.jobs.JobExecutor;
 import io.cutcheck.cluster.jobs.JobStealer;
 import io.cutcheck.cluster.jobs.JobTakeover;
 import io.cutcheck.cluster.jobs.OwnerSelector;
+import io.cutcheck.cluster.jobs.ReportWriter;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
@@ -23,6 +24,7 @@ import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
+import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
@@ -69,7 +71,13 @@ public record JobServices(
     var loader = new TraceLoader(store, settings.memoryBytes() / 7);
     var suites = new SuiteCache(catalog);
     var owners = new OwnerSelector(peers, store::nodesFor, tasks.random());
-    var publisher = new VerdictPublisher(catalog, store, metrics);
+    var reports =
+        new ReportWriter(
+            catalog,
+            store,
+            tasks,
+            () -> scheduler.has(WorkClass.UPLOAD) || scheduler.has(WorkClass.RECHECK));
+    var publisher = new VerdictPublisher(catalog, store, reports, metrics);
     // A node may have no temporary folder that it can write to.
     CheckOptions options =
         settings

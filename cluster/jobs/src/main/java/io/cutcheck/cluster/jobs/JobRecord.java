@@ -14,6 +14,7 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.Pack;
 import java.util.List;
 import java.util.Optional;
 
@@ -57,6 +58,10 @@ public record JobRecord(RunRow run, FileRow logs, CheckRow check, long suiteId) 
   /** Null if no job is left to do. */
   JobClaim claim() {
     return check.claim();
+  }
+
+  boolean hasSmallLogs() {
+    return logs != null && run.logs().blob().bytes() <= Pack.MOST_BYTES_A_PART;
   }
 
   boolean isJobOf(String node) {

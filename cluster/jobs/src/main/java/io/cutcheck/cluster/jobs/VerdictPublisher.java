@@ -14,12 +14,12 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
-import io.cutcheck.view.digest.QuestionCosts;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -42,10 +42,13 @@ public final class VerdictPublisher {
 
   private final Catalog catalog;
   private final RunStore store;
+  private final ReportWriter writer;
   private final MeterRegistry metrics;
   private final Counter alarms;
 
-  public VerdictPublisher(Catalog catalog, RunStore store, MeterRegistry metrics) {
+  public VerdictPublisher(
+      Catalog catalog, RunStore store, ReportWriter writer, MeterRegistry metrics) {
+    this.writer = writer;
     this.catalog = catalog;
     this.store = store;
     this.metrics = metrics;
@@ -68,6 +71,11 @@ public final class VerdictPublisher {
             at ->
                 StatusLetters.status(letters, at) == Status.FAILED
                     || StatusLetters.status(letters, at).isFinal()));
+  }
+
+  /** The bytes of those of these reports that can be read now. */
+  public Map<FileSlice, byte[]> readTogether(List<FileSlice> reports) throws Unavailable {
+    return Pack.read(store, reports, writer.tasks());
   }
 
   /** The failed verdicts at any other places become running ones. */
@@ -117,21 +125,11 @@ public final class VerdictPublisher {
   private boolean record(JobRecord job, Report report) throws IOException, InterruptedException {
     CheckRow check = job.check();
     Findings findings = new RecordedVerdicts(check.findings()).with(report);
-    StoredFile file = store.save(job.run().name(), job.run().logs(), report.toBytes());
-    CrashPoint.VERDICT_REPLICATED.reach();
-    var item =
-        new Publish.Item(
-            check.id(), check.report(), file.whole(), findings, QuestionCosts.of(report));
-    Publish.Outcome outcome;
-    try {
-      outcome = catalog.execute(new Publish(file, List.of(item))).getFirst();
-    } catch (Unavailable e) {
-      store.discard(file);
-      throw e;
-    }
+    ReportWriter.Written written = writer.write(job, report, findings);
+    Publish.Outcome outcome = written.outcome();
     if (outcome == Publish.Outcome.RECORDED) {
       CrashPoint.VERDICT_RECORDED.reach();
-      logFinal(check.id(), job.run().logs().blob(), report, file.blob());
+      logFinal(check.id(), job.run().logs().blob(), report, written.file());
       count(check.statuses(), report);
     } else if (outcome == Publish.Outcome.CONTRADICTS) {
       alarms.increment();
@@ -182,12 +180,12 @@ public final class VerdictPublisher {
     catalog.execute(new RaiseAlarm(id, message));
   }
 
-  private static void logFinal(CheckId id, Blob trace, Report report, Blob file) {
+  private static void logFinal(CheckId id, Blob trace, Report report, StoredFile file) {
     if (ProtocolLog.address() == null) {
       return;
     }
     if (id.isSuite() && report.isFinal()) {
-      ProtocolLog.needed(id.run(), file);
+      ProtocolLog.needed(StoredFile.folderOf(file.name()), file.blob());
     }
     for (Verdict verdict : report.verdicts()) {
       if (verdict.status().isFinal()) {

@@ -47,7 +47,8 @@ class VerdictPublisherTest {
   void recordAJob(@TempDir Path folder) throws Exception {
     node = LoneNode.start(folder);
     catalog = node.catalog();
-    publisher = new VerdictPublisher(catalog, node.store(), new SimpleMeterRegistry());
+    var writer = new ReportWriter(catalog, node.store(), node.tasks(), () -> false);
+    publisher = new VerdictPublisher(catalog, node.store(), writer, new SimpleMeterRegistry());
     node.addRun("run", "logs");
     node.rows().addSuite("suite", "", 2);
     id = node.rows().assign("run", "suite", claim(LoneNode.ID, JobOrigin.UPLOAD, 4, null));

@@ -7,6 +7,8 @@ import io.cutcheck.cluster.archive.MissingBlocks;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.DamagedRows;
 import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.ProtocolLog;
@@ -96,6 +98,11 @@ final class CatalogReplica {
       changes.stream()
           .filter(row -> row.value() == null && row.key().startsWith(RunTable.RUNS.key()))
           .forEach(row -> ProtocolLog.released((String) row.key().parts().getLast()));
+      changes.stream()
+          .filter(row -> row.value() == null && row.key().startsWith(FileTable.FILES.key()))
+          .map(row -> StoredFile.folderOf((String) row.key().parts().getLast()))
+          .filter(folder -> folder.startsWith(StoredFile.PACK))
+          .forEach(ProtocolLog::released);
     }
   }
 

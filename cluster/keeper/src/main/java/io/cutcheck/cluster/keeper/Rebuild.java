@@ -77,7 +77,7 @@ final class Rebuild {
         return Optional.empty();
       }
       if (source.end().isPresent() || repair.backup() == null) {
-        return Optional.of(despiteDoubts(rows, source, repair.force()));
+        return Optional.of(despiteDoubts(rows, source, repair));
       }
       restore(repair.backup(), rows);
       rows.moveTo(source.farBeyond(rows.at()));
@@ -91,7 +91,8 @@ final class Rebuild {
     return new DraftRows(context.replica(), BlockId.origin(cluster));
   }
 
-  private RebuildResult despiteDoubts(DraftRows replayed, RebuildSource source, boolean force)
+  private RebuildResult despiteDoubts(
+      DraftRows replayed, RebuildSource source, LogCall.Repair repair)
       throws IOException, InterruptedException {
     boolean own = source.isBehindOwnRows();
     String what =
@@ -99,7 +100,10 @@ final class Rebuild {
     if (own) {
       what = "the rows that " + context.self() + " has up to " + context.replica().last();
     }
-    if (!force) {
+    what += repair.backup() == null ? "" : ", and not from the backup";
+    // A backup implies force. A lone snapshot may be what an interrupted rebuild made of that
+    // backup.
+    if (!repair.force() && (repair.backup() == null || source.chain().last().isPresent())) {
       throw new RebuildRefused(
           "nothing was rebuilt, because acknowledged calls may be missing: %s. Start the missing nodes and try again%s. With --force, the cluster goes on from %s"
               .formatted(

@@ -100,7 +100,9 @@ public record ClusterRoutes(
             .put("jobs", heard.values().stream().mapToInt(NodeStatus::jobs).sum())
             .putPOJO("alarms", figures.alarms())
             .putPOJO(
-                "replicas", ReplicaHealth.of(copies.getAsInt(), runs, heard.values(), unheard));
+                "replicas",
+                ReplicaHealth.of(
+                    copies.getAsInt(), runs, figures.files(), heard.values(), unheard));
     call.reply(200, answer);
   }
 

@@ -25,6 +25,7 @@ public final class PeerRoutes {
     switch (endpoint.handler().handle(call)) {
       case null -> call.replyEmpty();
       case Download download -> send(call, download);
+      case byte[] bytes -> call.reply(200, "application/octet-stream", bytes);
       case Object value -> call.reply(200, value);
     }
   }

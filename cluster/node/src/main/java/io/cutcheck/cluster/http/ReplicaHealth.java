@@ -12,7 +12,8 @@ import java.util.TreeSet;
  * @param unheard the nodes that did not answer
  */
 record ReplicaHealth(int wanted, long underReplicated, int unheard, List<String> examples) {
-  static ReplicaHealth of(int wanted, long runs, Collection<NodeStatus> heard, int unheard) {
+  static ReplicaHealth of(
+      int wanted, long runs, long files, Collection<NodeStatus> heard, int unheard) {
     var named = new TreeSet<String>();
     heard.forEach(node -> named.addAll(node.lackingRuns()));
     List<String> examples = named.stream().limit(NodeStatus.MOST_NAMED).toList();
@@ -24,8 +25,8 @@ record ReplicaHealth(int wanted, long underReplicated, int unheard, List<String>
       return new ReplicaHealth(0, archive + Math.max(named.size(), mostOnOne), unheard, examples);
     }
     boolean unsure = unheard > 0 || heard.stream().anyMatch(NodeStatus::counting);
-    long unseenCopies = wanted * runs - heard.stream().mapToLong(NodeStatus::runs).sum();
-    long unseen = Math.max(Math.ceilDiv(unseenCopies, wanted), unsure && runs > 0 ? 1 : 0);
+    long unseenCopies = wanted * files - heard.stream().mapToLong(NodeStatus::files).sum();
+    long unseen = Math.min(runs, Math.max(Math.ceilDiv(unseenCopies, wanted), unsure ? 1 : 0));
     return new ReplicaHealth(
         wanted, archive + Math.max(Math.max(named.size(), mostOnOne), unseen), unheard, examples);
   }

@@ -1,29 +1,25 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.lookup.CheckTarget;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.catalog.lookup.UploadTargets;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.ArrivedUpload;
+import io.cutcheck.cluster.upload.UploadIntake;
 import io.cutcheck.cluster.upload.UploadReceipt;
-import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.cluster.upload.UploadRouter;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** {@code PUT /v1/runs/{run}}. */
 public final class UploadRoutes {
@@ -36,6 +32,7 @@ public final class UploadRoutes {
   private final ResourceLookup lookup;
   private final RunStore store;
   private final SourceBuckets sources;
+  private final UploadIntake intake;
   private final UploadRouter router;
   private final StageTimes stages;
   private final long mostTarBytes;
@@ -45,14 +42,15 @@ public final class UploadRoutes {
       ResourceLookup lookup,
       RunStore store,
       SourceBuckets sources,
-      UploadRouter router,
+      UploadIntake intake,
       StageTimes stages,
       long mostTarBytes) {
 
     this.lookup = lookup;
     this.store = store;
     this.sources = sources;
-    this.router = router;
+    this.intake = intake;
+    this.router = intake.router();
     this.stages = stages;
     this.mostTarBytes = mostTarBytes;
   }
@@ -73,9 +71,7 @@ public final class UploadRoutes {
     } catch (HttpProblem why) {
       // The batch has heard of other logs and of rejected ones. It must not pass without the rest.
       if (why.status() < 500 && why.status() != 409 && !why.json().has("rejected")) {
-        String message = "the upload was refused: " + why.getMessage();
-        var problem = new Problem(Problem.Code.MALFORMED, message, null, 0);
-        tellBatch(call, run, batch, UploadReceipt.rejected(run, new RejectedRun(List.of(problem))));
+        tellBatch(call, run, batch, UploadCall.refused(run, why));
       }
       throw why;
     }
@@ -84,23 +80,19 @@ public final class UploadRoutes {
   private void upload(HttpCall call, String run, String batch)
       throws IOException, InterruptedException {
     long arrivedAt = stages.now();
-    String asked = call.nameParameter("suite").orElse(null);
-    SuiteChoice suite = asked == null ? null : ResourceLookup.choice(call, asked);
-    Map<String, String> tags = call.tags();
-    CheckTarget.Target target = lookup.catalog().read(new CheckTarget(run, batch, asked));
-    if (asked != null) {
-      lookup.requireSuite(target, asked);
-    }
+    UploadCall upload = UploadCall.of(call, batch, lookup, intake);
+    UploadTargets.Targets targets = upload.targets(List.of(run));
     if (call.length() > mostTarBytes) {
       throw rejectedUnread(call, run, batch, tooLarge(call.length()));
     }
     takePlace();
-    UploadReceipt receipt;
+    UploadCall.Stored stored;
     try (ReceivedUpload received = receive(call)) {
       stages.end(Stage.RECEIVING, arrivedAt);
-      long nonce = ThreadLocalRandom.current().nextLong();
-      var upload = new UploadRequest(call.asSent(), run, suite, batch, tags, nonce, null);
-      receipt = router.accept(upload, target.run(), received, call::clientHasGone);
+      ArrivedUpload arrived = upload.arrived(call.asSent(), targets.places().getFirst(), received);
+      stored =
+          upload.finish(
+              run, targets.suite(), arrived, intake.packWithOthers(arrived), call::clientHasGone);
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw rejectedUnread(call, run, batch, tooLarge(mostTarBytes + 1));
@@ -109,31 +101,8 @@ public final class UploadRoutes {
     } finally {
       uploads.release();
     }
-    int status =
-        switch (receipt.kind()) {
-          case CREATED -> 201;
-          case SAME -> 200;
-          case CONFLICT -> throw conflict(run, target.run());
-          case REJECTED -> throw rejected(run, receipt);
-        };
-    var answer = HttpJson.MAPPER.createObjectNode().put("run", run);
-    if (receipt.suite() != null) {
-      answer.put("report", "/v1/runs/" + run + "/checks/" + target.nameOf(receipt.suite()));
-    }
-    if (!receipt.warnings().isEmpty()) {
-      answer.putPOJO("warnings", receipt.warnings());
-    }
-    call.header(CheckRoutes.LOGS_HEADER, receipt.sha256());
-    call.header("Location", "/v1/runs/" + run).reply(status, answer);
-  }
-
-  private static HttpProblem conflict(String run, RunRow found) {
-    return new HttpProblem(
-        409,
-        found != null && found.isLost()
-            ? "the run %s has lost its logs, and this is not the tar that it had; send that, or delete the run"
-                .formatted(run)
-            : "the run " + run + " has other logs");
+    call.header(CheckRoutes.LOGS_HEADER, stored.sha256());
+    call.header("Location", "/v1/runs/" + stored.run()).reply(stored.status(), stored.json());
   }
 
   private void takePlace() throws Unavailable {
@@ -184,7 +153,7 @@ public final class UploadRoutes {
       throws IOException {
     UploadReceipt receipt = UploadReceipt.rejected(run, why);
     tellBatch(call, run, batch, receipt);
-    return rejected(run, receipt);
+    return UploadCall.rejected(run, receipt);
   }
 
   private void tellBatch(HttpCall call, String run, String batch, UploadReceipt receipt)
@@ -198,12 +167,5 @@ public final class UploadRoutes {
     router.larger().requireNoneTakes(leastBytes);
     String message = "the tar is longer than " + mostTarBytes + " bytes";
     return new RejectedRun(List.of(new Problem(Problem.Code.TOO_LARGE, message, null, 0)));
-  }
-
-  private static HttpProblem rejected(String run, UploadReceipt receipt) {
-    String why = receipt.problems().path(0).path("message").asText();
-    return new HttpProblem(422, "the logs are rejected: " + why)
-        .with("run", run)
-        .with("rejected", receipt.problems());
   }
 }

@@ -28,9 +28,12 @@ public record WorkRoutes(
     new SourceRoutes(sources).addTo(routes);
     new RunRoutes(catalog, lookup, store).addTo(routes);
     new UploadRoutes(
-            lookup, store, sources, services.uploads(), jobs.stages(), settings.limits().logBytes())
+            lookup, store, sources, services.intake(), jobs.stages(), settings.limits().logBytes())
+        .addTo(routes);
+    new BulkUploadRoutes(lookup, store.scratch(), services.intake(), settings.limits())
         .addTo(routes);
     new CheckRoutes(catalog, lookup, services.reports(), space).addTo(routes);
+    new BulkReportRoutes(catalog, services.reports()).addTo(routes);
     new BatchOrderRoutes(catalog, lookup, clock).addTo(routes);
     new PageRoutes(lookup, services).addTo(routes);
     new SearchRoutes(jobs.searches()).addTo(routes);

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.lookup.CheckByName;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -23,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * Reads a check's report, and can wait until it is finished. It reads only what the catalog has
@@ -74,7 +77,30 @@ public final class ReportReader {
     return read(found, wait).map(Snapshot::report);
   }
 
-  /** The same with proofs, which are computed for as long as the client is there. */
+  /**
+   * Passes on the JSON of these reports, without waiting or asking how far a job has come. One that
+   * can't be read just now is left out.
+   */
+  public void asTheyStand(List<CheckByName.Found> checks, BiConsumer<RunRow, byte[]> reader)
+      throws IOException {
+    Map<FileSlice, byte[]> finals =
+        jobs.verdicts()
+            .readTogether(
+                checks.stream()
+                    .map(CheckByName.Found::check)
+                    .filter(check -> check.isFinal() && check.report() != null)
+                    .map(CheckRow::report)
+                    .toList());
+    for (CheckByName.Found found : checks) {
+      if (finals.get(found.check().report()) instanceof byte[] stored) {
+        reader.accept(found.run(), stored);
+      } else if (!found.check().results().anyFinal() && found.check().report() == null) {
+        reader.accept(found.run(), report(found.run(), found.check(), _ -> QUEUED).toBytes());
+      }
+    }
+  }
+
+  /** As {@link #await}, with proofs, which are computed for as long as the client is there. */
   public Optional<Report> awaitWithProofs(
       CheckByName.Found found, Duration wait, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
@@ -96,7 +122,9 @@ public final class ReportReader {
     for (int attempt = 1; found.isPresent(); attempt++) {
       try {
         return Optional.of(
-            new Snapshot(found.get(), report(found.get().run(), found.get().check())));
+            new Snapshot(
+                found.get(),
+                report(found.get().run(), found.get().check(), jobs.waits()::progress)));
       } catch (Unavailable e) {
         // A newer report may have replaced the file, or the run may have been deleted.
         if (attempt == ATTEMPTS) {
@@ -126,7 +154,8 @@ public final class ReportReader {
     }
   }
 
-  private Report report(RunRow run, CheckRow check) throws IOException {
+  private Report report(RunRow run, CheckRow check, Function<CheckRow, JobProgress> ofJob)
+      throws IOException {
     Optional<Report> stored = jobs.verdicts().stored(check);
     if (stored.isEmpty() && check.results().anyFinal()) {
       throw new Unavailable(
@@ -137,7 +166,7 @@ public final class ReportReader {
     if (check.isFinal()) {
       return stored.orElseThrow();
     }
-    JobProgress progress = check.hasJob() ? jobs.waits().progress(check) : QUEUED;
+    JobProgress progress = check.hasJob() ? ofJob.apply(check) : QUEUED;
     List<Question> asked = jobs.suites().of(check).questions();
     var verdicts = new ArrayList<Verdict>();
     for (int i = 0; i < asked.size(); i++) {

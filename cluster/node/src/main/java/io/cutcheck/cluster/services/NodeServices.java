@@ -17,9 +17,12 @@ import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.LargerNodes;
+import io.cutcheck.cluster.upload.PackPipeline;
+import io.cutcheck.cluster.upload.PackValidator;
 import io.cutcheck.cluster.upload.UploadAdmission;
 import io.cutcheck.cluster.upload.UploadCompressor;
 import io.cutcheck.cluster.upload.UploadForwarder.Offer;
+import io.cutcheck.cluster.upload.UploadIntake;
 import io.cutcheck.cluster.upload.UploadPipeline;
 import io.cutcheck.cluster.upload.UploadRecorder;
 import io.cutcheck.cluster.upload.UploadRouter;
@@ -31,7 +34,7 @@ import java.util.stream.Stream;
 
 /** The parts of a node that take uploads, check runs and answer reads. */
 public record NodeServices(
-    JobServices jobs, UploadRouter uploads, ReportReader reports, OnDemandViews views) {
+    JobServices jobs, UploadIntake intake, ReportReader reports, OnDemandViews views) {
   private static final int MOST_BYTES = 2 << 20;
 
   public static NodeServices create(
@@ -64,34 +67,48 @@ public record NodeServices(
             validator,
             jobs.warmUp()::isDone,
             clock);
+    var router = new UploadRouter(catalog, peers, store, admission, pipeline, metrics, tasks);
+    var packs =
+        new PackPipeline(
+            new PackValidator(scheduler, validator),
+            pipeline.recorder(),
+            jobs.dispatcher(),
+            jobs.stages(),
+            tasks);
     var onDemand = new OnDemandWork(scheduler, jobs.loader(), jobs.options(), clock);
     var proofs = new ProofService(jobs.suites(), jobs.verdicts(), onDemand);
     return new NodeServices(
         jobs,
-        new UploadRouter(catalog, peers, store, admission, pipeline, metrics, tasks),
+        new UploadIntake(router, packs, peers, tasks),
         new ReportReader(catalog, jobs, proofs),
         new OnDemandViews(onDemand));
   }
 
+  public UploadRouter uploads() {
+    return intake.router();
+  }
+
   /** Starts on this node's jobs. It can read files by now. Closing the result ends the watch. */
   public Closeable start(BackgroundTasks tasks) {
-    uploads.larger().announceOnceFounded(tasks);
-    return jobs.start(uploads.admission()::isFree);
+    uploads().larger().announceOnceFounded(tasks);
+    return jobs.start(uploads().admission()::isFree);
   }
 
   /** The calls of other nodes that these parts answer. */
   public List<PeerEndpoint> endpoints() {
     Stream<PeerEndpoint> own =
         Stream.of(
-            PeerEndpoint.get(SuccessorBids.PATH, _ -> uploads.admission().backlogWithOneMoreRun()),
-            PeerEndpoint.get(LargerNodes.PATH, _ -> uploads.larger().own()),
-            PeerEndpoint.get("/peer/backlog", _ -> uploads.admission().backlog()),
+            intake.endpoint(),
+            PeerEndpoint.get(
+                SuccessorBids.PATH, _ -> uploads().admission().backlogWithOneMoreRun()),
+            PeerEndpoint.get(LargerNodes.PATH, _ -> uploads().larger().own()),
+            PeerEndpoint.get("/peer/backlog", _ -> uploads().admission().backlog()),
             PeerEndpoint.post(
                 "/peer/uploads",
-                call -> uploads.accept(call.json(Offer.class, MOST_BYTES), call::clientHasGone)),
+                call -> uploads().accept(call.json(Offer.class, MOST_BYTES), call::clientHasGone)),
             PeerEndpoint.get(
                 "/peer/uploads/{upload}",
-                call -> uploads.forwarder().offered(call.name("upload"))));
+                call -> uploads().forwarder().offered(call.name("upload"))));
     return Stream.concat(own, jobs.endpoints().stream()).toList();
   }
 }

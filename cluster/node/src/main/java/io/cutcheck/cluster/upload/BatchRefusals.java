@@ -43,6 +43,12 @@ public record BatchRefusals(Catalog catalog, Clock clock) {
     byLogs(call, batch, received, Rejections.problem("malformed", message));
   }
 
+  /** For a tar of many runs whose names could not be read. Nothing mends that. */
+  public void unreadable(Call call, String batch, String why) throws IOException {
+    String message = "a tar of runs was refused: %.200s; delete the batch".formatted(why);
+    byLogs(call, batch, null, Rejections.problem("malformed", message));
+  }
+
   void nameTaken(Call call, String batch, String run, ReceivedUpload received) throws IOException {
     String message =
         "the name %s has other logs; upload this same tar under another name, or delete the batch";

@@ -3,7 +3,6 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.common.CrashPoint;
-import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobDispatcher.Reservation;
@@ -108,13 +107,13 @@ public record UploadPipeline(
     }
   }
 
-  private static UploadReceipt acknowledge(UploadOutcome outcome, List<String> warnings)
+  static UploadReceipt acknowledge(UploadOutcome outcome, List<String> warnings)
       throws Unavailable {
     RunRow run = outcome.run();
     if (outcome.kind() == UploadOutcome.Kind.NAME_TAKEN) {
       throw new Unavailable(run.name() + " has passed to another run during the upload");
     }
-    ProtocolLog.acknowledged(run.name(), run.facts().tar());
+
     return new UploadReceipt(
         outcome.kind() == UploadOutcome.Kind.CREATED ? Kind.CREATED : Kind.SAME,
         null,

@@ -9,12 +9,16 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.FileName;
 import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.Repacker;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -24,6 +28,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Makes uploads durable. A first upload and a repeated one keep the same order: the store confirms
@@ -42,6 +47,9 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
    */
   record Logs(String receivedHash, HashedFile stored, List<String> warnings) {}
 
+  /** What the catalog is told of a tar, whether or not it is stored. */
+  record Content(String receivedHash, Map<String, String> manifestTags, List<String> warnings) {}
+
   /**
    * Stores the logs, and records a run whose job this node claims.
    *
@@ -49,20 +57,30 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
    */
   UploadOutcome create(UploadRequest upload, Logs logs, Trace trace, long sameAs)
       throws RejectedRun, IOException, InterruptedException {
-    var facts =
-        new RunFacts(
-            logs.stored().blob(),
-            trace.processNames().size(),
-            trace.events().count(),
-            trace.memoryBytes(),
-            trace.sealed());
-    Map<String, String> tags = manifestTags(logs);
+    RunFacts facts = facts(logs.stored().blob(), trace);
+    var content = new Content(logs.receivedHash(), manifestTags(logs), logs.warnings());
+    Function<StoredFile, List<RunUpload>> entries =
+        file -> List.of(entry(upload, sameAs, file.whole(), facts, content));
+    return answered(
+        upload, store(upload.run(), logs.stored(), upload.hasBytes(), entries).getFirst());
+  }
+
+  /**
+   * Stores a file of one or more runs' logs, and records those runs.
+   *
+   * @param hasBytes a node that has the file already, or null
+   */
+  List<UploadOutcome> store(
+      String folder,
+      HashedFile logs,
+      String hasBytes,
+      Function<StoredFile, List<RunUpload>> entries)
+      throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
-      StoredFile file =
-          store.storeTrace(upload.run(), logs.stored(), Optional.ofNullable(upload.hasBytes()));
+      StoredFile file = store.storeTrace(folder, logs, Optional.ofNullable(hasBytes));
       CrashPoint.UPLOAD_REPLICATED.reach();
       try {
-        return commit(file, entry(upload, sameAs, file.whole(), facts, logs, tags));
+        return commit(file, entries.apply(file));
       } catch (Unavailable e) {
         store.discard(file);
         if (attempt == ATTEMPTS || !Refusal.is(Refusal.Kind.STALE_FILE, e)) {
@@ -75,21 +93,34 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
   /** Adds the upload's batch, tags and check to a run that has the same logs. */
   UploadOutcome repeat(UploadRequest upload, Logs logs, RunRow run)
       throws RejectedRun, IOException, InterruptedException {
-    store.confirmTrace(run.logs(), logs.stored());
-    return commit(null, entry(upload, run.id(), null, null, logs, manifestTags(logs)));
+    FileSlice confirmed = run.logs();
+    try {
+      store.confirmTrace(confirmed, logs.stored());
+    } catch (Unavailable e) {
+      confirmed = Repacker.rescue(catalog, store, run, logs.stored()).orElseThrow(() -> e);
+    }
+    var content = new Content(logs.receivedHash(), manifestTags(logs), logs.warnings());
+    UploadOutcome outcome =
+        commit(null, List.of(entry(upload, run.id(), null, null, content))).getFirst();
+    logAcknowledgement(outcome, confirmed);
+    return answered(upload, outcome);
+  }
+
+  static RunFacts facts(Blob tar, Trace trace) {
+    return new RunFacts(
+        tar,
+        trace.processNames().size(),
+        trace.events().count(),
+        trace.memoryBytes(),
+        trace.sealed());
   }
 
   private static Map<String, String> manifestTags(Logs logs) throws RejectedRun, IOException {
     return RunTags.of(RunSource.of(logs.stored().file()), TraceLoader.ADMITTED);
   }
 
-  private RunUpload entry(
-      UploadRequest upload,
-      long sameAs,
-      FileSlice slice,
-      RunFacts facts,
-      Logs logs,
-      Map<String, String> manifestTags) {
+  RunUpload entry(
+      UploadRequest upload, long sameAs, FileSlice slice, RunFacts facts, Content content) {
     return new RunUpload(
         upload.call(),
         upload.run(),
@@ -97,19 +128,40 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
         sameAs,
         slice,
         facts,
-        logs.receivedHash(),
+        content.receivedHash,
         BatchRefusals.timeOfDay(clock),
         upload.batch(),
         upload.suite(),
         upload.tags(),
-        manifestTags,
-        logs.warnings());
+        content.manifestTags,
+        content.warnings);
+  }
+
+  /** The file is null if all are repeats. */
+  List<UploadOutcome> commit(StoredFile file, List<RunUpload> uploads) throws Unavailable {
+    List<UploadOutcome> outcomes = catalog.execute(new Upload(file, peers.self().id(), uploads));
+    for (int at = 0; at < uploads.size(); at++) {
+      if (uploads.get(at).logs() != null) {
+        logAcknowledgement(outcomes.get(at), uploads.get(at).logs());
+      }
+    }
+    return outcomes;
+  }
+
+  /** That log knows files by folder and hash, and only those that this node has had confirmed. */
+  static void logAcknowledgement(UploadOutcome outcome, FileSlice confirmed) {
+    if (ProtocolLog.address() != null && outcome.acknowledges()) {
+      FileName own = FileName.parse(confirmed.file());
+      FileName named = FileName.parse(outcome.run().logs().file());
+      if (own.run().equals(named.run()) && own.hash().equals(named.hash())) {
+        ProtocolLog.acknowledged(own.run(), new Blob(own.hash(), 0));
+      }
+    }
   }
 
   /** An acknowledgement, or word that another run has the name. */
-  private UploadOutcome commit(StoredFile file, RunUpload upload) throws Unavailable {
-    UploadOutcome outcome =
-        catalog.execute(new Upload(file, peers.self().id(), List.of(upload))).getFirst();
+  private static UploadOutcome answered(UploadRequest upload, UploadOutcome outcome)
+      throws Unavailable {
     return switch (outcome.kind()) {
       case CREATED, SAME, NAME_TAKEN -> outcome;
       case NEEDS_LOGS ->

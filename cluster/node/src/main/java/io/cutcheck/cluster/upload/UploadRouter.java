@@ -18,6 +18,7 @@ import io.cutcheck.trace.RunSource;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
@@ -127,9 +128,7 @@ public final class UploadRouter {
     } finally {
       open.decrementAndGet();
     }
-    String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
-    outcomes.withTag("outcome", outcome).increment();
-    LOG.info("upload of {}, {} bytes: {}", upload.run(), received.bytes(), outcome);
+    count(upload, received, receipt);
     if (upload.batch() != null) {
       switch (receipt.kind()) {
         case REJECTED -> refusals.rejected(upload.call(), upload.batch(), upload.run(), receipt);
@@ -138,6 +137,22 @@ public final class UploadRouter {
       }
     }
     return receipt;
+  }
+
+  void count(UploadRequest upload, ReceivedUpload received, UploadReceipt receipt) {
+    String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
+    outcomes.withTag("outcome", outcome).increment();
+    LOG.info("upload of {}, {} bytes: {}", upload.run(), received.bytes(), outcome);
+  }
+
+  void countPassedOn(int uploads) {
+    passedOn.increment(uploads);
+  }
+
+  /** Until it is closed, a pack of small uploads is on its way through this node. */
+  Closeable openPack() {
+    open.incrementAndGet();
+    return open::decrementAndGet;
   }
 
   private UploadReceipt answer(UploadRequest upload, RunRow found, ReceivedUpload received)

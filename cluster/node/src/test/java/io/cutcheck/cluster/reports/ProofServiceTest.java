@@ -30,7 +30,7 @@ class ProofServiceTest {
   @Test
   void onlyAContradictionOfAnEarlierEngineIsAnAlarm() throws IOException {
     var catalog = new MemoryCatalog();
-    var publisher = new VerdictPublisher(catalog, null, new SimpleMeterRegistry());
+    var publisher = new VerdictPublisher(catalog, null, null, new SimpleMeterRegistry());
     var proofs = new ProofService(null, publisher, null);
     Verdict stored = verdict(new Outcome.NeverHeld("strides", "by parity"));
     Verdict proved =

@@ -29,7 +29,8 @@ public record PeerEndpoint(String method, String pattern, Handler handler) {
   }
 
   /**
-   * Returns null for no content, a {@link Download} for a file's bytes, or else a value for JSON.
+   * Returns null for no content, a {@link Download} for a file's bytes, an array for those bytes,
+   * or else a value for JSON.
    */
   public interface Handler {
     Object handle(Request request) throws IOException, InterruptedException;

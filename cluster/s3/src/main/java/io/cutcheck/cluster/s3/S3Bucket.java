@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.s3;
 
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.S3Location;
@@ -168,6 +169,20 @@ public final class S3Bucket implements Bucket {
   @Override
   public <T> Optional<T> get(String key, ObjectReader<T> reader) throws IOException {
     return download(key, PROMPTLY, (_, in) -> reader.read(in));
+  }
+
+  /** A service may ignore the range, and then sends the whole object. */
+  @Override
+  public <T> Optional<T> get(String key, long offset, long bytes, ObjectReader<T> reader)
+      throws IOException {
+    String range = "bytes=" + offset + "-" + (offset + bytes - 1);
+    return download(
+        key,
+        PROMPTLY.andThen(call -> call.putHeader("Range", range)),
+        (head, in) -> {
+          in.readNBytes(head.contentRange() == null ? Math.toIntExact(offset) : 0);
+          return reader.read(in);
+        });
   }
 
   /**

@@ -168,6 +168,7 @@ public final class SimulatedNetwork {
               switch (endpoint.handler().handle(new Delivered(values.get(), body, hungUp))) {
                 case null -> InputStream.nullInputStream();
                 case PeerEndpoint.Download download -> stream(download, callee, caller, silence);
+                case byte[] bytes -> new ByteArrayInputStream(bytes);
                 case Object value ->
                     new ByteArrayInputStream(HttpJson.MAPPER.writeValueAsBytes(value));
               },

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.catalog.run.Upload;
+import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.common.NameRule;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -63,5 +66,13 @@ class OtherNamesTest {
     expire(first, "hn");
     client.run(client.upload(second, "other", "b", null, Map.of()));
     assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 1));
+  }
+
+  @Test
+  void anUploadThatWasHeldBackWhileItsOtherNameJoinedIsLate() {
+    Upload heldBack = client.upload("r1@b", "b");
+    client.run(client.upload("r1", "b"));
+    assertThat(client.send(heldBack)).isEqualTo(UploadOutcome.Kind.REFUSED);
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 0, 0));
   }
 }

@@ -51,7 +51,11 @@ final class BucketFiles implements Collector.Place {
     FileName file = FileName.parse(slice.file());
     for (int round = 0; round < ROUNDS; round++) {
       for (String key : keysOf(file)) {
-        Optional<T> sound = bucket.get(key, in -> report(key, sink.take(in)));
+        Bucket.ObjectReader<T> reader = in -> report(key, sink.take(in));
+        Optional<T> sound =
+            Slices.isWhole(slice)
+                ? bucket.get(key, reader)
+                : bucket.get(key, slice.offset(), slice.blob().bytes(), reader);
         if (sound.isPresent()) {
           return sound;
         }

@@ -86,6 +86,7 @@ final class BucketStore implements RunStore {
   public void start() {
     terms.start();
     fence.start();
+    new Repacker(catalog, this, peers, tasks).start();
     maintenance.start(() -> !views.terms().storeId().isEmpty());
   }
 
@@ -137,7 +138,10 @@ final class BucketStore implements RunStore {
         throw replaced(file);
       }
     } else if (!files.hasSound(row)) {
-      catalog.execute(new LoseFile(row));
+      // The other runs of a pack may be sound.
+      if (Slices.isWhole(logs)) {
+        catalog.execute(new LoseFile(row));
+      }
       throw noSoundCopy(file);
     }
   }
@@ -221,6 +225,7 @@ final class BucketStore implements RunStore {
   @Override
   public StoreStatus status() {
     return new StoreStatus(
+        0,
         0,
         0,
         scratch.freeBytes(),

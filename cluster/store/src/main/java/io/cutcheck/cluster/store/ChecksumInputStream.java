@@ -35,6 +35,10 @@ final class ChecksumInputStream extends InputStream {
   }
 
   long checksum() {
+    return of(high, low);
+  }
+
+  static long of(CRC32C high, CRC32 low) {
     return high.getValue() << 32 | low.getValue();
   }
 

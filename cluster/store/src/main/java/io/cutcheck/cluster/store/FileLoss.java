@@ -2,6 +2,8 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.SalvagePack;
+import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.LoseFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
@@ -71,6 +73,12 @@ record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, Backgroun
         recomputable
             ? PATIENCE_IF_RECOMPUTABLE
             : probe.denying().isEmpty() ? PATIENCE_IF_GIVEN_UP : PATIENCE;
+    if (denied
+        && !recomputable
+        && file.run().startsWith(StoredFile.PACK)
+        && row.blob().bytes() <= Pack.MOST_BYTES) {
+      catalog.execute(new SalvagePack(row.name()));
+    }
     Duration deniedFor = repairs.denied(file, denied);
     if (!denied || !replaced && deniedFor.compareTo(patience) < 0) {
       return new Undecided();

@@ -58,7 +58,7 @@ public record FileName(String run, String leaf) implements Comparable<FileName> 
     return NameRule.isValid(run) && LEAF.matcher(leaf).matches();
   }
 
-  String hash() {
+  public String hash() {
     return leaf.substring(0, HASH_DIGITS);
   }
 

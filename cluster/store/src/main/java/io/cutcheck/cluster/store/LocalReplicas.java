@@ -180,6 +180,11 @@ final class LocalReplicas implements Collector.Place {
     return Optional.of(folders.path(file)).filter(it -> !bad.contains(file) && Files.exists(it));
   }
 
+  /** The same for one part of a file, which may be sound though the whole is not. */
+  Optional<Path> uncheckedPart(FileName file) {
+    return Optional.of(folders.path(file)).filter(Files::exists);
+  }
+
   @Override
   public long stamp(FileName file) {
     return stamps.of(file);

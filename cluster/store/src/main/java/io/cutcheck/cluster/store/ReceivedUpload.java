@@ -24,6 +24,26 @@ public record ReceivedUpload(Path file, long bytes, long checksum) implements Cl
     }
   }
 
+  /** Fails unless the file still has what the client sent. */
+  public void requireSound() throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      var checked = new ChecksumInputStream(in);
+      Sha256.copyUnhashed(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
+      checked.require(bytes, checksum);
+    }
+  }
+
+  /** A small one's bytes, if they are still what the client sent. */
+  public byte[] content() throws IOException {
+    var content = new byte[Math.toIntExact(bytes)];
+    try (InputStream in = Files.newInputStream(file)) {
+      var checked = new ChecksumInputStream(in);
+      checked.readNBytes(content, 0, content.length);
+      checked.require(bytes, checksum);
+      return content;
+    }
+  }
+
   @Override
   public void close() throws IOException {
     Files.deleteIfExists(file);

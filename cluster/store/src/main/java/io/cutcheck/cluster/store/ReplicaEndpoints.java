@@ -5,8 +5,11 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.PeerEndpoint.Request;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** The calls that replicas make to each other. */
 record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle) {
@@ -16,6 +19,7 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
     return List.of(
         survey.terms().endpoint(),
         PeerEndpoint.get(ReplicaFetcher.FILES + "{run}/{file}", this::file),
+        PeerEndpoint.get(ReplicaFetcher.SLICES + "{run}/{file}", this::slice),
         PeerEndpoint.post(ReplicaFetcher.SCRUB + "{run}/{file}", this::scrub),
         PeerEndpoint.post(Hold.PATH, this::hold),
         PeerEndpoint.post(
@@ -30,12 +34,23 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
   }
 
   private PeerEndpoint.Download file(Request call) throws Unavailable {
-    Path file =
-        FileName.of(call.name("run"), call.name("file"))
-            .flatMap(holders.disk()::unchecked)
-            .orElseThrow(() -> new Unavailable("there is no such file here"));
     return new PeerEndpoint.Download(
-        file, call.number("paced", 0) > 0 ? throttle::paced : in -> in);
+        path(call, holders.disk()::unchecked),
+        call.number("paced", 0) > 0 ? throttle::paced : in -> in);
+  }
+
+  private byte[] slice(Request call) throws IOException {
+    try (InputStream in =
+        Slices.open(path(call, holders.disk()::uncheckedPart), call.number("offset", 0))) {
+      return in.readNBytes((int) Math.min(Pack.MOST_BYTES_A_PART, call.number("bytes", 0)));
+    }
+  }
+
+  private static Path path(Request call, Function<FileName, Optional<Path>> copy)
+      throws Unavailable {
+    return FileName.of(call.name("run"), call.name("file"))
+        .flatMap(copy)
+        .orElseThrow(() -> new Unavailable("there is no such file here"));
   }
 
   private Hold.Held hold(Request call) throws IOException, InterruptedException {

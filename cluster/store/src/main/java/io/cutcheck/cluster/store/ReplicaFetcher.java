@@ -22,6 +22,7 @@ import java.util.concurrent.CountDownLatch;
 /** Gets a sound copy of a file from a node that has it: to hold it here, or for a reader. */
 final class ReplicaFetcher {
   static final String FILES = "/peer/files/";
+  static final String SLICES = "/peer/slices/";
   static final String SCRUB = "/peer/scrub/";
 
   private static final Duration LONGEST_FETCH = Duration.ofMinutes(10);
@@ -107,16 +108,20 @@ final class ReplicaFetcher {
     try (HashedFile spool =
         here.isPresent()
             ? here.get()
-            : fromPeers(file, request.sources(), paced, Slices.toScratch(whole, scratch))) {
+            : fromPeers(whole, request.sources(), paced, Slices.toScratch(whole, scratch))) {
       disk.keep(file, spool, request.stamp());
     }
   }
 
   /** From the first of these nodes that has a sound copy. */
-  <T> T fromPeers(FileName file, List<String> nodes, boolean paced, Slices.Sink<T> sink)
+  <T> T fromPeers(FileSlice slice, List<String> nodes, boolean paced, Slices.Sink<T> sink)
       throws IOException {
+    FileName file = FileName.parse(slice.file());
     String where = file.run() + "/" + file.leaf();
-    String path = FILES + where + (paced ? "?paced=1" : "");
+    String path =
+        Slices.isWhole(slice)
+            ? FILES + where + (paced ? "?paced=1" : "")
+            : SLICES + where + "?offset=" + slice.offset() + "&bytes=" + slice.blob().bytes();
     var failures = new ArrayList<String>();
     for (Member peer : peers.live(nodes)) {
       if (!peers.isSelf(peer.id())) {

@@ -5,7 +5,6 @@ import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,7 +61,7 @@ record ReplicaReader(
 
   private <T> T fetch(FileSlice slice, Slices.Sink<T> sink) throws IOException {
     FileName file = FileName.parse(slice.file());
-    if (fromDisk(file, sink) instanceof T result) {
+    if (fromDisk(file, slice, sink) instanceof T result) {
       return result;
     }
     FileRow row = views.recent(slice.file()).file();
@@ -77,7 +76,7 @@ record ReplicaReader(
     var sources = new ArrayList<>(row.replicas());
     Collections.rotate(sources, -1);
     try {
-      return fetcher.fromPeers(file, sources, false, sink);
+      return fetcher.fromPeers(slice, sources, false, sink);
     } catch (Unavailable e) {
       repairs.lacking(file, Duration.ZERO);
       throw e;
@@ -85,12 +84,13 @@ record ReplicaReader(
   }
 
   /** Null if there is no sound copy here. */
-  private <T> T fromDisk(FileName file, Slices.Sink<T> sink) {
-    if (!(disk.unchecked(file).orElse(null) instanceof Path path)) {
+  private <T> T fromDisk(FileName file, FileSlice slice, Slices.Sink<T> sink) {
+    Optional<Path> copy = Slices.isWhole(slice) ? disk.unchecked(file) : disk.uncheckedPart(file);
+    if (!(copy.orElse(null) instanceof Path path)) {
       return null;
     }
     T result;
-    try (InputStream in = Files.newInputStream(path)) {
+    try (InputStream in = Slices.open(path, slice.offset())) {
       result = sink.take(in);
     } catch (IOException e) {
       result = null;

@@ -82,6 +82,7 @@ final class ReplicatedStore implements RunStore {
     terms.start();
     fence.start();
     maintenance.start();
+    new Repacker(catalog, this, peers, tasks).start();
     var moved = new MovedCopies(holders, repairs);
     new Collector(catalog, views, fence, peers.self().id(), disk, moved, tasks).start(() -> true);
     sweeper.start(settings.retention().dividedBy(4));
@@ -124,7 +125,10 @@ final class ReplicatedStore implements RunStore {
         if (same) {
           disk.keep(file, uploaded, 0);
         }
-        maintenance.mend(file, ReplicaRepair.Caller.UPLOAD);
+        // One run's logs don't make up for a pack, so the loss of that is not hastened.
+        maintenance.mend(
+            file,
+            Slices.isWhole(logs) ? ReplicaRepair.Caller.UPLOAD : ReplicaRepair.Caller.BACKGROUND);
         confirm(file);
       } finally {
         fence.discard(file, uploaded.blob(), same ? List.of(peers.self().id()) : List.of());
@@ -212,6 +216,7 @@ final class ReplicatedStore implements RunStore {
     boolean counting = maintenance.isCounting(); // First, since it ends after the queue is filled.
     return new StoreStatus(
         disk.folders().runs(),
+        disk.folders().files(),
         disk.folders().bytes(),
         scratch.freeBytes(),
         repairs.lackingRuns(),

@@ -29,11 +29,12 @@ final class RunFolders {
     void visit(List<FileName> files) throws IOException, E;
   }
 
-  private record Census(int runs, long bytes) {}
+  private record Census(int runs, long files, long bytes) {}
 
   private final Path root;
   private final boolean ignoresCase;
   private final AtomicInteger runs = new AtomicInteger();
+  private final AtomicLong fileCount = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicLong changes = new AtomicLong();
 
@@ -58,6 +59,10 @@ final class RunFolders {
     return runs.get();
   }
 
+  long files() {
+    return fileCount.get();
+  }
+
   long bytes() {
     return Math.max(0, bytes.get());
   }
@@ -69,6 +74,7 @@ final class RunFolders {
     boolean first = isEmpty(folder);
     long replaced = sizeOf(path(file));
     DurableFiles.link(synced, path(file));
+    fileCount.addAndGet(replaced == 0 ? 1 : 0);
     count(first ? 1 : 0, Files.size(synced) - replaced);
   }
 
@@ -85,6 +91,7 @@ final class RunFolders {
       Files.delete(path);
     }
     boolean last = isEmpty(path.getParent());
+    fileCount.decrementAndGet();
     count(last ? -1 : 0, -size);
     if (last) {
       Files.delete(path.getParent());
@@ -114,14 +121,16 @@ final class RunFolders {
   /** Corrects the figures for what others have done to the folder, if it stands still meanwhile. */
   void recount() throws IOException {
     long before = changes.get();
-    var found = new Census[] {new Census(0, 0)};
+    var found = new Census[] {new Census(0, 0, 0)};
     forEachRun(
         files -> {
           long size = files.stream().mapToLong(file -> sizeOf(path(file))).sum();
-          found[0] = new Census(found[0].runs + 1, found[0].bytes + size);
+          found[0] =
+              new Census(found[0].runs + 1, found[0].files + files.size(), found[0].bytes + size);
         });
     if (changes.get() == before) {
       runs.set(found[0].runs);
+      fileCount.set(found[0].files);
       bytes.set(found[0].bytes);
     }
   }

@@ -20,6 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * The folder through which every byte enters this node. What a node left there is removed at start.
@@ -111,6 +114,18 @@ public final class ScratchFolder {
         (file, out) -> {
           long bytes = Sha256.copyUnhashed(checked, out, maxBytes);
           return new ReceivedUpload(file, bytes, checked.checksum());
+        });
+  }
+
+  /** The same, for a run that is cut out of a larger upload. */
+  public ReceivedUpload upload(Writer writer) throws IOException {
+    return fill(
+        reserveBytes - reserveBytes / 4,
+        (file, out) -> {
+          var high = new CRC32C();
+          var low = new CRC32();
+          writer.write(new CheckedOutputStream(new CheckedOutputStream(out, high), low));
+          return new ReceivedUpload(file, Files.size(file), ChecksumInputStream.of(high, low));
         });
   }
 

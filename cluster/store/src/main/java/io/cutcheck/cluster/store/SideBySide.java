@@ -10,16 +10,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
 /** Does the same to many things, a few at a time, on the node's own threads. */
-final class SideBySide {
+public final class SideBySide {
   /** What is done to each. */
-  interface Step<T> {
+  public interface Step<T> {
     void take(T item) throws IOException, InterruptedException;
   }
 
   private SideBySide() {}
 
   /** Returns when all are done. If one fails, so does this, and the rest are given up. */
-  static <T> void forEach(BackgroundTasks tasks, int atOnce, List<T> items, Step<T> step)
+  public static <T> void forEach(BackgroundTasks tasks, int atOnce, List<T> items, Step<T> step)
       throws Unavailable {
     var waiting = new ConcurrentLinkedQueue<>(items);
     var workers = new ArrayList<Future<?>>();

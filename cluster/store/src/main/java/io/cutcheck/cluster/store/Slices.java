@@ -2,15 +2,18 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.common.Sha256;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
-/** Takes a slice out of a whole file's bytes, and accepts only what has the slice's hash. */
+/** Reads slices, and accepts only what has the slice's hash. */
 final class Slices {
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** Null if the bytes were not the ones asked for. */
+  /** Takes a stream that begins with the slice. Null if the bytes were not the ones asked for. */
   interface Sink<T> {
     T take(InputStream file) throws IOException;
   }
@@ -24,9 +27,6 @@ final class Slices {
 
   static Sink<byte[]> toMemory(FileSlice slice) {
     return file -> {
-      if (!skip(file, slice.offset())) {
-        return null;
-      }
       byte[] bytes = file.readNBytes(Math.toIntExact(slice.blob().bytes()));
       return Sha256.of(bytes).equals(slice.blob()) && ends(file, slice) ? bytes : null;
     };
@@ -34,9 +34,6 @@ final class Slices {
 
   static Sink<HashedFile> toScratch(FileSlice slice, ScratchFolder scratch) {
     return file -> {
-      if (!skip(file, slice.offset())) {
-        return null;
-      }
       HashedFile copy =
           scratch.write(
               out -> {
@@ -60,17 +57,19 @@ final class Slices {
     };
   }
 
-  /** Reading a whole file to its end also lets its connection be used again. */
+  /** Reading to the end also lets a connection be used again. */
   private static boolean ends(InputStream file, FileSlice slice) throws IOException {
-    return !isWhole(slice) || file.read() < 0;
+    return file.read() < 0 || !isWhole(slice);
   }
 
-  private static boolean skip(InputStream file, long bytes) throws IOException {
+  /** The file from that offset on. */
+  static InputStream open(Path file, long offset) throws IOException {
+    SeekableByteChannel channel = Files.newByteChannel(file);
     try {
-      file.skipNBytes(bytes);
-      return true;
-    } catch (EOFException tooShort) {
-      return false;
+      return Channels.newInputStream(channel.position(offset));
+    } catch (IOException e) {
+      channel.close();
+      throw e;
     }
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * One node's part of the store, in figures.
  *
- * @param runs how many have files on this node's disk
+ * @param runs how many have files on this node's disk. A pack counts as one
  * @param bytes the size of those files
  * @param freeBytes room for new runs
  * @param underReplicated the runs, among those that concern this node, that may lack a copy
@@ -16,6 +16,7 @@ import java.util.List;
  */
 public record StoreStatus(
     int runs,
+    long files,
     long bytes,
     long freeBytes,
     List<String> underReplicated,

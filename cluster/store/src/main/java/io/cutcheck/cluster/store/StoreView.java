@@ -42,9 +42,8 @@ public record StoreView(Terms terms, DrainList drain, long stamp, FileRow file, 
       }
       return FileTable.USES
           .values(rows, file)
+          .flatMap(use -> RunTable.find(rows, use.run(), use.runId()).map(RunRow::logs).stream())
           .findFirst()
-          .flatMap(use -> RunTable.find(rows, use.run(), use.runId()))
-          .map(RunRow::logs)
           .map(logs -> FileTable.locate(rows, logs).file())
           .orElse(null);
     }

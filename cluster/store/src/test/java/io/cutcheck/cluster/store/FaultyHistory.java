@@ -46,6 +46,7 @@ final class FaultyHistory {
   private final Map<String, Path> oldDisks = new HashMap<>();
   private long diskFaultAtNanos = -BETWEEN_DISK_FAULTS.toNanos() / 2;
   private boolean faulty = true;
+  private boolean hasPacks;
 
   private FaultyHistory(SimulatedCluster cluster, SimulatedStores stores) {
     this.cluster = cluster;
@@ -62,6 +63,34 @@ final class FaultyHistory {
     };
   }
 
+  /** The same, with a further client whose runs share files. */
+  static SimulatedCluster.Scenario withPacks(Medium medium) {
+    return cluster -> {
+      try (var stores = new SimulatedStores(cluster, medium, NODES, SimulatedStores.FORTNIGHT)) {
+        var history = new FaultyHistory(cluster, stores);
+        history.hasPacks = true;
+        history.play();
+        PackTest.assertOnlyUsedBytesAreKept(stores);
+      }
+    };
+  }
+
+  private Void workWithPacks() throws InterruptedException {
+    var packed = new ArrayList<RunClient>();
+    for (int serial = 0; faulty; serial++) {
+      packed.addAll(RunClient.uploadPack(cluster, stores, "packed" + serial + "-", 4, this::stall));
+      for (int step = 0; step < 4; step++) {
+        stores.sleep(random.nextInt(30));
+        packed.get(random.nextInt(packed.size())).upload();
+        if (step > 0) {
+          packed.remove(random.nextInt(packed.size())).delete();
+        }
+      }
+    }
+    runs.addAll(packed);
+    return null;
+  }
+
   private void play() throws Exception {
     var copies = new NamedCopies(cluster, stores);
     cluster.keepers().loseAnswers(0.05);
@@ -72,6 +101,9 @@ final class FaultyHistory {
       var run = new RunClient(cluster, stores, "run" + i).with(this::stall);
       runs.add(run);
       clients.add(cluster.clients().submit(() -> work(run)));
+    }
+    if (hasPacks) {
+      clients.add(cluster.clients().submit(this::workWithPacks));
     }
     long start = cluster.clock().nanoTime();
     while (!cluster.clock().hasElapsed(FAULTS_FOR, start)) {

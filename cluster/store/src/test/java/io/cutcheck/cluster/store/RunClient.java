@@ -33,12 +33,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 
 /** Uploads one run, gives it reports and deletes it, as a node's pipeline and its jobs would. */
 final class RunClient {
@@ -94,6 +96,48 @@ final class RunClient {
 
   void upload() throws InterruptedException {
     persist(this::tryUpload);
+  }
+
+  /** Uploads so many new runs in one file. */
+  static List<RunClient> uploadPack(
+      SimulatedCluster cluster,
+      SimulatedStores stores,
+      String prefix,
+      int count,
+      Interlude interlude)
+      throws InterruptedException {
+    List<RunClient> runs =
+        IntStream.range(0, count)
+            .mapToObj(at -> new RunClient(cluster, stores, prefix + at))
+            .toList();
+    var pack = new Pack();
+    runs.forEach(run -> pack.add(run.logs, Sha256.of(run.logs)));
+    RunClient first = runs.getFirst();
+    first.persist(
+        node ->
+            first.attempt(
+                node,
+                () -> {
+                  RunStore store = stores.of(node);
+                  var call = Call.at(stores.catalogOf(node).barrier());
+                  try (HashedFile logs = store.scratch().write(pack::writeTo)) {
+                    StoredFile file =
+                        interlude.before(
+                            store.storeTrace(
+                                Pack.newFolder(cluster.random()), logs, Optional.empty()));
+                    var items = new ArrayList<RunUpload>();
+                    for (RunClient run : runs) {
+                      items.add(
+                          run.item(
+                              call,
+                              run.row().map(RunRow::id).orElse(0L),
+                              pack.slices(file).get(items.size())));
+                    }
+                    return first.naming(node, file, new Upload(file, node.id(), items)).stream()
+                        .allMatch(UploadOutcome::acknowledges);
+                  }
+                }));
+    return runs;
   }
 
   boolean tryUpload(SimulatedNode node) throws InterruptedException {

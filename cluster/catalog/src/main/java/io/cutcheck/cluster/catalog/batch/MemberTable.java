@@ -30,10 +30,7 @@ public final class MemberTable {
       BatchTable.put(tx, row.uploadedTo());
     }
     MemberRow old =
-        MEMBERS
-            .get(tx, row.id(), run.name())
-            .or(() -> expiredTwin(tx, row, run.name()))
-            .orElse(null);
+        MEMBERS.get(tx, row.id(), run.name()).or(() -> expiredTwin(tx, row, upload)).orElse(null);
     String hash = run.facts().tar().hash();
     if (old != null && old.expired() && !old.tarHash().equals(hash)) {
       if (ResultTable.needsAttention(tx, batch, old.run())) {
@@ -57,14 +54,16 @@ public final class MemberTable {
         new MemberRow(run.name(), run.id(), hash, events, false, tx.position(), tags, warnings));
   }
 
-  private static Optional<MemberRow> expiredTwin(Rows rows, BatchRow batch, String run) {
-    if (batch.counts().expired() == 0) {
-      return Optional.empty();
-    }
-    return OtherNames.in(rows, MEMBERS, batch, run)
-        .flatMap(name -> MEMBERS.get(rows, batch.id(), name).stream())
-        .filter(MemberRow::expired)
-        .findFirst();
+  /**
+   * An upload is late if its other name has joined meanwhile, since that would have been chosen.
+   */
+  private static Optional<MemberRow> expiredTwin(Transaction tx, BatchRow batch, RunUpload upload) {
+    List<MemberRow> twins =
+        OtherNames.in(tx, MEMBERS, batch, upload.run())
+            .flatMap(name -> MEMBERS.get(tx, batch.id(), name).stream())
+            .toList();
+    twins.forEach(twin -> upload.call().set(tx, twin.setAt(), true, "the run " + twin.run()));
+    return twins.stream().filter(MemberRow::expired).findFirst();
   }
 
   public static void put(Transaction tx, String name, MemberRow member) {

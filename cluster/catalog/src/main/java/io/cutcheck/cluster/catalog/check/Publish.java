@@ -38,7 +38,15 @@ public record Publish(StoredFile file, List<Item> reports)
 
   @Override
   public List<Outcome> apply(Transaction tx) {
-    return FileTable.offering(tx, file, () -> reports.stream().map(it -> record(tx, it)).toList());
+    return FileTable.offering(tx, file, () -> reports.stream().map(it -> take(tx, it)).toList());
+  }
+
+  private static Outcome take(Transaction tx, Item item) {
+    Outcome outcome = record(tx, item);
+    if (outcome != Outcome.RECORDED) {
+      FileTable.noteSparse(tx, item.report.file());
+    }
+    return outcome;
   }
 
   private static Outcome record(Transaction tx, Item item) {

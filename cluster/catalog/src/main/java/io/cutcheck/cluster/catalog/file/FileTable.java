@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.file;
 
+import io.cutcheck.cluster.catalog.Counter;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
@@ -8,6 +9,7 @@ import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.common.Blob;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -37,7 +39,26 @@ public final class FileTable {
   /** By node, or {@link #BUCKET}, and name. */
   public static final Table<Removal> REMOVALS = new Table<>("removal", Removal.class);
 
+  /**
+   * The shared files of which a part is no longer used, by name: the cluster's clock when that was
+   * first so. Each is to be rewritten with a {@code Repack}.
+   */
+  public static final Table<Long> SPARSE = new Table<>("file-sparse", Long.class);
+
+  private static final Counter COUNT = new Counter("file-count");
+
   private FileTable() {}
+
+  public static long count(Rows rows) {
+    return COUNT.get(rows);
+  }
+
+  /** Notes that a part of the file is unused, unless the file has gone. */
+  public static void noteSparse(Transaction tx, String name) {
+    if (!SPARSE.has(tx, name) && FILES.has(tx, name)) {
+      SPARSE.put(tx, ClusterState.clock(tx), name);
+    }
+  }
 
   /**
    * Does work that may {@link #use} the file. If nothing uses it afterwards, its copies may go.
@@ -70,7 +91,9 @@ public final class FileTable {
 
   /** Adds a file, which the same command must use, or gives one other replicas. */
   public static void put(Transaction tx, FileRow file) {
-    for (String node : FILES.get(tx, file.name()).map(FileRow::replicas).orElse(List.of())) {
+    Optional<FileRow> old = FILES.get(tx, file.name());
+    COUNT.add(tx, old.isEmpty() ? 1 : 0);
+    for (String node : old.map(FileRow::replicas).orElse(List.of())) {
       if (!file.replicas().contains(node)) {
         release(tx, file, node);
       }
@@ -104,6 +127,7 @@ public final class FileTable {
     }
     if (old != null) {
       dropIfUnused(tx, old.file());
+      noteSparse(tx, old.file());
     }
   }
 
@@ -122,6 +146,10 @@ public final class FileTable {
   private static void dropIfUnused(Transaction tx, String name) {
     if (!USES.hasAny(tx, name) && FILES.get(tx, name).orElse(null) instanceof FileRow file) {
       FILES.delete(tx, name);
+      COUNT.add(tx, -1);
+      if (SPARSE.has(tx, name)) {
+        SPARSE.delete(tx, name);
+      }
       holders(file).forEach(node -> release(tx, file, node));
     }
   }

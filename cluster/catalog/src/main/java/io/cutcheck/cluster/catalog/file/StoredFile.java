@@ -11,6 +11,9 @@ import java.util.List;
  * @param stamp the position that the writer knew before it stored the file
  */
 public record StoredFile(String name, Blob blob, List<String> replicas, long stamp) {
+  /** Begins the name of the folder of a file that several runs share. */
+  public static final String PACK = "pack-";
+
   public StoredFile {
     replicas = List.copyOf(replicas);
   }
@@ -21,5 +24,11 @@ public record StoredFile(String name, Blob blob, List<String> replicas, long sta
 
   public FileRow row() {
     return new FileRow(name, blob, replicas);
+  }
+
+  /** The last folder in a file's name: that of its run, or of its pack. */
+  public static String folderOf(String name) {
+    int end = name.lastIndexOf('/');
+    return name.substring(name.lastIndexOf('/', end - 1) + 1, Math.max(0, end));
   }
 }

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -22,6 +23,17 @@ public record CheckByName(String run, String name) implements Query<Optional<Che
    * @param check null if the run has none of that name
    */
   public record Found(RunRow run, CheckRow check) {}
+
+  /** The same for those of several runs that have such a check. */
+  public record OfRuns(List<String> runs, String name) implements Query<List<Found>> {
+    @Override
+    public List<Found> read(Rows rows) {
+      return runs.stream()
+          .flatMap(run -> new CheckByName(run, name).read(rows).stream())
+          .filter(found -> found.check != null)
+          .toList();
+    }
+  }
 
   @Override
   public Optional<Found> read(Rows rows) {

@@ -36,7 +36,16 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
 
   @Override
   public List<UploadOutcome> apply(Transaction tx) {
-    return FileTable.offering(tx, file, () -> runs.stream().map(it -> attempt(tx, it)).toList());
+    return FileTable.offering(tx, file, () -> runs.stream().map(it -> take(tx, it)).toList());
+  }
+
+  private UploadOutcome take(Transaction tx, RunUpload upload) {
+    UploadOutcome outcome = attempt(tx, upload);
+    if (upload.logs() != null
+        && (outcome.run() == null || !upload.logs().equals(outcome.run().logs()))) {
+      FileTable.noteSparse(tx, file.name());
+    }
+    return outcome;
   }
 
   private UploadOutcome attempt(Transaction tx, RunUpload upload) {

@@ -24,11 +24,15 @@ public record UploadOutcome(Kind kind, RunRow run, CheckRow check, String why) {
     REFUSED
   }
 
+  public boolean acknowledges() {
+    return kind == Kind.CREATED || kind == Kind.SAME;
+  }
+
   static UploadOutcome of(Kind kind, RunRow run) {
     return new UploadOutcome(kind, run, null, null);
   }
 
-  static UploadOutcome refused(String why) {
+  public static UploadOutcome refused(String why) {
     return new UploadOutcome(Kind.REFUSED, null, null, why);
   }
 }

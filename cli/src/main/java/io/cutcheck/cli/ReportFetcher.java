@@ -1,0 +1,168 @@
+package io.cutcheck.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.client.BatchUploader.NamedResult;
+import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.UploadResult;
+import io.cutcheck.query.RunResult;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Fetches the runs' results in their order, many in a call, and only a little ahead of their
+ * reader.
+ */
+final class ReportFetcher implements AutoCloseable {
+  private static final int RUNS_A_CALL = 128;
+  private static final int CALLS_AHEAD = 16;
+
+  /** What is wanted of each run. With proofs, which are large, each is fetched by itself. */
+  record Wanted(String suite, boolean await, boolean proofs) {}
+
+  private final ClusterClient cluster;
+  private final Wanted wanted;
+  private final List<Delivery> runs;
+  private final int runsACall;
+  private final ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
+  private final Queue<Future<RunResult>> ahead = new ArrayDeque<>();
+  private int started;
+
+  ReportFetcher(ClusterClient cluster, Wanted wanted, List<Delivery> runs) {
+    this.cluster = cluster;
+    this.wanted = wanted;
+    this.runs = runs;
+    runsACall = wanted.proofs ? 1 : Math.clamp(runs.size() / CALLS_AHEAD, 1, RUNS_A_CALL);
+  }
+
+  /** The result of the next run. It is cancelled if the run was never sent. */
+  Future<RunResult> next() {
+    while (started < runs.size() && ahead.size() <= (CALLS_AHEAD - 1) * runsACall) {
+      var some = new LinkedHashMap<Delivery, CompletableFuture<RunResult>>();
+      while (some.size() < runsACall && started < runs.size()) {
+        some.put(runs.get(started++), new CompletableFuture<>());
+      }
+      ahead.addAll(some.values());
+      List<CompletableFuture<RunResult>> results = List.copyOf(some.values());
+      CompletableFuture.runAsync(() -> fetch(some), readers)
+          .exceptionally(
+              bug -> {
+                results.forEach(result -> result.completeExceptionally(bug));
+                return null;
+              });
+    }
+    return ahead.remove();
+  }
+
+  /** Runs end roughly in their order. So it waits for the last, and then most others are there. */
+  private void fetch(SequencedMap<Delivery, CompletableFuture<RunResult>> open) {
+    var last = open.pollLastEntry();
+    complete(last.getKey(), last.getValue(), Map.of());
+    Map<String, ObjectNode> known = Map.of();
+    for (int alone = 0; !open.isEmpty(); ) {
+      if (!known.containsKey(storedName(open.firstEntry().getKey()))
+          && Integer.bitCount(++alone) == 1) {
+        known = fetchTogether(open.keySet());
+      }
+      var first = open.pollFirstEntry();
+      complete(first.getKey(), first.getValue(), known);
+    }
+  }
+
+  /** Empty unless it has been stored. */
+  private static String storedName(Delivery run) {
+    return run.upload().state() == Future.State.SUCCESS
+            && run.upload().resultNow().result() instanceof UploadResult.Stored
+        ? run.upload().resultNow().run()
+        : "";
+  }
+
+  /** By their stored names, the reports that need no further call. */
+  private Map<String, ObjectNode> fetchTogether(Set<Delivery> some) {
+    var hashes = new LinkedHashMap<String, String>();
+    for (Delivery run : some) {
+      if (!storedName(run).isEmpty()) {
+        hashes.put(
+            storedName(run), ((UploadResult.Stored) run.upload().resultNow().result()).sha256());
+      }
+    }
+    try {
+      Map<String, ObjectNode> reports =
+          hashes.isEmpty() ? new HashMap<>() : cluster.reports(hashes, wanted.suite);
+      reports.values().removeIf(report -> wanted.await && !ClusterClient.hasEnded(report));
+      return reports;
+    } catch (IOException e) {
+      return Map.of(); // Each run's own call tells what is wrong.
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return Map.of();
+    }
+  }
+
+  private void complete(
+      Delivery run, CompletableFuture<RunResult> result, Map<String, ObjectNode> known) {
+    try {
+      result.complete(result(run, run.upload().get(), known));
+    } catch (ExecutionException e) {
+      result.completeExceptionally(e.getCause());
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      result.completeExceptionally(e);
+    }
+  }
+
+  private RunResult result(Delivery delivery, NamedResult upload, Map<String, ObjectNode> known)
+      throws IOException, InterruptedException {
+    String run = upload.run();
+    JsonNode json =
+        switch (upload.result()) {
+          case UploadResult.Rejected rejected -> rejected.report();
+          case UploadResult.Conflict(String message) ->
+              throw new UsageError(
+                  run
+                      + ": "
+                      + (delivery.path() == null
+                          ? message
+                          : "the cluster has other logs under this name"));
+          case UploadResult.Stored stored ->
+              withWarnings(
+                  known.containsKey(run) ? known.get(run) : fetchAlone(run, stored),
+                  stored.warnings());
+        };
+    return RunResult.parse(json.toString().getBytes(UTF_8));
+  }
+
+  private ObjectNode fetchAlone(String run, UploadResult.Stored stored)
+      throws IOException, InterruptedException {
+    return wanted.await
+        ? cluster.awaitReport(run, stored.sha256(), wanted.suite, wanted.proofs)
+        : cluster.report(run, wanted.suite, 0, false);
+  }
+
+  /** The cluster's report is about the first upload of these logs. */
+  private static ObjectNode withWarnings(ObjectNode report, List<String> ofThisUpload) {
+    ArrayNode warnings = report.withArrayProperty("warnings");
+    List<String> known = warnings.valueStream().map(JsonNode::asText).toList();
+    ofThisUpload.stream().filter(warning -> !known.contains(warning)).forEach(warnings::add);
+    return report;
+  }
+
+  @Override
+  public void close() {
+    readers.shutdownNow();
+  }
+}

@@ -1,0 +1,163 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.cluster.client.BatchUploader;
+import io.cutcheck.cluster.client.BatchUploader.NamedResult;
+import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.cluster.store.Pack;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.TarOfRuns;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+
+/** Uploads runs in the background, in their order: small folders of a batch many at a time. */
+final class RunSender implements AutoCloseable {
+  /** Fewer in one call would gain little, and a few calls' worth is over in a moment anyway. */
+  private static final int LEAST_RUNS_A_CALL = 16;
+
+  /** Each such call holds its tar in memory. */
+  private static final int MOST_CALLS_OF_MANY = 16;
+
+  private final BatchUploader uploader;
+  private final ExecutorService senders;
+  private final Semaphore callsOfMany = new Semaphore(MOST_CALLS_OF_MANY, true);
+  private final Map<Delivery, S3Location> inBuckets = new HashMap<>();
+  private final List<Delivery> runs = new ArrayList<>();
+  private final Thread planner = Thread.ofVirtual().unstarted(this::plan);
+  private final int parallel;
+  private volatile boolean stopped;
+
+  RunSender(BatchUploader uploader, int parallel) {
+    this.uploader = uploader;
+    this.parallel = parallel;
+    senders = Executors.newFixedThreadPool(parallel, Thread.ofVirtual().factory());
+  }
+
+  void add(Path run) {
+    runs.add(Delivery.of(RunSource.of(run).name(), run));
+  }
+
+  void add(S3Location run) {
+    runs.add(Delivery.of(run.name(), null));
+    inBuckets.put(runs.getLast(), run);
+  }
+
+  /** Starts on all that were added, and returns them. */
+  List<Delivery> start() {
+    planner.start();
+    return runs;
+  }
+
+  /** Cancels the uploads that have not begun, and waits for the others. */
+  void stop() throws InterruptedException {
+    stopped = true;
+    planner.join();
+    senders.close();
+  }
+
+  private void requireRunning() {
+    if (stopped) {
+      throw new CancellationException();
+    }
+  }
+
+  private void plan() {
+    int most = Math.clamp(runs.size() / parallel, LEAST_RUNS_A_CALL, Pack.MOST_PARTS);
+    var together = new LinkedHashMap<String, Delivery>();
+    long bytes = 0;
+    try {
+      for (Delivery run : runs) {
+        long size = sizeToShareACall(run);
+        if (size > Pack.MOST_BYTES_A_PART) {
+          send(List.of(run));
+          continue;
+        }
+        if (together.size() == most
+            || bytes >= Pack.ENOUGH_BYTES
+            || together.containsKey(run.name())) {
+          send(List.copyOf(together.values()));
+          together.clear();
+          bytes = 0;
+        }
+        together.put(run.name(), run);
+        bytes += size;
+      }
+      send(List.copyOf(together.values()));
+    } catch (RuntimeException | Error e) {
+      runs.forEach(run -> run.upload().completeExceptionally(e));
+    }
+  }
+
+  /** The largest number for one that must go alone, as one does that can't be read. */
+  private long sizeToShareACall(Delivery run) {
+    try {
+      return !stopped
+              && uploader.options().batch() != null
+              && run.path() != null
+              && NameRule.isValid(run.name())
+              && Files.isDirectory(run.path())
+          ? TarOfRuns.bytes(run.logs().orElseThrow())
+          : Long.MAX_VALUE;
+    } catch (IOException | RejectedRun e) {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private void send(List<Delivery> some) {
+    senders.execute(
+        () -> {
+          try {
+            Map<String, NamedResult> sent = some.size() > 1 ? sendTogether(some) : Map.of();
+            for (Delivery run : some) {
+              if (sent.containsKey(run.name())) {
+                run.upload().complete(sent.get(run.name()));
+              } else {
+                sendAlone(run);
+              }
+            }
+          } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            some.forEach(run -> run.upload().completeExceptionally(e));
+          }
+        });
+  }
+
+  private Map<String, NamedResult> sendTogether(List<Delivery> some)
+      throws IOException, InterruptedException {
+    callsOfMany.acquire();
+    try {
+      requireRunning();
+      return uploader.uploadTogether(some.stream().map(run -> run.logs().orElseThrow()).toList());
+    } finally {
+      callsOfMany.release();
+    }
+  }
+
+  private void sendAlone(Delivery run) throws InterruptedException {
+    requireRunning();
+    try {
+      run.upload()
+          .complete(
+              run.path() == null
+                  ? uploader.upload(inBuckets.get(run))
+                  : uploader.upload(run.name(), run.path()));
+    } catch (IOException e) {
+      run.upload().completeExceptionally(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    senders.shutdownNow();
+  }
+}

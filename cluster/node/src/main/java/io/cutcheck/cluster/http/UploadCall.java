@@ -1,0 +1,131 @@
+package io.cutcheck.cluster.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.lookup.CheckTarget;
+import io.cutcheck.cluster.catalog.lookup.UploadTargets;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.upload.ArrivedUpload;
+import io.cutcheck.cluster.upload.PackReceipt;
+import io.cutcheck.cluster.upload.UploadIntake;
+import io.cutcheck.cluster.upload.UploadReceipt;
+import io.cutcheck.cluster.upload.UploadRequest;
+import io.cutcheck.trace.Problem;
+import io.cutcheck.trace.RejectedRun;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+
+/** What a client's call says of all the runs that it uploads, and the answer for each of them. */
+record UploadCall(
+    ResourceLookup lookup,
+    UploadIntake intake,
+    String batch,
+    SuiteChoice suite,
+    Map<String, String> tags,
+    boolean qualify) {
+  /** Fails if a parameter is wrong. The batch may be null. */
+  static UploadCall of(HttpCall call, String batch, ResourceLookup lookup, UploadIntake intake) {
+    SuiteChoice suite =
+        call.nameParameter("suite").map(name -> ResourceLookup.choice(call, name)).orElse(null);
+    return new UploadCall(lookup, intake, batch, suite, call.tags(), call.flag("qualify"));
+  }
+
+  /** Fails unless the suite may be checked. */
+  UploadTargets.Targets targets(List<String> runs) throws Unavailable {
+    String asked = suite == null ? null : suite.name();
+    UploadTargets.Targets targets =
+        lookup.catalog().read(new UploadTargets(runs, batch, asked, qualify));
+    if (asked != null) {
+      lookup.requireSuite(targets.suite(), asked);
+    }
+    return targets;
+  }
+
+  ArrivedUpload arrived(Call sent, UploadTargets.Place usual, ReceivedUpload tar)
+      throws IOException {
+    UploadTargets.Place place =
+        usual.otherwise() == null ? usual : usual.forTar(tar.hashed().blob().hash());
+    long nonce = ThreadLocalRandom.current().nextLong();
+    return new ArrivedUpload(
+        new UploadRequest(sent, place.name(), suite, batch, tags, nonce, null), place.run(), tar);
+  }
+
+  /** An acknowledgement, with the body that tells of it. */
+  record Stored(int status, String run, String sha256, ObjectNode json) {}
+
+  /**
+   * Brings one upload to its end.
+   *
+   * @param asked the name that the client gave it
+   * @throws HttpProblem if it is not acknowledged. Its batch has then heard of that
+   */
+  Stored finish(
+      String asked,
+      CheckTarget.Target target,
+      ArrivedUpload arrived,
+      PackReceipt packed,
+      BooleanSupplier clientHasGone)
+      throws IOException, InterruptedException {
+    ArrivedUpload upload = arrived;
+    UploadReceipt receipt = intake.finish(upload, packed, clientHasGone);
+    if (qualify && receipt.kind() == UploadReceipt.Kind.CONFLICT) {
+      // Another batch may have taken the name meanwhile. The client's next try mends the rejection.
+      upload =
+          arrived(
+              upload.request().call(), targets(List.of(asked)).places().getFirst(), upload.tar());
+      if (!upload.request().run().equals(arrived.request().run())) {
+        throw new Unavailable("another batch has just taken the name " + asked + "; send it again");
+      }
+    }
+    String run = upload.request().run();
+    int status =
+        switch (receipt.kind()) {
+          case CREATED -> 201;
+          case SAME -> 200;
+          case CONFLICT -> throw conflict(run, upload.found());
+          case REJECTED -> throw rejected(run, receipt);
+        };
+    ObjectNode answer = HttpJson.MAPPER.createObjectNode().put("run", run);
+    if (receipt.suite() != null) {
+      answer.put("report", "/v1/runs/" + run + "/checks/" + target.nameOf(receipt.suite()));
+    }
+    if (!receipt.warnings().isEmpty()) {
+      answer.putPOJO("warnings", receipt.warnings());
+    }
+    return new Stored(status, run, receipt.sha256(), answer);
+  }
+
+  private static HttpProblem conflict(String run, RunRow found) {
+    return new HttpProblem(
+            409,
+            found != null && found.isLost()
+                ? "the run %s has lost its logs, and this is not the tar that it had; send that, or delete the run"
+                    .formatted(run)
+                : "the run " + run + " has other logs")
+        .with("run", run);
+  }
+
+  static HttpProblem rejected(String run, UploadReceipt receipt) {
+    String why = receipt.problems().path(0).path("message").asText();
+    return new HttpProblem(422, "the logs are rejected: " + why)
+        .with("run", run)
+        .with("rejected", receipt.problems());
+  }
+
+  /** What a batch is told of an upload that was refused for its parameters. */
+  static UploadReceipt refused(String run, HttpProblem why) throws IOException {
+    return rejection(run, Problem.Code.MALFORMED, "the upload was refused: " + why.getMessage());
+  }
+
+  static UploadReceipt rejection(String run, Problem.Code code, String message) throws IOException {
+    return UploadReceipt.rejected(
+        run, new RejectedRun(List.of(new Problem(code, message, null, 0))));
+  }
+}

@@ -1,0 +1,148 @@
+package io.cutcheck.cluster.upload;
+
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunUpload;
+import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.JobDispatcher;
+import io.cutcheck.cluster.jobs.JobDispatcher.Reservation;
+import io.cutcheck.cluster.scheduling.Permit;
+import io.cutcheck.cluster.scheduling.StageTimes;
+import io.cutcheck.cluster.scheduling.StageTimes.Stage;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.Pack;
+import io.cutcheck.cluster.store.SideBySide;
+import io.cutcheck.cluster.upload.PackValidator.Accepted;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Validates small uploads together, stores them, and records them. The order is that of a large
+ * upload, so each acknowledgement promises the same.
+ */
+public record PackPipeline(
+    PackValidator validator,
+    UploadRecorder recorder,
+    JobDispatcher dispatcher,
+    StageTimes stages,
+    BackgroundTasks tasks) {
+  /**
+   * A receipt for each, in their order.
+   *
+   * @param oneFile whether their logs are to be one {@link Pack}, or a file each
+   * @param queued is called once the scheduler's backlog counts them
+   */
+  List<PackReceipt> take(List<ArrivedUpload> uploads, boolean oneFile, Runnable queued)
+      throws IOException, InterruptedException {
+    var receipts = new HashMap<ArrivedUpload, PackReceipt>();
+    var jobs = new ArrayList<Reservation>();
+    try (Permit permit = validator.request(uploads)) {
+      queued.run();
+      long requestedAt = stages.now();
+      WaitingClient.awaitAdmission(permit, () -> {});
+      long admittedAt = stages.end(Stage.WAITING_TO_VALIDATE, requestedAt);
+      List<Accepted> valid = validator.validate(uploads, permit);
+      long validatedAt = stages.end(Stage.VALIDATING, admittedAt);
+      List<Accepted> runs = newOrConfirmed(valid);
+      runs.forEach(run -> jobs.add(dispatcher.reserve(run.upload().request().run())));
+      List<UploadOutcome> outcomes = runs.isEmpty() || !oneFile ? recordEach(runs) : record(runs);
+      stages.end(Stage.STORING, validatedAt);
+      for (int at = 0; at < runs.size(); at++) {
+        receipts.put(runs.get(at).upload(), receipt(runs.get(at), outcomes.get(at), jobs.get(at)));
+      }
+    } finally {
+      jobs.forEach(Reservation::close);
+    }
+    return uploads.stream().map(it -> receipts.getOrDefault(it, PackReceipt.LEFT_OUT)).toList();
+  }
+
+  /** Repeats mostly come with their old neighbours, so each stored file is confirmed once. */
+  private List<Accepted> newOrConfirmed(List<Accepted> runs)
+      throws IOException, InterruptedException {
+    var sound = new HashMap<String, Boolean>();
+    for (Accepted run : runs) {
+      if (run.upload().found() instanceof RunRow old && !sound.containsKey(old.logs().file())) {
+        try {
+          recorder
+              .store()
+              .confirmTrace(old.logs(), new HashedFile(run.upload().tar().file(), run.blob()));
+          sound.put(old.logs().file(), true);
+        } catch (Unavailable e) {
+          sound.put(old.logs().file(), false);
+        }
+      }
+    }
+    return runs.stream()
+        .filter(run -> run.trace() != null || sound.get(run.upload().found().logs().file()))
+        .toList();
+  }
+
+  private List<UploadOutcome> recordEach(List<Accepted> runs) throws Unavailable {
+    var outcomes = new UploadOutcome[runs.size()];
+    SideBySide.forEach(
+        tasks,
+        runs.size(),
+        IntStream.range(0, runs.size()).boxed().toList(),
+        at -> {
+          try {
+            outcomes[at] = record(List.of(runs.get(at))).getFirst();
+          } catch (IOException e) {
+            outcomes[at] = UploadOutcome.refused(String.valueOf(e.getMessage()));
+          }
+        });
+    return List.of(outcomes);
+  }
+
+  private List<UploadOutcome> record(List<Accepted> runs) throws IOException, InterruptedException {
+    List<Accepted> fresh = runs.stream().filter(run -> run.trace() != null).toList();
+    if (fresh.isEmpty()) {
+      return recorder.commit(null, entries(runs, List.of()));
+    }
+    CrashPoint.UPLOAD_VALIDATED.reach();
+    var pack = new Pack();
+    fresh.forEach(run -> pack.add(run.tar(), run.blob()));
+    String folder = pack.folder(fresh.getFirst().upload().request().run(), tasks.random());
+    try (HashedFile logs = recorder.store().scratch().write(pack::writeTo)) {
+      List<UploadOutcome> outcomes =
+          recorder.store(folder, logs, null, file -> entries(runs, pack.slices(file)));
+      CrashPoint.UPLOAD_RECORDED.reach();
+      return outcomes;
+    }
+  }
+
+  /** The slices are those of the new runs. */
+  private List<RunUpload> entries(List<Accepted> runs, List<FileSlice> slices) {
+    Iterator<FileSlice> next = slices.iterator();
+    var entries = new ArrayList<RunUpload>();
+    for (Accepted run : runs) {
+      UploadRequest request = run.upload().request();
+      var content = new UploadRecorder.Content(run.blob().hash(), run.manifestTags(), List.of());
+      entries.add(
+          run.trace() == null
+              ? recorder.entry(request, run.upload().found().id(), null, null, content)
+              : recorder.entry(
+                  request, 0, next.next(), UploadRecorder.facts(run.blob(), run.trace()), content));
+    }
+    return entries;
+  }
+
+  private static PackReceipt receipt(Accepted run, UploadOutcome outcome, Reservation job)
+      throws Unavailable {
+    if (!outcome.acknowledges()) {
+      return new PackReceipt(null, outcome.why());
+    }
+    if (run.trace() == null) {
+      UploadRecorder.logAcknowledgement(outcome, run.upload().found().logs());
+    } else if (outcome.check() != null) {
+      job.recorded(outcome.run(), outcome.check().id(), run.trace());
+    }
+    return new PackReceipt(UploadPipeline.acknowledge(outcome, List.of()), null);
+  }
+}

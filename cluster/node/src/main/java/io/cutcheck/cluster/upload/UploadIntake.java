@@ -1,0 +1,142 @@
+package io.cutcheck.cluster.upload;
+
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.GroupCommit;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.Pack;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The way in for all uploads. Small ones that come together, in one call or in several, are packed,
+ * here or on a less busy peer. What a pack leaves out goes to the {@link UploadRouter} by itself.
+ */
+public final class UploadIntake {
+  private static final GroupCommit.Size GROUP =
+      new GroupCommit.Size(Pack.MOST_PARTS, Pack.ENOUGH_BYTES, Duration.ofMillis(250));
+
+  private final UploadRouter router;
+  private final UploadAdmission admission;
+  private final PackPipeline pipeline;
+  private final BackgroundTasks tasks;
+  private final PackForwarder forwarder;
+  private final GroupCommit<ArrivedUpload, PackReceipt> groups;
+
+  public UploadIntake(
+      UploadRouter router, PackPipeline pipeline, Peers peers, BackgroundTasks tasks) {
+    this.router = router;
+    this.tasks = tasks;
+    this.pipeline = pipeline;
+    admission = router.admission();
+    forwarder = new PackForwarder(peers);
+    groups = new GroupCommit<>(tasks, GROUP, () -> false, uploads -> route(uploads, false));
+  }
+
+  public BackgroundTasks tasks() {
+    return tasks;
+  }
+
+  public UploadRouter router() {
+    return router;
+  }
+
+  /**
+   * Takes it, if it is small, with whatever else arrives just now. Its tar stays a file of its own.
+   */
+  public PackReceipt packWithOthers(ArrivedUpload upload) throws IOException, InterruptedException {
+    return upload.isSmall()
+        ? groups.join(upload.found() == null, upload, upload.tar().bytes())
+        : PackReceipt.LEFT_OUT;
+  }
+
+  /** Packs those that are small, which must fit one pack. A receipt for each, in their order. */
+  public List<PackReceipt> pack(List<ArrivedUpload> uploads)
+      throws IOException, InterruptedException {
+
+    List<ArrivedUpload> small = uploads.stream().filter(ArrivedUpload::isSmall).toList();
+    Iterator<PackReceipt> receipts =
+        (small.isEmpty() ? List.<PackReceipt>of() : route(small, true)).iterator();
+    return uploads.stream()
+        .map(it -> it.isSmall() ? receipts.next() : PackReceipt.LEFT_OUT)
+        .toList();
+  }
+
+  /** The answer to an upload, which is taken by itself now if its pack has left it out. */
+  public UploadReceipt finish(
+      ArrivedUpload upload, PackReceipt packed, BooleanSupplier clientHasGone)
+      throws IOException, InterruptedException {
+    if (packed.refusal() != null) {
+      throw new Unavailable(packed.refusal());
+    }
+    if (packed.receipt() == null) {
+      return router.accept(upload.request(), upload.found(), upload.tar(), clientHasGone);
+    }
+    router.count(upload.request(), upload.tar(), packed.receipt());
+    return packed.receipt();
+  }
+
+  private List<PackReceipt> route(List<ArrivedUpload> uploads, boolean oneFile)
+      throws IOException, InterruptedException {
+    CrashPoint.UPLOAD_RECEIVED.reach();
+    if (admission.backlog() >= UploadForwarder.FORWARD_FROM
+        && uploads.stream().allMatch(upload -> upload.found() == null)
+        && forwarder.pass(uploads, oneFile, admission::backlog).orElse(null)
+            instanceof List<PackReceipt> receipts) {
+      router.countPassedOn((int) receipts.stream().filter(it -> it.receipt() != null).count());
+      return receipts;
+    }
+    return admission.takesRuns()
+        ? takeHere(uploads, oneFile)
+        : Collections.nCopies(uploads.size(), PackReceipt.LEFT_OUT);
+  }
+
+  private List<PackReceipt> takeHere(List<ArrivedUpload> uploads, boolean oneFile)
+      throws IOException, InterruptedException {
+    // Each counts as the least that any run does.
+    long estimate = (uploads.size() - 1L) << 20;
+    admission.awaitRoom(estimate);
+    Runnable release = admission.releaser(estimate);
+    try (var _ = router.openPack()) {
+      return pipeline.take(uploads, oneFile, release);
+    } finally {
+      release.run();
+    }
+  }
+
+  /** Where a busier peer passes its packs. */
+  public PeerEndpoint endpoint() {
+    return PeerEndpoint.post(
+        PackForwarder.PATH,
+        call -> take(call.json(PackForwarder.Offer.class, PackForwarder.MOST_BYTES)));
+  }
+
+  private List<PackReceipt> take(PackForwarder.Offer offer)
+      throws IOException, InterruptedException {
+    var uploads = new ArrayList<ArrivedUpload>();
+    try {
+      for (PackForwarder.Part part : offer.parts()) {
+        ReceivedUpload tar =
+            pipeline.recorder().store().scratch().upload(out -> out.write(part.tar()));
+        uploads.add(
+            new ArrivedUpload(
+                part.request(),
+                null,
+                new ReceivedUpload(tar.file(), tar.bytes(), part.checksum())));
+      }
+      return takeHere(uploads, offer.oneFile());
+    } finally {
+      for (ArrivedUpload upload : uploads) {
+        upload.tar().close();
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.cutcheck.cluster.store;
+
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Unavailable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+
+/**
+ * Small runs' logs, or their reports, laid end to end. They share a file, and so its syncs, copies
+ * and repairs. It has no index: the catalog has each part's offset, length and hash.
+ */
+public final class Pack {
+  /** What is larger has a file of its own, whose cost is then small beside that of its bytes. */
+  public static final int MOST_BYTES_A_PART = 1 << 20;
+
+  /** A pack is full with so many parts or bytes. It is written again whenever a part goes. */
+  public static final int MOST_PARTS = 128;
+
+  public static final int ENOUGH_BYTES = 4 << 20;
+
+  static final int MOST_BYTES = 2 * ENOUGH_BYTES;
+
+  private static final int READ_AT_ONCE = 16;
+
+  private final List<byte[]> parts = new ArrayList<>();
+  private final List<Blob> blobs = new ArrayList<>();
+
+  public void add(byte[] part, Blob blob) {
+    parts.add(part);
+    blobs.add(blob);
+  }
+
+  /** Where it is to be stored. A lone part lies in the folder of its run, like a large one. */
+  public String folder(String run, RandomGenerator random) {
+    return parts.size() == 1 ? run : newFolder(random);
+  }
+
+  static String newFolder(RandomGenerator random) {
+    return StoredFile.PACK + "%012x".formatted(random.nextLong() >>> 16);
+  }
+
+  public void writeTo(OutputStream out) throws IOException {
+    out.write(bytes());
+  }
+
+  public byte[] bytes() {
+    var all = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+    parts.forEach(all::put);
+    return all.array();
+  }
+
+  /** The parts, in their order, once the pack is stored as this file. */
+  public List<FileSlice> slices(StoredFile file) {
+    var slices = new ArrayList<FileSlice>();
+    long offset = 0;
+    for (Blob blob : blobs) {
+      slices.add(new FileSlice(file.name(), offset, blob));
+      offset += blob.bytes();
+    }
+    return slices;
+  }
+
+  /** The bytes of those of these small slices that can be read now. */
+  public static Map<FileSlice, byte[]> read(
+      RunStore store, List<FileSlice> slices, BackgroundTasks tasks) throws Unavailable {
+    var read = new ConcurrentHashMap<FileSlice, byte[]>();
+    var failures = new AtomicInteger();
+    SideBySide.forEach(
+        tasks,
+        READ_AT_ONCE,
+        slices,
+        slice -> {
+          try {
+            if (failures.get() < READ_AT_ONCE) {
+              read.put(slice, store.bytes(slice));
+            }
+          } catch (IOException e) {
+            failures.incrementAndGet();
+          }
+        });
+    return new HashMap<>(read);
+  }
+}

@@ -1,0 +1,150 @@
+package io.cutcheck.cluster.store;
+
+import static io.cutcheck.cluster.store.SimulatedStores.FORTNIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.run.Repack;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.simulation.Recount;
+import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs that share a file are deleted, damaged and mended one by one. */
+@Isolated
+class PackTest {
+  static void assertOnlyUsedBytesAreKept(SimulatedStores stores) throws Unavailable {
+    for (FileRow file : stores.files()) {
+      List<FileSlice> used = stores.catalog().read(new Repack.UsedSlices(file.name()));
+      assertThat(used.stream().distinct().mapToLong(slice -> slice.blob().bytes()).sum())
+          .as("bytes in use of " + file)
+          .isEqualTo(file.blob().bytes());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRunThatStaysDoesNotKeepItsNeighboursBytes(Medium medium) {
+    SimulatedStores.play(
+        3,
+        medium,
+        5,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 5, file -> file);
+          runs.get(3).publish();
+          for (int gone : List.of(0, 2, 4)) {
+            runs.get(gone).delete();
+          }
+          stores.sleep(60);
+
+          assertOnlyUsedBytesAreKept(stores);
+          assertThat(runs.get(1).logsFile().blob().bytes()).isEqualTo(2 * RunClient.BYTES);
+          stores.assertTidy(3);
+          runs.get(1).assertReadable();
+          runs.get(3).assertReadable();
+          assertThat(stores.catalog().inspect(Recount::problems)).isEmpty();
+        });
+  }
+
+  @Test
+  void aDamagedCopyOfAPackIsNeverReadAndIsReplaced() {
+    SimulatedStores.play(
+        3,
+        Medium.DISKS,
+        5,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 3, file -> file);
+          stores.sleep(2);
+          FileRow pack = runs.getFirst().logsFile();
+          String node = pack.replicas().getFirst();
+          damageSecondPart(stores, pack, List.of(node));
+
+          runs.get(1).assertReadable();
+          stores.sleep(5);
+          assertThat(stores.hasSound(node, pack)).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRunThatIsDamagedEverywhereIsMendedByItsUploadAndCostsNoNeighbour(Medium medium) {
+    SimulatedStores.play(
+        3,
+        medium,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 3, file -> file);
+          stores.sleep(2);
+          RunClient run = runs.get(1);
+          damageSecondPart(stores, run.logsFile(), run.logsFile().replicas());
+          SimulatedNode node = stores.anyNode();
+          RunStore store = stores.of(node);
+          RunRow row = run.row().orElseThrow();
+          assertThatThrownBy(() -> node.call(() -> store.bytes(row.logs())))
+              .isInstanceOf(Unavailable.class);
+          assertThat(run.tryUpload(node)).isFalse();
+
+          HashedFile same = store.scratch().write(out -> out.write(run.logs()));
+          assertThat(node.call(() -> Repacker.rescue(node.catalog(), store, row, same)))
+              .isPresent();
+          cluster.clock().sleep(Duration.ofMinutes(10));
+
+          for (RunClient each : runs) {
+            each.assertReadable();
+          }
+          assertOnlyUsedBytesAreKept(stores);
+          stores.assertTidy(3);
+        });
+  }
+
+  @Test
+  void aPackThatIsDamagedEverywhereLosesOnlyTheRunThatIs() {
+    SimulatedStores.play(
+        3,
+        Medium.DISKS,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 3, file -> file);
+          stores.sleep(2);
+          FileRow pack = runs.getFirst().logsFile();
+          damageSecondPart(stores, pack, pack.replicas());
+          cluster.clock().sleep(Duration.ofMinutes(10));
+
+          assertThat(runs.get(1).row().orElseThrow().isLost()).isTrue();
+          runs.get(0).assertReadable();
+          runs.get(2).assertReadable();
+        });
+  }
+
+  private static void damageSecondPart(SimulatedStores stores, FileRow pack, List<String> nodes)
+      throws IOException {
+    if (nodes.isEmpty()) {
+      byte[] bytes = stores.bucket().get(pack.name(), InputStream::readAllBytes).orElseThrow();
+      bytes[RunClient.BYTES]++;
+      stores.bucket().put(pack.name(), bytes);
+    }
+    for (String node : nodes) {
+      Path copy = stores.folderOf(node).resolve(pack.name());
+      byte[] bytes = Files.readAllBytes(copy);
+      bytes[RunClient.BYTES]++;
+      Files.write(copy, bytes);
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.testkit.Eventually;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Many runs in one call, on three real nodes. Each test has names of its own. */
+class ManyRunsTest {
+  private static final String SUITE = "[x]\nquery = 'possibly any(p.x for p in procs)'\n";
+
+  @TempDir private static Path folder;
+  private static TestCluster cluster;
+  private static Api api;
+  private static Path suite;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.up(folder.resolve("cluster"), 3);
+    api = cluster.api(0);
+    api.put("/v1/suites/s", SUITE).is(201);
+    suite = Files.writeString(folder.resolve("s.toml"), SUITE);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void eachRunGetsWhatItsOwnPutWould() throws Exception {
+    Path night = folder.resolve("each");
+    api.put("/v1/runs/c-same", tarOfRun(run(night, "c-same", false))).is(201);
+    api.put("/v1/runs/d-taken", tarOfRun(run(night, "d-taken", true))).is(201);
+    run(night, "d-taken", false);
+    Path passes = run(night, "a-passes", false);
+    run(night, "b-fails", true);
+    Files.writeString(run(night, "e-broken", false).resolve("n1.jsonl"), "{");
+    Files.createDirectories(night.resolve("f-empty"));
+    run(night, "g illegal", false);
+    Files.write(night.resolve("h.tar"), tarOfRun(passes));
+    Files.writeString(
+        run(night, "i-large", true).resolve("n2.jsonl"),
+        "{\"init\":{\"x\":false}}" + "\n".repeat(2 << 20));
+
+    JsonNode answers = post("each", "s", night).is(200).json().path("runs");
+
+    assertThat(statuses(answers)).containsExactly(201, 201, 200, 409, 422, 422, 400, 422, 201);
+    assertThat(answers.at("/4/rejected/0/code").asText()).isEqualTo("malformed");
+    assertThat(answers.at("/5/rejected/0/code").asText()).isEqualTo("empty_run");
+    assertThat(answers.at("/3/problem/detail").asText()).contains("other logs");
+    assertThat(api.get("/v1/batches/each").json().path("rejected")).hasSize(5);
+    for (int node = 0; node < 3; node++) {
+      assertThat(status(node, "a-passes")).isEqualTo("never_held");
+      assertThat(status(node, "b-fails")).isEqualTo("held");
+      assertThat(status(node, "i-large")).isEqualTo("held");
+      assertThat(cluster.api(node).get("/v1/runs/a-passes/logs").is(200).response().body())
+          .isEqualTo(tarOfRun(passes));
+    }
+    assertThat(statuses(post("each", "s", night).json().path("runs")))
+        .containsExactly(200, 200, 200, 409, 422, 422, 400, 422, 200);
+    api.put("/v1/runs/a-passes", tarOfRun(passes)).is(200);
+  }
+
+  @Test
+  void aBatchHearsOfACallThatStoredNothing() throws Exception {
+    Path night = run(folder.resolve("nothing"), "unstored", false).getParent();
+    assertThat(statuses(post("no-suite", "missing", night).is(200).json().path("runs")))
+        .containsExactly(404);
+    byte[] cutOff = Arrays.copyOf(tar(night), 1536);
+    api.send("POST", "/v1/batches/cut-off/runs?suite=s", BodyPublishers.ofByteArray(cutOff))
+        .is(422);
+
+    api.get("/v1/runs/unstored").is(404);
+    for (String batch : List.of("no-suite", "cut-off")) {
+      assertThat(api.get("/v1/batches/" + batch).json().path("rejected")).hasSize(1);
+    }
+  }
+
+  @Test
+  void submitPacksAFolderOfRunsAndADeletionFreesAllButThePinned() throws Exception {
+    Path night = folder.resolve("farm");
+    for (int seed = 100; seed < 300; seed++) {
+      run(night, "farm-" + seed, seed % 50 == 0);
+    }
+
+    Ran ran = submit(night, "farm");
+
+    assertThat(ran.exit()).as(ran.err()).isOne();
+    List<String> lines = ran.out().lines().toList();
+    assertThat(lines).hasSize(200);
+    for (int seed = 100; seed < 300; seed++) {
+      JsonNode report = Api.JSON.readTree(lines.get(seed - 100));
+      assertThat(report.path("run").asText()).isEqualTo("farm-" + seed);
+      assertThat(report.at("/verdicts/0/status").asText())
+          .isEqualTo(seed % 50 == 0 ? "held" : "never_held");
+    }
+    assertThat(filesWith(night.resolve("farm-").toString())).isBetween(2L, 3L * 20);
+
+    api.put("/v1/runs/farm-150/pin", "").is(204);
+    api.send("DELETE", "/v1/batches/farm", BodyPublishers.noBody()).is(200);
+    Eventually.holds("its neighbour's logs and report are gone", () -> filesWith("farm-151") == 0);
+    assertThat(status(1, "farm-150")).isEqualTo("held");
+    assertThat(api.get("/v1/runs/farm-150/logs").is(200).response().body())
+        .isEqualTo(tarOfRun(night.resolve("farm-150")));
+  }
+
+  @Test
+  void namesThatRecurFromNightToNightAreQualifiedOnce() throws Exception {
+    for (String night : List.of("mon", "tue", "tue")) {
+      run(folder.resolve(night), "seed-1", false);
+      run(folder.resolve(night), "seed-2", "tue".equals(night));
+      assertThat(submit(folder.resolve(night), night).exit())
+          .isEqualTo("tue".equals(night) ? 1 : 0);
+    }
+    assertThat(api.get("/v1/batches/tue").json().path("runs"))
+        .map(JsonNode::asText)
+        .containsExactly("seed-1@tue", "seed-2@tue");
+  }
+
+  @Test
+  void theHostsOfOneRunAreNotTakenForRuns() throws Exception {
+    Path run = folder.resolve("hosts");
+    run(run, "host-a", false);
+    Path other = run(run, "host-b", false);
+    Files.move(other.resolve("n1.jsonl"), other.resolve("n2.jsonl"));
+
+    Ran ran = submit(run, "hosts");
+
+    assertThat(ran.exit()).isEqualTo(2);
+    assertThat(ran.out()).contains("malformed");
+  }
+
+  private static Ran submit(Path runs, String batch) {
+    return cutcheck(
+        "submit",
+        runs,
+        "--suite",
+        suite,
+        "--batch",
+        batch,
+        "--wait",
+        "--json",
+        "--parallel",
+        4,
+        "--server",
+        cluster.servers());
+  }
+
+  /** Its logs have its path, so that they can be found on the disks. */
+  private static Path run(Path night, String name, boolean fails) throws IOException {
+    Path run = Files.createDirectories(night.resolve(name));
+    Files.writeString(
+        run.resolve("n1.jsonl"),
+"""
+{"init":{"x":false,"path":"%s"}}
+{"set":{"x":%b}}
+{"end":1}
+"""
+            .formatted(run, fails));
+    return run;
+  }
+
+  private static byte[] tarOfRun(Path run) throws Exception {
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.of(run), tar);
+    return tar.toByteArray();
+  }
+
+  /** As a user would make it. */
+  private static byte[] tar(Path night) throws IOException {
+    var command = new ArrayList<>(List.of("tar", "cf", "-", "-C", night.toString()));
+    try (Stream<Path> runs = Files.list(night)) {
+      runs.sorted().forEach(run -> command.add("./" + run.getFileName()));
+    }
+    return new ProcessBuilder(command).start().getInputStream().readAllBytes();
+  }
+
+  private static Api.Answer post(String batch, String suite, Path night) throws Exception {
+    return api.send(
+        "POST",
+        "/v1/batches/" + batch + "/runs?suite=" + suite,
+        BodyPublishers.ofByteArray(tar(night)));
+  }
+
+  private static List<Integer> statuses(JsonNode answers) {
+    return answers.valueStream().map(run -> run.path("status").asInt()).toList();
+  }
+
+  private static String status(int node, String run) throws Exception {
+    return cluster
+        .api(node)
+        .get("/v1/runs/" + run + "/checks/s?wait=60")
+        .is(200)
+        .json()
+        .at("/verdicts/0/status")
+        .asText();
+  }
+
+  /** On all the nodes' disks together. */
+  private static long filesWith(String text) throws IOException {
+    long count = 0;
+    for (int node = 0; node < 3; node++) {
+      try (Stream<Path> files = Files.walk(cluster.node(node).data().resolve("store"))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          count += Files.readString(file, ISO_8859_1).contains(text) ? 1 : 0;
+        }
+      }
+    }
+    return count;
+  }
+}
