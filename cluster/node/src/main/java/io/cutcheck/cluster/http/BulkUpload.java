@@ -20,6 +20,7 @@ import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.TarOfRuns;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +50,7 @@ final class BulkUpload {
   private final ScratchFolder scratch;
   private final long mostBytesARun;
   private final Map<String, ObjectNode> answers = new ConcurrentHashMap<>();
+  private final Map<String, ReceivedUpload> tars = new HashMap<>();
   private final AtomicInteger problems = new AtomicInteger();
 
   BulkUpload(
@@ -72,7 +74,26 @@ final class BulkUpload {
   }
 
   /** In the tar's order. */
-  List<ObjectNode> answers(ResourceLookup lookup) throws IOException, InterruptedException {
+  List<ObjectNode> answers(ResourceLookup lookup, ReceivedUpload body)
+      throws IOException, InterruptedException {
+    try {
+      for (String run : tar.names()) {
+        if (tar.bytes(run) <= mostBytesARun) {
+          tars.put(run, scratch.upload(out -> tar.writeTar(run, out)));
+        }
+      }
+      // Only now, so that it vouches for all that was read of it. Each tar has its own checksum.
+      body.requireSound();
+      body.close();
+      return answers(lookup);
+    } finally {
+      for (ReceivedUpload logs : tars.values()) {
+        logs.close();
+      }
+    }
+  }
+
+  private List<ObjectNode> answers(ResourceLookup lookup) throws IOException, InterruptedException {
     var packs = new ArrayList<List<String>>();
     long bytes = 0;
     for (String run : tar.names()) {
@@ -94,11 +115,9 @@ final class BulkUpload {
 
   /** Null if it is fit to be read. */
   private ObjectNode refuseIfUnfit(String run) throws IOException {
-    boolean tooLarge = tar.bytes(run) > mostBytesARun;
+    boolean tooLarge = !tars.containsKey(run);
     if (!NameRule.isValid(run)) {
-      try (ReceivedUpload logs = tooLarge ? null : cutOut(run)) {
-        refusals.misnamed(sent, batch, run, logs);
-      }
+      refusals.misnamed(sent, batch, run, tars.get(run));
       throw new HttpProblem(400, "the name of a run must match " + NameRule.RULE);
     }
     if (tooLarge || !tar.isFolder(run)) {
@@ -121,14 +140,14 @@ final class BulkUpload {
     if (clientHasGone()) {
       throw new Unavailable("the client has gone");
     }
-    var tars = new ArrayList<ReceivedUpload>();
+
     try {
       UploadCall upload = UploadCall.of(call, batch, lookup, intake);
       UploadTargets.Targets targets = upload.targets(runs);
       var arrived = new ArrayList<ArrivedUpload>();
       for (String run : runs) {
-        tars.add(cutOut(run));
-        arrived.add(upload.arrived(sent, targets.places().get(arrived.size()), tars.getLast()));
+
+        arrived.add(upload.arrived(sent, targets.places().get(arrived.size()), tars.get(run)));
       }
       List<PackReceipt> packed = intake.pack(arrived);
       answerEach(
@@ -152,15 +171,7 @@ final class BulkUpload {
               });
     } catch (IOException e) {
       runs.forEach(run -> answers.put(run, failed(run, new HttpProblem(503, e.getMessage()))));
-    } finally {
-      for (ReceivedUpload logs : tars) {
-        logs.close();
-      }
     }
-  }
-
-  private ReceivedUpload cutOut(String run) throws IOException {
-    return scratch.upload(out -> tar.writeTar(run, out));
   }
 
   private synchronized boolean clientHasGone() {

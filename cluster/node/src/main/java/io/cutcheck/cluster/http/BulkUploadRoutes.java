@@ -76,13 +76,13 @@ final class BulkUploadRoutes {
       throw new Unavailable("this node has too many uploads open");
     }
     try (TarOfRuns tar = TarOfRuns.open(body.file(), limits)) {
-      // No client repeats what was answered, so this disk must not have changed the tar.
-      body.requireSound();
       if (tar.names().isEmpty()) {
+        body.requireSound();
         throw unreadable(
             call, batch, 422, "the tar must have one folder for each run, and has none");
       }
-      return new BulkUpload(call, batch, tar, intake, scratch, limits.logBytes()).answers(lookup);
+      return new BulkUpload(call, batch, tar, intake, scratch, limits.logBytes())
+          .answers(lookup, body);
     } catch (RejectedRun e) {
       body.requireSound();
       Problem first = e.problems().getFirst();
