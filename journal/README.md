@@ -64,6 +64,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [scheduling](scheduling.md) | who checks what and when; the cluster against its bars |
 | | [object-store](object-store.md) | runs in a bucket, against replicated disks |
 | | [clean-up](clean-up.md) | files with names of their own, removal rows and the fence, and repair by file |
+| | [packs](packs.md) | many small runs in one call and one file, and what a small run costs |
 | | [simulation](simulation.md) | the cluster's blocking code on virtual threads, in virtual time |
 | | [dealing-out-jobs](dealing-out-jobs.md) | queues in order of arrival, sharing the end of a burst, and turns that lose nothing |
 | | [sharing-a-node](sharing-a-node.md) | classes of work, shares, turns and cancelling |

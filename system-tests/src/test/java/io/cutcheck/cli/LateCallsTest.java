@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.TarOfRuns;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -328,6 +329,7 @@ class LateCallsTest {
 
   private static void playAll(String prefix, Delay delay) throws Exception {
     var cases = new ArrayList<>(runs(prefix));
+    cases.add(manyRuns(prefix + "-many"));
     cases.addAll(checks(prefix));
     cases.addAll(suites(prefix));
     cases.addAll(issues(prefix));
@@ -407,6 +409,13 @@ class LateCallsTest {
   private static String sentNow() {
     String position = get("/v1/cluster/position").make().path("position").asText();
     return "Cutcheck-Sent-At: " + position + "\r\n";
+  }
+
+  private static Case manyRuns(String run) throws Exception {
+    var tar = new ByteArrayOutputStream();
+    TarOfRuns.write(List.of(RunSource.ofLogs(run, Map.of("a.jsonl", "{\"end\":0}\n"))), tar);
+    var late = new Call("POST", "/v1/batches/" + run + "/runs", tar.toByteArray());
+    return new Case("POST /v1/batches/{batch}/runs", late, delete(at(run)), at(run));
   }
 
   private static List<Case> runs(String prefix) {
@@ -587,6 +596,7 @@ class LateCallsTest {
         }
       }
     }
+    routes.remove("POST /v1/suites/{suite}/reports"); // It only reads.
     routes.remove("POST /v1/runs/{run}/plans"); // It only reads.
     return routes;
   }

@@ -58,7 +58,7 @@ class ManyRunsTest {
     Files.write(night.resolve("h.tar"), tarOfRun(passes));
     Files.writeString(
         run(night, "i-large", true).resolve("n2.jsonl"),
-        "{\"init\":{\"x\":false}}" + "\n".repeat(2 << 20));
+        "{\"init\":{\"x\":false}}\n{\"end\":0}" + "\n".repeat(2 << 20));
 
     JsonNode answers = post("each", "s", night).is(200).json().path("runs");
 
