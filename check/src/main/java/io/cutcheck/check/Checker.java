@@ -27,7 +27,6 @@ import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,9 +104,7 @@ public final class Checker {
   public Verdict check(Question question, CheckOptions options) {
     long start = nanoTime.getAsLong();
     Verdict verdict = answer(question, options, true);
-    Map<String, Long> stats = new HashMap<>(verdict.stats());
-    stats.put("millis", millisSince(start));
-    return verdict.withStats(stats);
+    return verdict.withStat("millis", millisSince(start));
   }
 
   /** As {@link #check}, but with any confirmed witness and no reason: for follow-up questions. */
@@ -140,7 +137,8 @@ public final class Checker {
                   .complete(verdict, question, certifier),
               question,
               options)
-          .withStats(Map.of("reason_millis", millisSince(start)));
+          .withStats(verdict.stats())
+          .withStat("reason_millis", millisSince(start));
     }
     return verdict;
   }
@@ -277,8 +275,9 @@ public final class Checker {
       return Verdict.of(question, unconfirmedWitness(decision.method(), budget), warnings);
     }
     Verdict verdict =
-        certifier.complete(
-            Verdict.of(question, outcome, warnings), question, decision, meter, options);
+        certifier
+            .complete(Verdict.of(question, outcome, warnings), question, decision, meter, options)
+            .withStats(Map.of("steps", budget.used(), "checker_steps", meter.used()));
     return options.proofs() && decision instanceof Decision.Held held && !held.tuple().isEmpty()
         ? verdict.withDetail(Verifier.BINDINGS, new Bindings(held.tuple()))
         : verdict;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,12 @@ public record Verdict(
 
   public Verdict withStats(Map<String, Long> newStats) {
     return new Verdict(name, query, expect, skew, outcome, warnings, details, newStats);
+  }
+
+  public Verdict withStat(String key, long value) {
+    Map<String, Long> more = new HashMap<>(stats);
+    more.put(key, value);
+    return withStats(more);
   }
 
   /** The part that is the same in every execution. */

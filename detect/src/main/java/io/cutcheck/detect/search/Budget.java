@@ -58,6 +58,11 @@ public final class Budget {
     return planning.remaining() == 0 && steps < MOST_PAID_FOR_PLANNING;
   }
 
+  /** The steps of planning and searching so far, the free ones too. */
+  public long used() {
+    return planning.used() + searched;
+  }
+
   public long remaining() {
     long planned = Math.clamp(planning.used() - free, 0, MOST_PAID_FOR_PLANNING);
     return Math.max(0, steps - planned - searched);
