@@ -20,6 +20,8 @@ public final class ClassifiedConjuncts {
   private final List<LinearConstraint> linear = new ArrayList<>();
   private final List<LinearConstraint> postLinear = new ArrayList<>();
   private final List<Formula> irregular = new ArrayList<>();
+  private final List<LinearConstraint> pairs = new ArrayList<>();
+  private final List<Formula> beyondPairs = new ArrayList<>();
 
   public ClassifiedConjuncts(List<Formula> parts, EventOrder order, Linearizer linearizer) {
     this.order = order;
@@ -29,7 +31,7 @@ public final class ClassifiedConjuncts {
       } else if (InFlightSum.noneIn(part) != null) {
         quiet.add(InFlightSum.noneIn(part));
       } else {
-        addSum(part, linearizer.of(part).filter(sum -> !sum.exact()).orElse(null));
+        addSum(part, linearizer.of(part).orElse(null));
       }
     }
   }
@@ -37,6 +39,11 @@ public final class ClassifiedConjuncts {
   private void addSum(Formula part, LinearConstraint sum) {
 
     irregular.add(part);
+    if (sum != null && sum.parts().size() == 2) {
+      pairs.add(sum);
+    } else {
+      beyondPairs.add(part);
+    }
     if (sum != null && StateElimination.accepts(sum, true)) {
       linear.add(sum);
     } else if (sum != null && StateElimination.accepts(sum, false)) {
@@ -61,6 +68,11 @@ public final class ClassifiedConjuncts {
     return irregular;
   }
 
+  /** The same without the comparisons of two processes, which the slice mostly sees to. */
+  public List<Formula> partsBeyondPairs() {
+    return beyondPairs;
+  }
+
   /** The least cut at which the regular and linear parts hold. */
   public Optional<int[]> leastCut() {
     return firstCut(true, linear);
@@ -76,6 +88,7 @@ public final class ClassifiedConjuncts {
     Implications implications = quietEdges();
     locals.forEach(holds -> SliceEdges.addLocal(holds, order.events(), implications));
 
+    pairs.forEach(pair -> SliceEdges.addPair(pair, order.events(), implications));
     for (int process = 0; process < least.length; process++) {
       implications.atLeast(process, least[process]);
     }

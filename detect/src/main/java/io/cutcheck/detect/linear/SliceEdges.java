@@ -1,11 +1,13 @@
 package io.cutcheck.detect.linear;
 
 import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.Implications;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
+import java.util.List;
 
 /**
  * Regular predicates as edges (Mittal and Garg 2001, 2005). The cuts at which such a predicate is
@@ -29,6 +31,43 @@ final class SliceEdges {
       } else {
         implications.add(
             events.event(process, holds.start(step)), events.event(process, holds.end(step)));
+      }
+    }
+  }
+
+  /**
+   * An inequality between two processes: once one can never again be good enough, the other must
+   * have made up for it. That is all that it says if the first only falls and the second only
+   * rises.
+   */
+  static void addPair(LinearConstraint pair, Events events, Implications implications) {
+    for (int sign : pair.exact() ? new int[] {1, -1} : new int[] {1}) {
+      addFalls(pair.parts(), sign, pair.bound(), events, implications);
+      addFalls(pair.parts().reversed(), sign, pair.bound(), events, implications);
+    }
+  }
+
+  private static void addFalls(
+      List<StepFunction> parts, int sign, long bound, Events events, Implications implications) {
+    StepFunction falling = parts.getFirst();
+    StepFunction rising = parts.getLast();
+    long[] bestAhead = new long[falling.size()];
+    long best = Long.MIN_VALUE;
+    for (int step = falling.size() - 1; step >= 0; step--) {
+      best = Math.max(best, sign * falling.value(step));
+      bestAhead[step] = best;
+    }
+    int rise = 0;
+    for (int fall = 1; fall < falling.size() && rise < rising.size(); fall++) {
+      int known = rise;
+      while (rise < rising.size() && bestAhead[fall] + sign * rising.value(rise) < sign * bound) {
+        rise++;
+      }
+      int event = events.event(falling.process(), falling.start(fall));
+      if (rise == rising.size()) {
+        implications.forbid(event);
+      } else if (rise > known) {
+        implications.add(event, events.event(rising.process(), rising.start(rise)));
       }
     }
   }

@@ -31,6 +31,11 @@ public final class ConjunctSlice implements CutConstraint {
   private final List<GroundTerm> conjuncts;
   private final Int2ObjectMap<GroundTerm> guards = new Int2ObjectLinkedOpenHashMap<>();
   private final List<SlackPropagator> inequalities = new ArrayList<>();
+
+  /** By process, the inequalities that read it; and those to push since one of theirs has moved. */
+  private final Int2ObjectMap<BitSet> readers = new Int2ObjectLinkedOpenHashMap<>();
+
+  private final BitSet stale = new BitSet();
   private BitSet neverInFlight;
   private boolean impossible;
 
@@ -57,9 +62,7 @@ public final class ConjunctSlice implements CutConstraint {
         GroundTerm most = terms.sum(margin.high(), List.of(new Part(margin.unit(), weight)));
         impossible |= most.max() < 0;
         if (most.min() < 0 && !impossible) {
-          inequalities.add(
-              new SlackPropagator(
-                  new Inequality(Inequality.constantOf(most), Inequality.partsOf(most)), meter));
+          propagate(new Inequality(Inequality.constantOf(most), Inequality.partsOf(most)));
         }
       }
     }
@@ -88,7 +91,7 @@ public final class ConjunctSlice implements CutConstraint {
     List<Part> parts = inequality.parts();
     meter.charge(10L * parts.size());
     if (parts.size() == 2 && parts.stream().allMatch(part -> part.term() instanceof Local)) {
-      inequalities.add(new SlackPropagator(inequality, meter));
+      propagate(inequality);
     }
     long slack = inequality.slack();
     for (Part part : parts) {
@@ -103,6 +106,15 @@ public final class ConjunctSlice implements CutConstraint {
         bar(traffic, part.factor(), slack);
       }
     }
+  }
+
+  private void propagate(Inequality inequality) {
+    for (Part part : inequality.parts()) {
+      readers
+          .computeIfAbsent(((Local) part.term()).process(), _ -> new BitSet())
+          .set(inequalities.size());
+    }
+    inequalities.add(new SlackPropagator(inequality, meter));
   }
 
   private void bar(Traffic traffic, long factor, long slack) {
@@ -141,12 +153,16 @@ public final class ConjunctSlice implements CutConstraint {
         return false;
       }
       for (int process = cut.nextMoved(); process >= 0; process = cut.nextMoved()) {
+        if (readers.containsKey(process)) {
+          stale.or(readers.get(process));
+        }
         GroundTerm guard = guard(process);
         if (guard instanceof Local local ? !skipFalseStates(local, cut) : guard.max() == 0) {
           return false;
         }
       }
-      for (int i = 0; i < inequalities.size() && cut.isClosed(); i++) {
+      for (int i = stale.nextSetBit(0); i >= 0 && cut.isClosed(); i = stale.nextSetBit(i)) {
+        stale.clear(i);
         if (!inequalities.get(i).push(cut)) {
           return false;
         }

@@ -24,10 +24,18 @@ public final class SliceRule implements Rule<PossiblyGoal> {
       return Optional.empty();
     }
     context.chargePasses(goal.order(), PASSES);
-    if (goal.leastCut().isEmpty()) {
+    EventOrder slice = goal.leastCut().flatMap(conjuncts::slice).orElse(null);
+    if (slice == null) {
       return Optional.of(Conclusion.refuted(Derivation.ELIMINATION));
     }
-    EventOrder slice = conjuncts.slice(goal.leastCut().get()).orElseThrow();
+    if (conjuncts.partsBeyondPairs().size() < conjuncts.irregularParts().size()) {
+      Formula weaker = context.formulas().all(conjuncts.partsBeyondPairs());
+      Conclusion conclusion =
+          context.solve(new PossiblyGoal(slice, weaker, context).withoutPivots());
+      if (goal.isSettledBy(conclusion)) {
+        return Optional.of(conclusion);
+      }
+    }
     Formula others = context.formulas().all(conjuncts.irregularParts());
     return Optional.of(context.solve(new PossiblyGoal(slice, others, context).withoutPivots()));
   }
