@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -30,6 +31,9 @@ import java.util.TreeMap;
 final class PeakMeasurement implements PeakSearch.Engine {
   /** The climb may ask a hundred questions. Together they get the free steps of so many. */
   private static final int FREE_QUESTIONS = 3;
+
+  /** A value is cheap if the checker's free steps would pay for so many. */
+  private static final int CHEAP_SHARE = 16;
 
   private final Checker checker;
   private final SkewAwareDetector detector;
@@ -85,6 +89,22 @@ final class PeakMeasurement implements PeakSearch.Engine {
     return value;
   }
 
+  @Override
+  public OptionalLong valueIfCheap(int[] cut) {
+    Meter meter =
+        Meter.of(
+            Math.min(freeForValues, certifier.verifier().freeSteps() / CHEAP_SHARE),
+            options.safePoint());
+    try {
+      long value = certifier.verifier().valueAt(question, cut, meter);
+      freeForValues -= meter.used();
+      return OptionalLong.of(value);
+    } catch (OutOfSteps _) {
+      freeForValues = 0;
+      return OptionalLong.empty();
+    }
+  }
+
   private Budget budget() {
     return new Budget(certifier.trace(), stepsLeft, freeForPlanning, options.safePoint());
   }
@@ -112,15 +132,26 @@ final class PeakMeasurement implements PeakSearch.Engine {
     Query query = question.query();
     PeakSearch search = new PeakSearch(this, query.modality());
     Optional<Decision.Incomplete> open = climb(search);
-    Optional<Verdict> reached =
-        search
-            .best()
-            .map(it -> confirm(query.reaching(it.value()), Expectation.HELD, it.evidence()))
-            .filter(it -> it.status().isDecided());
     Optional<Verdict> neverPassed =
         search
             .limit()
             .map(it -> confirm(query.passing(it.value()), Expectation.NEVER_HELD, it.evidence()));
+    // An incomplete peak claims only a bound. So does the witness of a peak that is never passed.
+    boolean isBound =
+        open.isPresent()
+            || neverPassed
+                .filter(it -> options.certify() && !Certification.isPartial(it))
+                .isPresent();
+    Optional<Verdict> reached =
+        search
+            .best()
+            .map(
+                it ->
+                    confirm(
+                        isBound ? query.reachingItsLimit(it.value()) : query.reaching(it.value()),
+                        Expectation.HELD,
+                        it.evidence()))
+            .filter(it -> it.status().isDecided());
     if (open.isEmpty() && reached.isPresent()) {
       Verdict proof = neverPassed.orElseThrow();
       Outcome.Witness witness = ((Outcome.Held) reached.get().outcome()).witness();

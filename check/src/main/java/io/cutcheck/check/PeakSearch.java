@@ -3,6 +3,7 @@ package io.cutcheck.check;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.query.Modality;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Finds the peak of an integer expression with questions that the engine already answers: "does it
@@ -22,9 +23,14 @@ final class PeakSearch {
     Decision passes(long value);
 
     long valueAt(int[] cut);
+
+    /** Without a witness's value the climb only takes more questions. */
+    default OptionalLong valueIfCheap(int[] cut) {
+      return OptionalLong.of(valueAt(cut));
+    }
   }
 
-  /** A value that the expression has, and a cut at which it does. */
+  /** A value that the expression has or passes, and a cut at which it does. */
   record Reached(long value, Decision.Held evidence) {}
 
   /** A value that the expression never goes beyond, and why not. */
@@ -49,7 +55,8 @@ final class PeakSearch {
       long asked = rank(from + (refutations == 2 ? 0 : stepFrom(from, gain)));
       switch (engine.passes(asked)) {
         case Decision.Held held -> {
-          best = new Reached(engine.valueAt(held.witness()), held);
+          best =
+              new Reached(engine.valueIfCheap(held.witness()).orElse(rank(rank(asked) + 1)), held);
           if (rank(best.value()) <= rank(asked)
               || limit != null && rank(best.value()) > rank(limit.value())) {
             throw new IllegalStateException(

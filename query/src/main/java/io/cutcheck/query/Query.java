@@ -44,6 +44,14 @@ public record Query(
     return compared(Relation.EQUAL, value);
   }
 
+  /** The same, where it is known to go no further. That may be far cheaper to see at a cut. */
+  public Query reachingItsLimit(long value) {
+    boolean highest = modality == Modality.HIGHEST;
+    return value == (highest ? Long.MIN_VALUE : Long.MAX_VALUE)
+        ? reaching(value)
+        : passing(highest ? value - 1 : value + 1);
+  }
+
   /** For a peak: whether its expression goes beyond this value at some consistent cut. */
   public Query passing(long value) {
     return compared(modality == Modality.HIGHEST ? Relation.GREATER : Relation.LESS, value);

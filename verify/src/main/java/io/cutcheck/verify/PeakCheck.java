@@ -35,16 +35,20 @@ record PeakCheck(Verifier verifier, Question peak) {
 
   /** A peak is two claims: its value is reached at the witness, and is passed at no cut. */
   private Finding measured(Outcome.Measured outcome, Optional<Proof> proof, List<Binding> hints) {
+    Finding neverPassed = neverPassed(outcome.value(), proof);
     Finding reached =
         verifier.verify(
-            peak.withQuery(peak.query().reaching(outcome.value())),
+            peak.withQuery(
+                neverPassed.level() == Finding.Level.IN_FULL
+                    ? peak.query().reachingItsLimit(outcome.value())
+                    : peak.query().reaching(outcome.value())),
             new Outcome.Held(outcome.method(), outcome.witness()),
             Optional.empty(),
             hints);
     if (reached.level() != Finding.Level.IN_FULL) {
       return about("that it reaches " + outcome.value(), reached);
     }
-    Finding neverPassed = neverPassed(outcome.value(), proof);
+
     return neverPassed.level() == Finding.Level.IN_FULL
         ? Finding.inFull("it is " + outcome.value() + " at its witness, and beyond that at no cut")
         : about("that it never passes " + outcome.value(), neverPassed);

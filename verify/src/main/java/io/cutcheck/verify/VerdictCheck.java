@@ -35,7 +35,7 @@ final class VerdictCheck {
   private final Meter meter;
   private final CheckScope scope;
   private final CutClaims claims;
-  private final List<Binding> hints;
+  private final WitnessCheck witnesses;
 
   VerdictCheck(
       Run run,
@@ -48,7 +48,7 @@ final class VerdictCheck {
       Meter meter) {
     this.run = run;
     this.schedules = new ScheduleReader(run, ground, meter);
-    this.hints = hints;
+    this.witnesses = new WitnessCheck(joins, question.skew(), hints, meter);
     this.predicate = question.query().predicate();
     this.skew = question.skew();
     this.possibly = question.query().modality() == Modality.POSSIBLY;
@@ -66,7 +66,7 @@ final class VerdictCheck {
     try {
       var whole = new WholeQueryCheck(scope, claims, schedules, derivation);
       if (predicate instanceof Tabular.ForEach form) {
-        return whole.ofEach(form, outcome, hints);
+        return whole.ofEach(form, outcome, witnesses.hints());
       } else if (predicate instanceof Tabular.NotLinearizable form) {
         return whole.ofRegisters(form, possibly, outcome);
       }
@@ -126,7 +126,7 @@ final class VerdictCheck {
     int[] cut = cutOf(witness, run);
     Optional<String> fault;
     try {
-      fault = at(cut).trying(hints).witnessFault(predicate);
+      fault = witnesses.fault(predicate, cut);
     } catch (ArithmeticException _) {
       fault = Optional.of("the predicate overflows at the witness");
     }

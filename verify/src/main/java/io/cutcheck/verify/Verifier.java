@@ -105,9 +105,8 @@ public final class Verifier {
   public Optional<String> witnessFault(
       Question question, int[] cut, List<Binding> hints, Meter meter) {
     run.auditOrder();
-    return new CutEvaluator(run, cut, question.skew(), meter)
-        .trying(hints)
-        .witnessFault(UnsetKeys.resolved(question, run).query().predicate());
+    return new WitnessCheck(joins, question.skew(), hints, meter)
+        .fault(UnsetKeys.resolved(question, run).query().predicate(), cut);
   }
 
   /** Why this is no schedule of the run that passes a consistent cut, if it is none. */

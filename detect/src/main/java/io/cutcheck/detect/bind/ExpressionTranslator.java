@@ -7,6 +7,7 @@ import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
+import io.cutcheck.query.Renaming;
 import io.cutcheck.query.fit.RunSchema;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
@@ -80,7 +81,7 @@ final class ExpressionTranslator {
 
   /** Binds a total that reads no outer name once, however often the query repeats it. */
   private Supplier<Term> once(Expr aggregate) {
-    Object shape = ExpressionShapes.of(aggregate);
+    Object shape = Renaming.shape(aggregate);
     if (!totals.containsKey(shape)) {
       totals.put(shape, BindingScope.remembered(translateTerm(aggregate)));
     }

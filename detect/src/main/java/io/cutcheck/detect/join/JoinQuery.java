@@ -11,6 +11,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -168,7 +169,18 @@ public final class JoinQuery {
         && reduce.names().stream().anyMatch(BoundName::isMessage)
         && reduce.conditions().stream()
             .filter(ConjunctiveQuery::isLink)
-            .allMatch(JoinQuery::comparesProcess);
+            .allMatch(ConjunctiveQuery::comparesProcess)
+        && !isWindow(reduce);
+  }
+
+  /** Whether it compares its members with outer values, so that each of those selects others. */
+  private static boolean isWindow(Scalar.Reduce reduce) {
+    return reduce.conditions().stream()
+        .filter(it -> !ConjunctiveQuery.isLink(it))
+        .map(Scalars::freeNames)
+        .anyMatch(
+            read ->
+                !reduce.names().containsAll(read) && !Collections.disjoint(reduce.names(), read));
   }
 
   /** An aggregate over keys that no equality narrows to one. */
@@ -180,14 +192,6 @@ public final class JoinQuery {
             .flatMap(link -> link.operands().stream())
             .noneMatch(
                 side -> side instanceof Scalar.OfKey key && reduce.names().contains(key.key()));
-  }
-
-  private static boolean comparesProcess(Scalar link) {
-    return link.operands().stream()
-        .anyMatch(
-            side ->
-                side instanceof Scalar.OfState read
-                    && read.attribute() == Scalar.StateAttribute.NAME);
   }
 
   static boolean isTooLong(Expr predicate) {

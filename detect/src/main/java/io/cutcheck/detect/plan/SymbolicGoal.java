@@ -1,11 +1,21 @@
 package io.cutcheck.detect.plan;
 
+import io.cutcheck.detect.normal.NormalForm;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 
-/** A predicate as it was written, with its aggregates intact, on all cuts of the run. */
-public record SymbolicGoal(Modality modality, Expr predicate, EventOrder order) implements Goal {
+/**
+ * A predicate with its aggregates intact, on all cuts of the run.
+ *
+ * @param predicate the normal form of what was written
+ */
+public record SymbolicGoal(Modality modality, Expr written, Expr predicate, EventOrder order)
+    implements Goal {
+  public SymbolicGoal(Modality modality, Expr written, EventOrder order) {
+    this(modality, written, NormalForm.of(written), order);
+  }
+
   /** The same question about another predicate. */
   public SymbolicGoal about(Expr other) {
     return new SymbolicGoal(modality, other, order);

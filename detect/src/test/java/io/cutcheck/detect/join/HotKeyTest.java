@@ -49,6 +49,10 @@ class HotKeyTest {
             + " for a in sent if a.kind == 'ack')",
         "ended and any(count(w.key == a.key for w in sent if w.kind == 'write') < 2 * a.version for"
             + " a in sent if a.kind == 'ack')",
+        "ended and any(count(w.key == a.key and w.version <= a.version for w in sent if w.kind =="
+            + " 'write') != 2 * a.version for a in sent if a.kind == 'write')",
+        "any(sum(w.version for w in sent if w.kind == 'write' and w.key == a.key and w.version <"
+            + " a.version) != a.version * (a.version - 1) for a in sent if a.kind == 'write')",
         "any(p.version[k] > q.version[k] + 5 for p, q in pairs(procs) for k in q.version)",
         "any(p.version[k] < s.version[k] for p in procs for k in p.version for s in history(p))",
         "any(count(p.version[m.key] >= m.version for p in procs) < 2 for m in received if m.kind =="

@@ -1,5 +1,6 @@
 package io.cutcheck.query.proof;
 
+import io.cutcheck.query.Renaming;
 import io.cutcheck.query.Span;
 import java.util.List;
 
@@ -16,5 +17,9 @@ public record JoinPlan(List<List<Name>> loops, List<int[]> groups) {
   public static final JoinPlan AS_WRITTEN = new JoinPlan(List.of(), List.of());
 
   /** A name that an aggregate binds, with the place of its domain, since names may be reused. */
-  public record Name(String text, Span domain) {}
+  public record Name(String text, Span domain) {
+    public Name {
+      text = text == null ? null : Renaming.asWritten(text);
+    }
+  }
 }

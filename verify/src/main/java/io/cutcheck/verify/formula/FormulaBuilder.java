@@ -2,16 +2,13 @@ package io.cutcheck.verify.formula;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
-import io.cutcheck.query.Relation;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.column.Column;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.column.ValueTest;
-import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
-import io.cutcheck.verify.formula.JoinFormula.Attribute;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
 import io.cutcheck.verify.formula.JoinFormula.Before;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
@@ -37,13 +34,15 @@ public final class FormulaBuilder {
   private final Run run;
   private final Meter meter;
   private final ReadBuilder reads;
-  private final Map<String, Name> namedProcesses = new HashMap<>();
+  private final ComparisonForms comparisons;
+  private final Map<Integer, Name> namedProcesses = new HashMap<>();
   private int names;
 
   public FormulaBuilder(RunColumns columns, Meter meter) {
     this.run = columns.run();
     this.meter = meter;
     this.reads = new ReadBuilder(columns, meter);
+    this.comparisons = new ComparisonForms(reads);
   }
 
   public JoinFormula of(Expr predicate) {
@@ -116,18 +115,17 @@ public final class FormulaBuilder {
               JoinFormula.member(scope.get(it.right())));
       case Expr.Ended _ -> ended();
       case Expr.Not it -> build(it.operand(), scope).negated();
-      case Expr.And _ -> JoinFormula.junction(Operator.AND, children(expr, scope));
-      case Expr.Or _ -> JoinFormula.junction(Operator.OR, children(expr, scope));
-      case Expr.Conditional _ -> new Operation(Operator.CHOICE, children(expr, scope));
+      case Expr.And _ -> ConditionForms.both(children(expr, scope));
+      case Expr.Or _ -> ConditionForms.either(children(expr, scope));
+      case Expr.Conditional it -> conditional(it, children(expr, scope));
       case Expr.Comparison it -> comparison(it, scope);
       case Expr.InList it -> negatedIf(it.negated(), among(it, scope));
       case Expr.Arithmetic it ->
-          new Operation(Operator.valueOf(it.operator().name()), children(expr, scope));
-      case Expr.Negate it ->
-          JoinFormula.of(Operator.SUBTRACT, Constant.FALSE, build(it.operand(), scope));
+          Combination.shortened(
+              new Operation(Operator.valueOf(it.operator().name()), children(expr, scope)));
+      case Expr.Negate it -> AggregateForms.negative(build(it.operand(), scope));
       case Expr.Abs _ -> new Operation(Operator.ABS, children(expr, scope));
-      case Expr.Extreme it ->
-          new Operation(it.greatest() ? Operator.MAX : Operator.MIN, children(expr, scope));
+      case Expr.Extreme it -> extreme(it.greatest(), children(expr, scope));
       case Expr.Aggregate it -> aggregate(it, scope);
       case Tabular it -> throw it.misplaced();
     };
@@ -135,6 +133,21 @@ public final class FormulaBuilder {
 
   private List<JoinFormula> children(Expr expr, Map<String, Name> scope) {
     return expr.children().stream().map(child -> build(child, scope)).toList();
+  }
+
+  private static JoinFormula conditional(Expr.Conditional it, List<JoinFormula> parts) {
+    return it.then() instanceof Expr.BooleanLiteral || it.otherwise() instanceof Expr.BooleanLiteral
+        ? ConditionForms.choice(parts.getFirst(), parts.get(1), parts.getLast())
+        : new Operation(Operator.CHOICE, parts);
+  }
+
+  private static JoinFormula extreme(boolean greatest, List<JoinFormula> parts) {
+    return greatest
+            && parts.size() == 2
+            && Combination.difference(parts.getFirst(), AggregateForms.negative(parts.getLast()))
+                .isZero()
+        ? JoinFormula.of(Operator.ABS, parts.getFirst())
+        : new Operation(greatest ? Operator.MAX : Operator.MIN, parts);
   }
 
   private static JoinFormula negatedIf(boolean negated, JoinFormula condition) {
@@ -146,28 +159,13 @@ public final class FormulaBuilder {
     if (boundsLeft || isLiteral(it.left())) {
       Expr literal = boundsLeft ? it.right() : it.left();
       Expr value = boundsLeft ? it.left() : it.right();
-      ValueTest test = test(it.relation(), valueOf(literal), boundsLeft);
+      ValueTest test = ComparisonForms.test(it.relation(), valueOf(literal), boundsLeft);
       Optional<JoinFormula> tested = tested(value, test, scope);
       if (tested.isPresent()) {
         return tested.get();
       }
-      JoinFormula formula = side(value, literal, scope);
-      if (formula instanceof Attribute) {
-        return new Apply(test, formula, 0, 1);
-      }
-      // A count is never negative, so some comparisons only ask whether there is a member.
-      if (formula instanceof Aggregate(Fold fold, Block members, JoinFormula each)
-          && fold == Fold.SUM
-          && each.equals(Constant.TRUE)
-          && (test.greatest() == 0 || test.least() == 1 && test.greatest() == Long.MAX_VALUE)) {
-        return negatedIf(test.applyAsLong(0) != 0, JoinFormula.any(members));
-      }
-      JoinFormula bound = build(literal, scope);
-      return boundsLeft
-          ? compare(it.relation(), formula, bound)
-          : compare(it.relation(), bound, formula);
     }
-    return compare(
+    return comparisons.of(
         it.relation(), side(it.left(), it.right(), scope), side(it.right(), it.left(), scope));
   }
 
@@ -179,32 +177,6 @@ public final class FormulaBuilder {
 
   private long valueOf(Expr literal) {
     return ((Constant) build(literal, Map.of())).value();
-  }
-
-  /** The values that stand in this relation to the bound; or else those to which it does. */
-  private static ValueTest test(Relation relation, long bound, boolean isOnRight) {
-    ValueTest upTo = ValueTest.between(Long.MIN_VALUE, bound);
-    ValueTest from = ValueTest.between(bound, Long.MAX_VALUE);
-    return switch (relation) {
-      case EQUAL -> ValueTest.between(bound, bound);
-      case AT_MOST -> isOnRight ? upTo : from;
-      case AT_LEAST -> isOnRight ? from : upTo;
-      case NOT_EQUAL, LESS, GREATER -> test(relation.opposite(), bound, isOnRight).negated();
-    };
-  }
-
-  private static JoinFormula compare(Relation relation, JoinFormula left, JoinFormula right) {
-    // Names of processes are only compared for equality, which their numbers show as well.
-    if (left instanceof Apply(ReadBuilder.ProcessName _, JoinFormula one, _, _)
-        && right instanceof Apply(ReadBuilder.ProcessName _, JoinFormula other, _, _)) {
-      return compare(relation, one, other);
-    }
-    return switch (relation) {
-      case EQUAL -> JoinFormula.of(Operator.EQUAL, left, right);
-      case LESS -> JoinFormula.of(Operator.LESS, left, right);
-      case AT_MOST -> JoinFormula.of(Operator.AT_MOST, left, right);
-      case NOT_EQUAL, GREATER, AT_LEAST -> compare(relation.opposite(), left, right).negated();
-    };
   }
 
   /**
@@ -313,25 +285,44 @@ public final class FormulaBuilder {
     Block members = enter(aggregate.clauses(), scope);
     JoinFormula body = build(aggregate.body(), scope);
     return switch (aggregate.fold()) {
-      case ANY -> JoinFormula.any(members.and(Block.of(body)));
-      case ALL -> JoinFormula.any(members.and(Block.of(body.negated()))).negated();
-      case COUNT -> new Aggregate(Fold.SUM, members.and(Block.of(body)), Constant.TRUE);
-      case SUM -> sum(members, body);
-      case MIN -> new Aggregate(Fold.MIN, members, body);
-      case MAX -> new Aggregate(Fold.MAX, members, body);
+      case ANY -> any(members.and(Block.of(body)));
+      case ALL -> any(members.and(Block.of(body.negated()))).negated();
+      case COUNT -> AggregateForms.sum(members.and(Block.of(body)), Constant.TRUE);
+      case SUM -> AggregateForms.sum(members, body);
+      case MIN -> AggregateForms.extreme(Fold.MIN, members, body);
+      case MAX ->
+          AggregateForms.extreme(
+              Fold.MAX, members.and(Block.of(mayRaise(aggregate.body(), body, scope))), body);
     };
   }
 
-  /** "x if c else 0" adds x where c holds, and a sum of sums is one sum. */
-  private static JoinFormula sum(Block members, JoinFormula body) {
-    if (body instanceof Aggregate inner && inner.fold() == Fold.SUM) {
-      return new Aggregate(Fold.SUM, members.and(inner.members()), inner.value());
+  /** No member can raise a maximum by an absent entry, if no entry of that map is below 0. */
+  private JoinFormula mayRaise(Expr written, JoinFormula body, Map<String, Name> scope) {
+    return written instanceof Expr.MapEntry it
+            && body instanceof JoinFormula.Read read
+            && read.table().least >= 0
+            && !body.hasAggregate()
+        ? entry(it.map(), it.key(), Column.Source.PRESENCE, null, scope)
+        : Constant.TRUE;
+  }
+
+  /** A name that can stand for only one process needs no loop. */
+  private JoinFormula any(Block members) {
+    Map<Name, Name> outright = new HashMap<>();
+    for (Name name : members.names()) {
+      if (name instanceof Name.States it && it.isCurrent() && it.processes().length == 1) {
+        outright.put(name, named(it.processes()[0]));
+      }
     }
-    return body instanceof Operation(Operator operator, List<JoinFormula> parts)
-            && operator == Operator.CHOICE
-            && parts.getLast().equals(Constant.FALSE)
-        ? sum(members.and(Block.of(parts.getFirst())), parts.get(1))
-        : new Aggregate(Fold.SUM, members, body);
+    return AggregateForms.any(
+        new Block(
+            members.names().stream().filter(it -> !outright.containsKey(it)).toList(),
+            new NameMatch(outright).in(members.conjuncts())));
+  }
+
+  private Name named(int process) {
+    return namedProcesses.computeIfAbsent(
+        process, _ -> states(null, Name.Tense.CURRENT, new int[] {process}));
   }
 
   /** Where a domain depends on another name, as {@code history(p)} does, conjuncts say so. */
@@ -381,11 +372,7 @@ public final class FormulaBuilder {
   private StatePath state(Expr.StateRef reference, Map<String, Name> scope) {
     return switch (reference) {
       case Expr.StateRef.Bound it -> StatePath.of(scope.get(it.name()));
-      case Expr.StateRef.Named it ->
-          StatePath.of(
-              namedProcesses.computeIfAbsent(
-                  it.process(),
-                  text -> states(null, Name.Tense.CURRENT, new int[] {run.named(text)})));
+      case Expr.StateRef.Named it -> StatePath.of(named(run.named(it.process())));
       case Expr.StateRef.Previous it -> state(it.state(), scope).previous();
       case Expr.StateRef.Sender it ->
           new StatePath(scope.get(it.message()), StatePath.Source.SENDER, 0);

@@ -5,6 +5,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.column.Column;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.column.StepTable;
+import io.cutcheck.verify.column.ValueTest;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
 import io.cutcheck.verify.formula.JoinFormula.Attribute;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
@@ -14,8 +15,10 @@ import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 
@@ -27,7 +30,7 @@ final class ReadBuilder {
   private final Run run;
   private final RunColumns columns;
   private final Meter meter;
-  private final Map<Column, StepTable> tables = new HashMap<>();
+  private final Map<Column, StepTable> tables = new LinkedHashMap<>();
   private final Map<Object, IntToLongFunction> attributes = new HashMap<>();
   private final ProcessName nameOfProcess;
 
@@ -73,6 +76,20 @@ final class ReadBuilder {
             state,
             table(column),
             new Apply(new KeyLookup(map, isText), key, MapChanges.ABSENT, map.keyCount()));
+  }
+
+  /** A test of what was read, as a table of its own. Nothing if the read is a test already. */
+  Optional<JoinFormula> tested(Read read, ValueTest test) {
+    if (test.applyAsLong(0) != 0) {
+      return tested(read, test.negated()).map(JoinFormula::negated);
+    }
+    return tables.keySet().stream()
+        .filter(it -> it.test() == null && tables.get(it) == read.table())
+        .findFirst()
+        .map(
+            it ->
+                new Read(
+                    read.state(), table(new Column(it.source(), it.name(), test)), read.key()));
   }
 
   private StepTable table(Column column) {

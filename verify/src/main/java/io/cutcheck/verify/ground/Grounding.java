@@ -125,7 +125,7 @@ public final class Grounding {
     boolean compares =
         relation != null
             && RELATIONS.contains(relation)
-            && formula.operands().stream().anyMatch(Grounding::isSum);
+            && formula.operands().stream().anyMatch(it -> isSum(it) || it instanceof Aggregate);
     Induction law = induction;
     if (law == null || !compares && !isSum(formula)) {
       return build(formula, scope);

@@ -82,6 +82,11 @@ abstract class LoopNest {
       EvaluatorCompiler zones,
       BiFunction<JoinFormula, Summary.Rollup, Evaluator> rollups);
 
+  /** May drop the cases in which the order of events makes one of the conjuncts false. */
+  Sink byOrder(List<Conjunct> tests, Sink next) {
+    return next;
+  }
+
   /** Opens all conjuncts in all rows. */
   final RowBatch start(RowBatch batch) {
     Arrays.fill(batch.members(slot), 0, batch.size, Conjunct.mask(conjuncts));
@@ -121,6 +126,7 @@ abstract class LoopNest {
       return last;
     }
     List<Access> accesses = accesses(order, value);
+    List<Conjunct> earlier = takeReady(new ArrayList<>(conjuncts), order);
     List<Name> names = accesses.getFirst().names().stream().filter(order::contains).toList();
     List<Name> rest = order.subList(names.size(), order.size());
     List<Conjunct> ready = takeReady(waiting, rest);
@@ -128,7 +134,8 @@ abstract class LoopNest {
         accesses.stream().map(it -> TableSpec.of(this, it, ready, rest.isEmpty())).toList();
     Sink next = tests(names, ready, rest.isEmpty(), bind(rest, waiting, false, value, last));
     if (!isFirst) {
-      return join(specs, next);
+      // A process has many keys, so the order is worth asking before a case meets them all.
+      return accesses.getFirst().proves() ? join(specs, next) : byOrder(earlier, join(specs, next));
     }
     int settled = specs.getFirst().settled();
     return scan(
@@ -147,7 +154,12 @@ abstract class LoopNest {
     Name name = unbound.getFirst();
     Optional<Read> pair =
         unbound.size() > 1 ? BindingOrder.pairing(name, unbound.get(1), block) : Optional.empty();
-    if (pair.isPresent()) {
+    // An entry that needs no other unbound name leads to far fewer rows than all of a map's pairs.
+    Predicate<Read> leadsToName =
+        it ->
+            it.names().size() > 1
+                && it.names().stream().filter(unbound::contains).toList().equals(List.of(name));
+    if (pair.isPresent() && BindingOrder.rarestEntry(block, leadsToName).isEmpty()) {
       Name key = name instanceof Name.Keys ? name : unbound.get(1);
       return List.of(Access.entries(context, pair.get(), key, canSplit(pair.get().state().name())));
     }

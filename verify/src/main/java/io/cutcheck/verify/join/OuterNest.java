@@ -12,6 +12,7 @@ import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.Name;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -65,7 +66,25 @@ final class OuterNest extends LoopNest {
     }
   }
 
+  @Override
+  Sink byOrder(List<Conjunct> tests, Sink next) {
+    return Sink.of(
+        batch -> {
+          if (batch.ranges.length > 1) {
+            narrow(batch);
+          }
+        },
+        filter(tests, next));
+  }
+
   private long[] examine(RowBatch batch) {
+    narrow(batch);
+    filter.accept(batch);
+    dropExactly(batch, filter.hints);
+    return filter.hints;
+  }
+
+  private void narrow(RowBatch batch) {
     batch.ordered = true;
     int limits = 0;
     for (RangeSlot range : batch.ranges) {
@@ -84,9 +103,6 @@ final class OuterNest extends LoopNest {
       }
       batch.keep(kept, count);
     }
-    filter.accept(batch);
-    dropExactly(batch, filter.hints);
-    return filter.hints;
   }
 
   /** The exact order is dear, so it waits while halving can still tell a name's values apart. */

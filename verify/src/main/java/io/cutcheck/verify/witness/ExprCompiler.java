@@ -233,6 +233,14 @@ record ExprCompiler(
 
   /** A key that is compared with a string is compared as its text. */
   CompiledExpr comparison(Relation relation, Expr left, Expr right) {
+    if (left instanceof Expr.Aggregate it
+        && right instanceof Expr.IntegerLiteral(long bound, _)
+        && (it.fold() == Expr.Fold.MAX && relation == Relation.GREATER && bound >= 0
+            || it.fold() == Expr.Fold.MIN && relation == Relation.LESS && bound <= 0)) {
+      // One member is enough, and a hint may name it.
+      return new AggregateCompiler(this, it.clauses())
+          .fold(Expr.Fold.ANY, new Expr.Comparison(relation, it.body(), right, it.span()));
+    }
     CompiledExpr plainLeft = compile(left);
     CompiledExpr plainRight = compile(right);
     boolean asText = plainLeft.isText() || plainRight.isText();

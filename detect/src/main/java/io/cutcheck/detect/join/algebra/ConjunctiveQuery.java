@@ -31,7 +31,17 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
     }
     for (Scalar condition : flat.conditions()) {
       List<Scalar> options = Scalars.operandsOf(ScalarOperator.OR, condition);
+      // With more names, an aggregate beside it would be evaluated again for each of their members.
+      boolean multiplies =
+          Scalars.hasAggregate(condition)
+              && flat.conditions().stream()
+                  .anyMatch(
+                      it ->
+                          !it.equals(condition)
+                              && Scalars.hasAggregate(it)
+                              && !Collections.disjoint(Scalars.freeNames(it), flat.names()));
       if (options.size() > 1
+          && !multiplies
           && options.size() <= mostAlternatives
           && (options.stream().anyMatch(option -> helpsJoin(option, flat.names()))
               || options.stream().allMatch(ConjunctiveQuery::needsKey))) {
@@ -74,6 +84,15 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
     Set<BoundName> left = Scalars.freeNames(sides.getFirst());
     Set<BoundName> right = Scalars.freeNames(sides.getLast());
     return !left.isEmpty() && !right.isEmpty() && Collections.disjoint(left, right);
+  }
+
+  /** Whether a side of a link is the name of a process. */
+  public static boolean comparesProcess(Scalar link) {
+    return link.operands().stream()
+        .anyMatch(
+            side ->
+                side instanceof Scalar.OfState read
+                    && read.attribute() == Scalar.StateAttribute.NAME);
   }
 
   /** The processes that the conditions name with {@code proc("n1")}. */

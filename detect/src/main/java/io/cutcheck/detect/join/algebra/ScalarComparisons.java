@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /**
  * Builds comparisons, and recognises those that only ask whether some member exists, such as {@code
- * count(...) > 0} or {@code max(...) > x}. As an {@code any}, they can become part of a join.
+ * max(...) > x}. As an {@code any}, they can become part of a join.
  */
 final class ScalarComparisons {
   private static final int MOST_NESTED_EXTREMES = 4;
@@ -15,24 +15,12 @@ final class ScalarComparisons {
   private ScalarComparisons() {}
 
   static Scalar equal(Scalar left, Scalar right) {
-    if (isCount(left) && right.equals(Scalar.Literal.FALSE)) {
-      return Scalars.not(isPositive(left));
-    }
-    if (isCount(right) && left.equals(Scalar.Literal.FALSE)) {
-      return equal(right, left);
-    }
     return areTwoExtremes(aggregatesIn(left, right))
         ? Scalars.and(List.of(Scalars.not(less(left, right)), Scalars.not(less(right, left))))
         : Scalars.apply(ScalarOperator.EQUAL, left, right);
   }
 
   static Scalar less(Scalar left, Scalar right) {
-    if (isCount(right) && left.equals(Scalar.Literal.FALSE)) {
-      return isPositive(right);
-    }
-    if (isCount(left) && right.equals(Scalar.Literal.TRUE)) {
-      return Scalars.not(isPositive(left));
-    }
     List<Scalar> aggregates = aggregatesIn(left, right);
     if (aggregates.size() > 1 && !areTwoExtremes(aggregates) && !isOneSmallNest(aggregates)) {
       return Scalars.apply(ScalarOperator.LESS, left, right);
@@ -52,7 +40,7 @@ final class ScalarComparisons {
         List<Scalar> empty =
             sides.stream().map(it -> it == count ? Scalar.Literal.FALSE : it).toList();
         if (Scalars.apply(operator, empty).equals(new Scalar.Literal(negated ? 1 : 0))) {
-          return isPositive(count);
+          return someMember((Scalar.Reduce) count, Scalar.Literal.TRUE);
         }
       }
     }
@@ -132,14 +120,9 @@ final class ScalarComparisons {
         reduce.names(), Stream.concat(reduce.conditions().stream(), Stream.of(condition)).toList());
   }
 
-  private static Scalar isPositive(Scalar count) {
-    return count instanceof Scalar.Reduce sum ? someMember(sum, isPositive(sum.body())) : count;
-  }
-
-  /** A sum of counts is one too. */
   private static boolean isCount(Scalar scalar) {
     return scalar instanceof Scalar.Reduce reduce
         && reduce.reduction() == Scalar.Reduction.SUM
-        && (reduce.body().equals(Scalar.Literal.TRUE) || isCount(reduce.body()));
+        && reduce.body().equals(Scalar.Literal.TRUE);
   }
 }

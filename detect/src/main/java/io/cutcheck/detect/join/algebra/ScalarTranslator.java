@@ -199,6 +199,13 @@ public final class ScalarTranslator {
     if (fold == Expr.Fold.ANY || fold == Expr.Fold.ALL || fold == Expr.Fold.COUNT) {
       conditions.add(negatedIf(fold == Expr.Fold.ALL, body));
     }
+    // A maximum is 0 without members, so those that lack the key would change nothing.
+    if (fold == Expr.Fold.MAX
+        && body instanceof Scalar.OfEntry entry
+        && entry.map().least() >= 0
+        && !Scalars.hasAggregate(entry)) {
+      conditions.add(entry.reading(true));
+    }
     return switch (fold) {
       case ANY, ALL -> negatedIf(fold == Expr.Fold.ALL, Scalars.exists(names, conditions));
       case COUNT -> Scalars.reduce(Scalar.Reduction.SUM, names, conditions, Scalar.Literal.TRUE);

@@ -154,7 +154,7 @@ public final class Scalars {
 
   /**
    * The scalar with another state and key in place of an entry's, wherever it reads those outside
-   * of aggregates. It keeps its operators.
+   * of aggregates. It keeps its operators, and the entries at the keys of other names.
    */
   public static Scalar restated(Scalar scalar, Scalar.OfEntry entry, StateTerm state, Scalar key) {
     UnaryOperator<StateTerm> replace = it -> it.equals(entry.state()) ? state : it;
@@ -164,6 +164,9 @@ public final class Scalars {
               operator, operands.stream().map(it -> restated(it, entry, state, key)).toList());
       case Scalar.OfState it ->
           new Scalar.OfState(replace.apply(it.state()), it.attribute(), it.variable());
+      case Scalar.OfEntry it
+          when it.key() instanceof Scalar.OfKey && !it.key().equals(entry.key()) ->
+          it;
       case Scalar.OfEntry it ->
           new Scalar.OfEntry(
               replace.apply(it.state()),

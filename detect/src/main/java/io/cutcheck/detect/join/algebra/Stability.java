@@ -39,7 +39,7 @@ public final class Stability {
     };
   }
 
-  private static boolean onlyAccumulate(List<BoundName> names) {
+  public static boolean onlyAccumulate(List<BoundName> names) {
     return names.stream()
         .map(BoundName::sort)
         .noneMatch(

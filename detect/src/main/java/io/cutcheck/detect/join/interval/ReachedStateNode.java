@@ -1,7 +1,14 @@
 package io.cutcheck.detect.join.interval;
 
+import io.cutcheck.detect.order.Reachability;
+import java.util.Optional;
+
 /** Whether the cut has reached a state: what makes an event or a message a member of its domain. */
 public final class ReachedStateNode extends Node {
+
+  /** Asked where the bounds leave it open, since a cause is often several messages back. */
+  private final Optional<Reachability> reachability;
+
   private final NameSlot name;
   private final StateRange state;
   private final CutBounds bounds;
@@ -11,8 +18,10 @@ public final class ReachedStateNode extends Node {
 
   private final int[] greatest = new int[Batch.CAPACITY];
 
-  public ReachedStateNode(NameSlot name, StateRange state, CutBounds bounds) {
+  public ReachedStateNode(
+      NameSlot name, StateRange state, CutBounds bounds, Optional<Reachability> reachability) {
     super(false);
+    this.reachability = reachability;
     this.name = name;
     this.state = state;
     this.bounds = bounds;
@@ -26,6 +35,24 @@ public final class ReachedStateNode extends Node {
       low[row] = state.to[row] <= least[row] ? 1 : 0;
       high[row] = state.from[row] <= greatest[row] ? 1 : 0;
     }
+    for (int row = 0; reachability.isPresent() && row < batch.size(); row++) {
+      low[row] |= low[row] < high[row] && isNeeded(batch, row) ? 1 : 0;
+    }
+  }
+
+  private boolean isNeeded(Batch batch, int row) {
+    for (int window : batch.windows()) {
+      if (reachability
+          .orElseThrow()
+          .isBefore(
+              state.process[row],
+              state.to[row],
+              batch.column(window)[row],
+              batch.column(window + 1)[row])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -8,22 +8,34 @@ import java.util.Arrays;
  * cut belongs to level 0.
  */
 public final class Splits {
+  /** An aggregate splits its ranges at most so much finer than the outer ones that they meet. */
+  private static final int FINER = 4;
+
   private final Split[] best = new Split[Batch.CAPACITY];
+
+  /** By row, the most changes in the range of an outer name that keeps it open too. */
+  private final int[] outerChanges = new int[Batch.CAPACITY];
+
   private int level;
 
   /** Forgets all proposals, and takes those for this level from now on. */
   public void reset(int newLevel) {
     level = newLevel;
     Arrays.fill(best, null);
+    Arrays.fill(outerChanges, 0);
   }
 
   public int level() {
     return level;
   }
 
-  /** Null if none was proposed. */
+  /** Null if none was proposed, or an outer range should be split first. */
   public Split of(int row) {
-    return best[row];
+    return best[row] == null || best[row].count() < outerChanges[row] / FINER ? null : best[row];
+  }
+
+  void noteOuterChanges(int row, int count) {
+    outerChanges[row] = Math.max(outerChanges[row], count);
   }
 
   /** The greatest weight wins. Null proposes nothing. */

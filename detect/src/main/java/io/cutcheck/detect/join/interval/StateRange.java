@@ -84,6 +84,8 @@ public final class StateRange {
       int count = last - first;
       splits.propose(
           row, new Split(slot, process[row], steps, first + 1, count, stepsBack - origin, count));
+    } else if (splits.level() > name.level() && !name.followsCut()) {
+      splits.noteOuterChanges(row, last - first);
     }
   }
 

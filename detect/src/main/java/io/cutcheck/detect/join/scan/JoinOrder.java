@@ -22,6 +22,9 @@ final class JoinOrder {
   /** Hashing a row costs as much as making so many tuples. */
   private static final int COST_OF_HASHING = 2;
 
+  /** A question looks for what should not happen, so few tuples differ where it compares them. */
+  private static final double SHARE_THAT_DISAGREES = 0.05;
+
   private final List<BoundName> names;
   private final List<Scalar> conditions;
   private final AccessPaths paths;
@@ -85,8 +88,17 @@ final class JoinOrder {
     for (AccessPath path : order) {
       tuples *= path.fanOut();
       total += tuples + (path.links().isEmpty() ? 0 : costOfHashing * path.table().size());
+      tuples *=
+          path.zoneTests().stream().anyMatch(JoinOrder::isDisagreement) ? SHARE_THAT_DISAGREES : 1;
     }
     return total;
+  }
+
+  private static boolean isDisagreement(Scalar test) {
+    Scalar agreement = Scalars.not(test);
+    return Scalars.isEquality(agreement)
+        && !ConjunctiveQuery.comparesProcess(agreement)
+        && agreement.operands().stream().noneMatch(Scalar.Literal.class::isInstance);
   }
 
   /** A name's whole domain is considered only if its equalities may do better than a map's keys. */

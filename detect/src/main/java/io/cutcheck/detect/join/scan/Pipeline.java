@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.Stability;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.query.proof.JoinPlan;
@@ -50,6 +51,16 @@ final class Pipeline {
   /** About how many tuples the probes make of each row. */
   double expectedTuples() {
     return expectedTuples;
+  }
+
+  /** Whether it has one name, whose members stay in the cut, and a zone sees all its conditions. */
+  boolean isDecidedByZones() {
+    AccessPath path = paths.getFirst();
+    return names.size() == 1
+        && !names.getFirst().isKey()
+        && Stability.onlyAccumulate(names)
+        && path.table().names().equals(names)
+        && path.zoneTests().containsAll(conditions);
   }
 
   /** The conditions that the last stage must test. */

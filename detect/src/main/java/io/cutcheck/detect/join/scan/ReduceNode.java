@@ -9,6 +9,7 @@ import io.cutcheck.detect.join.interval.Splits;
 import io.cutcheck.detect.range.Saturating;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * An aggregate inside a condition. Its members come from a pipeline like the join's own, in which
@@ -27,6 +28,7 @@ final class ReduceNode extends Node implements Nest {
   private final Halving halving;
   private final Stage pipeline;
   private final boolean hasManyMembers;
+  private final Optional<Scalar.Reduce> overWholeZones;
   private final ReductionBounds totals;
 
   /** To propose splits, it goes through the members of the undecided rows again. */
@@ -61,6 +63,13 @@ final class ReduceNode extends Node implements Nest {
             new Halving.Goal(_ -> {}, conditions, true, List.of(body), Halving.PARTS),
             this::fold);
     this.pipeline = loops.asAggregate(this, ownRanges.length == 0 ? halving::pushWhole : halving);
+    this.overWholeZones =
+        Optional.of(reduce)
+            .filter(_ -> loops.isDecidedByZones())
+            .filter(
+                it ->
+                    it.body() instanceof Scalar.Literal
+                        || Scalars.readsOnly(it.body(), it.names().getFirst()));
     this.hasManyMembers = loops.expectedTuples() > MANY_MEMBERS;
   }
 
@@ -114,10 +123,7 @@ final class ReduceNode extends Node implements Nest {
   }
 
   private void fold(Batch members, int[] rows, int count) {
-    if (proposing) {
-      proposeFor(members, rows, count);
-      return;
-    }
+
     int[] parents = members.column(parentSlot);
     for (int i = 0; i < count; i++) {
       int row = rows[i];
@@ -127,6 +133,9 @@ final class ReduceNode extends Node implements Nest {
         copies = Saturating.product(copies, states);
       }
       totals.add(parents[row], conditions.sure[row] != 0, body.low[row], body.high[row], copies);
+    }
+    if (proposing) {
+      proposeFor(members, rows, count);
     }
   }
 
@@ -171,5 +180,20 @@ final class ReduceNode extends Node implements Nest {
   @Override
   public boolean isSettled(Batch batch, int row) {
     return stopsEarly() && totals.hasSureMember(batch.column(parentSlot)[row]);
+  }
+
+  @Override
+  public Optional<Scalar.Reduce> overWholeZones() {
+    return overWholeZones;
+  }
+
+  @Override
+  public void addZone(Batch batch, int row, long total) {
+    totals.add(batch.column(parentSlot)[row], true, total, total, 1);
+  }
+
+  @Override
+  public boolean needsSureMember(Batch batch, int row) {
+    return stopsEarly() && totals.mayHaveMember(batch.column(parentSlot)[row]);
   }
 }

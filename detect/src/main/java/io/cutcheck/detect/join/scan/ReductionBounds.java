@@ -68,13 +68,17 @@ final class ReductionBounds {
     }
   }
 
-  private static boolean isSaturated(long value) {
+  static boolean isSaturated(long value) {
     return value == Long.MIN_VALUE || value == Long.MAX_VALUE;
   }
 
   /** There are further members, of which nothing is known. */
   void addUnknown(int row) {
     unknown[row] = true;
+  }
+
+  boolean mayHaveMember(int row) {
+    return high[row] == 1;
   }
 
   boolean hasSureMember(int row) {

@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
 /** Some names with their slots. It compiles the scalars that read them to {@link Node}s. */
@@ -171,7 +172,11 @@ final class Scope {
 
   private Node inCut(BoundName name, StateTerm.Anchor anchor) {
     return new ReachedStateNode(
-        slots.get(name), range(new StateTerm(name, anchor, 0)), context.bounds);
+        slots.get(name),
+        range(new StateTerm(name, anchor, 0)),
+        context.bounds,
+        Optional.of(context.reachability)
+            .filter(_ -> name.sort() != BoundName.Sort.IN_FLIGHT_MESSAGE));
   }
 
   /** Not for a single state, which is exact anyway, nor for what changes at every event. */

@@ -106,6 +106,11 @@ final class ZoneFilter {
     return admits(test, cases, zoneOfCase);
   }
 
+  /** Just after that: whether all rows of the case's zone meet them. */
+  boolean admitsAll(int row) {
+    return test.low[row] != 0;
+  }
+
   long[] admits(Node tested, Batch cases, int[] zoneOfCase) {
     outer.context.meter.charge(Filter.STEPS_PER_BATCH + (long) cost * cases.size());
     zones = zoneOfCase;

@@ -72,6 +72,10 @@ final class ZoneMap {
     return busiestProcess;
   }
 
+  int leaves() {
+    return leaves;
+  }
+
   int zoneOf(int node) {
     return firstZone + node;
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
 import java.util.function.Supplier;
@@ -16,6 +17,8 @@ final class ZoneScan {
   private final ZoneFilter filter;
   private final Pairing pairing;
   private final ZoneMap[] maps;
+
+  private final ZoneTotals[] totals;
 
   /** The cases that are on their way, with these slots beside their own. */
   private final Batch cases = new Batch();
@@ -38,6 +41,7 @@ final class ZoneScan {
     this.filter = new ZoneFilter(scope, path);
     this.pairing = pairing;
     this.maps = new ZoneMap[index.bucketCount()];
+    this.totals = new ZoneTotals[maps.length];
     Supplier<int[]> newColumn = () -> cases.column(scope.context.newSlots(1));
     this.rowOfCase = newColumn.get();
     this.bucketOfCase = newColumn.get();
@@ -82,6 +86,7 @@ final class ZoneScan {
   private boolean skipByTime(Batch batch) {
     int kept = 0;
     for (int i = 0; i < cases.size(); i++) {
+      lastTicks[i] = nest.needsSureMember(batch, rowOfCase[i]) ? firstTicks[i] : lastTicks[i];
       nodeOfCase[i] =
           maps[bucketOfCase[i]].firstDuring(
               nodeOfCase[i], firstTicks[i], lastTicks[i], firstStates[i], lastStates[i]);
@@ -96,7 +101,7 @@ final class ZoneScan {
     for (int i = 0; i < cases.size(); i++) {
       ZoneMap map = maps[bucketOfCase[i]];
       int node = nodeOfCase[i];
-      boolean enters = admitted[i] != 0;
+      boolean enters = admitted[i] != 0 && !(filter.admitsAll(i) && addsWhole(batch, i));
       nodeOfCase[i] = enters && !map.isLeaf(node) ? 2 * node : ZoneMap.skip(node);
       if (enters && map.isLeaf(node)) {
         for (int place = map.firstPlace(node); place < map.firstPlace(node + 1); place++) {
@@ -104,5 +109,21 @@ final class ZoneScan {
         }
       }
     }
+  }
+
+  /** Whether the nest has taken the case's zone as one member. */
+  private boolean addsWhole(Batch batch, int i) {
+    int bucket = bucketOfCase[i];
+    if (totals[bucket] == null
+        && nest.overWholeZones().orElse(null) instanceof Scalar.Reduce reduce) {
+      totals[bucket] = new ZoneTotals(maps[bucket], table, index.rows, reduce);
+    }
+    boolean whole =
+        totals[bucket] != null
+            && totals[bucket].isWhole(nodeOfCase[i], firstStates[i], firstTicks[i]);
+    if (whole) {
+      nest.addZone(batch, rowOfCase[i], totals[bucket].of(nodeOfCase[i]));
+    }
+    return whole;
   }
 }

@@ -1,6 +1,5 @@
 package io.cutcheck.detect.rules.text;
 
-import io.cutcheck.detect.bind.ExpressionShapes;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -8,6 +7,7 @@ import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
+import io.cutcheck.query.Renaming;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.proof.Derivation;
 import java.util.ArrayList;
@@ -26,7 +26,8 @@ public final class AlternativesRule implements Rule<SymbolicGoal> {
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     if (goal.modality() != Modality.POSSIBLY
-        || !(goal.predicate() instanceof Expr.Or(List<Expr> operands, Span span))
+        || !(goal.predicate() instanceof Expr.Or)
+        || !(goal.written() instanceof Expr.Or(List<Expr> operands, Span span))
         || operands.size() > EngineLimits.ALTERNATIVES
         || operands.stream()
                 .map(it -> aggregatesIn(it).collect(Collectors.toSet()))
@@ -67,7 +68,7 @@ public final class AlternativesRule implements Rule<SymbolicGoal> {
 
   private static Stream<Object> aggregatesIn(Expr expr) {
     return expr instanceof Expr.Aggregate
-        ? Stream.of(ExpressionShapes.of(expr))
+        ? Stream.of(Renaming.shape(expr))
         : expr.children().stream().flatMap(AlternativesRule::aggregatesIn);
   }
 }

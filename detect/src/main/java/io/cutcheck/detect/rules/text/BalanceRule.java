@@ -1,6 +1,7 @@
 package io.cutcheck.detect.rules.text;
 
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.join.JoinQuery;
 import io.cutcheck.detect.limits.EngineLimits;
@@ -38,13 +39,19 @@ public final class BalanceRule implements Rule<SymbolicGoal> {
                   goal.order(),
                   bound,
                   rest ->
-                      rest == bound
+                      rest == bound && !hasCancelled(bound)
                           ? Conclusion.open(goal.order(), rest, "it is no law")
                           : WriteOutRule.byOtherRules(goal, rest, nested)));
       return Optional.of(conclusion).filter(it -> !(it instanceof Conclusion.Open));
     } catch (MemoryLimit.Exceeded _) {
       return Optional.empty();
     }
+  }
+
+  /** Writing it out may itself leave only conditions on single processes, or none. */
+  private static boolean hasCancelled(Formula bound) {
+    return FormulaFactory.disjuncts(bound).stream()
+        .allMatch(it -> it instanceof Formula.Local || it instanceof Formula.Truth);
   }
 
   /** Not for each message, event or pair, or only at the end: joins are better at those. */

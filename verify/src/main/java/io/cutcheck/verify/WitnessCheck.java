@@ -1,0 +1,65 @@
+package io.cutcheck.verify;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Binding;
+import io.cutcheck.query.proof.JoinPlan;
+import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.witness.CutEvaluator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Checks that a predicate is true at a consistent cut. The plain evaluator takes the predicate as
+ * it is written, which may be quadratic. Where it is slow, the join rule gets a turn on just that
+ * cut.
+ */
+record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Meter meter) {
+  private static final long FIRST_STEPS = 2_000_000;
+  private static final long FIRST_STEPS_AN_EVENT = 40;
+
+  /** Why the cut is no witness, if it is none. */
+  Optional<String> fault(Expr predicate, int[] cut) {
+    if (predicate.hasTabularForm()) {
+      return evaluated(predicate, cut, meter);
+    }
+    try {
+      return evaluated(
+          predicate,
+          cut,
+          meter.share(FIRST_STEPS + FIRST_STEPS_AN_EVENT * joins.clocks().run().events()));
+    } catch (OutOfSteps _) {
+      return evaluated(new Expr.BooleanLiteral(true, predicate.span()), cut, meter)
+          .or(() -> joinsAt(predicate, cut) ? Optional.empty() : evaluated(predicate, cut, meter));
+    }
+  }
+
+  private Optional<String> evaluated(Expr predicate, int[] cut, Meter steps) {
+    return new CutEvaluator(joins.clocks().run(), cut, skew, steps)
+        .trying(hints)
+        .witnessFault(predicate);
+  }
+
+  private boolean joinsAt(Expr predicate, int[] cut) {
+    CutInterval all = joins.allCuts(skew);
+    // These have one more entry, for the ticks of a bound on skew.
+    int[] lower = all.lower().clone();
+    int[] upper = all.upper().clone();
+    System.arraycopy(cut, 0, lower, 0, cut.length);
+    System.arraycopy(cut, 0, upper, 0, cut.length);
+    try {
+      return all.between(lower, upper, meter)
+          .flatMap(
+              box ->
+                  joins.trueCut(
+                      predicate, box, JoinPlan.AS_WRITTEN, meter.share(meter.remaining() / 3)))
+          .isPresent();
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
+      return false;
+    }
+  }
+}
