@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.JobQueue.Line;
 import io.cutcheck.cluster.jobs.QueueQueries.JobState;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Permit;
@@ -32,8 +33,6 @@ import java.util.function.Predicate;
 public final class JobDispatcher {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration REREAD_WHILE_SET_ASIDE = Duration.ofSeconds(3);
-  private static final List<WorkClass> JOB_CLASSES =
-      List.of(WorkClass.UPLOAD, WorkClass.AD_HOC, WorkClass.RECHECK, WorkClass.LONG);
 
   /**
    * Waiting jobs may keep traces in one part in so many of the memory, besides what is admitted.
@@ -115,8 +114,8 @@ public final class JobDispatcher {
   /** Starts on this node's queue. Closing the result ends the watch on it. */
   public Catalog.Watch start() {
     started = true;
-    for (WorkClass workClass : JOB_CLASSES) {
-      tasks.repeat("starting jobs", Duration.ZERO, () -> dispatchNext(workClass));
+    for (Line line : Line.values()) {
+      tasks.repeat("starting jobs", Duration.ZERO, () -> dispatchNext(line));
     }
     return new QueueFollower(catalog, peers.self().id(), tasks, this::offer, queue::size)
         .start(this::review);
@@ -161,7 +160,12 @@ public final class JobDispatcher {
    * cost.
    */
   public long waitingCost() {
-    return queue.waitingCost();
+    return queue.waitingCost(Line.UPLOAD) + waitingSmallCost();
+  }
+
+  /** The part of that which small runs wait behind. */
+  public long waitingSmallCost() {
+    return queue.waitingCost(Line.SMALL_UPLOAD);
   }
 
   /** Drops the jobs that were cancelled or taken away, before their turn would show that. */
@@ -198,21 +202,22 @@ public final class JobDispatcher {
     }
   }
 
-  private void dispatchNext(WorkClass workClass) throws IOException, InterruptedException {
-    QueuedJob job = queue.take(workClass);
+  private void dispatchNext(Line line) throws IOException, InterruptedException {
+    QueuedJob job = queue.take(line);
     try {
-      dispatch(job, workClass, queue.changes(workClass));
+      dispatch(job, line, queue.changes(line));
     } catch (IOException | RuntimeException | Error e) {
-      requeue(job, workClass, Duration.ofSeconds(e instanceof IOException ? 1 : 60));
+      requeue(job, line.workClass, Duration.ofSeconds(e instanceof IOException ? 1 : 60));
       throw e;
     } finally {
-      queue.passedOn(workClass);
-      queue.noLongerStarting(workClass);
+      queue.passedOn(line);
+      queue.noLongerStarting(line);
     }
   }
 
-  private void dispatch(QueuedJob job, WorkClass workClass, long changesSeen)
+  private void dispatch(QueuedJob job, Line line, long changesSeen)
       throws IOException, InterruptedException {
+    WorkClass workClass = line.workClass;
     JobRecord record =
         JobRecord.recent(catalog, job.id()).filter(it -> it.check().hasJob()).orElse(null);
     job.setAssists(record != null && !record.isJobOf(peers.self().id()));
@@ -238,8 +243,8 @@ public final class JobDispatcher {
     if (claim.moved()) {
       permit.markLate();
     }
-    queue.passedOn(workClass);
-    if (!awaitAdmission(job, workClass, permit, changesSeen)) {
+    queue.passedOn(line);
+    if (!awaitAdmission(job, line, permit, changesSeen)) {
       queue.enqueue(job, workClass);
       return;
     }
@@ -256,7 +261,10 @@ public final class JobDispatcher {
    * that still has the trace, and nothing else in line, takes the questions from the far end.
    */
   private boolean isWorthAssisting(QueuedJob job) {
-    return job.keptBytes() > 0 && queue.waitingUploads().isEmpty() && !stopped;
+    return job.keptBytes() > 0
+        && !job.isSmallUpload()
+        && queue.waitingUploads().isEmpty()
+        && !stopped;
   }
 
   private synchronized boolean begin(QueuedJob job, Permit permit) {
@@ -289,16 +297,15 @@ public final class JobDispatcher {
   }
 
   /** False, with the permit closed, once this may no longer be the right job to start. */
-  private boolean awaitAdmission(
-      QueuedJob job, WorkClass workClass, Permit permit, long changesSeen)
+  private boolean awaitAdmission(QueuedJob job, Line line, Permit permit, long changesSeen)
       throws Unavailable, InterruptedException {
     boolean admitted = false;
     try {
       for (long seen = changesSeen; !permit.awaitAdmission(POLL); ) {
-        long changes = queue.changes(workClass);
+        long changes = queue.changes(line);
         if (stopped
             || changes != seen
-                && (!queue.tookLongestWaiting(workClass) || executor.ownJob(job.id()).isEmpty())) {
+                && (!queue.tookLongestWaiting(line) || executor.ownJob(job.id()).isEmpty())) {
           return false;
         }
         seen = changes;

@@ -20,32 +20,56 @@ import java.util.stream.Stream;
  * never runs twice at once on this node.
  */
 final class JobQueue {
+  /** Each starts one job at a time, so a small run must not stand behind a large one. */
+  enum Line {
+    UPLOAD(WorkClass.UPLOAD),
+    AD_HOC(WorkClass.AD_HOC),
+    RECHECK(WorkClass.RECHECK),
+    LONG(WorkClass.LONG),
+    SMALL_UPLOAD(WorkClass.UPLOAD);
+
+    final WorkClass workClass;
+
+    Line(WorkClass workClass) {
+      this.workClass = workClass;
+    }
+
+    static Line of(QueuedJob job, WorkClass workClass) {
+      return workClass == WorkClass.UPLOAD && job.isSmallUpload()
+          ? SMALL_UPLOAD
+          : valueOf(workClass.name());
+    }
+  }
+
   /** The same jobs in two orders. A job's history does not change while it waits. */
   private static final class WaitingLine {
     final NavigableSet<QueuedJob> preferred;
     final NavigableSet<QueuedJob> longestWaiting = sortedBy(ServiceHistory.SENIOR);
     long taken;
     long changes;
+    long cost;
     long costBeingStarted;
     CheckId beingStarted;
 
-    WaitingLine(WorkClass workClass) {
+    WaitingLine(Line which) {
       preferred =
-          sortedBy(workClass == WorkClass.UPLOAD ? ServiceHistory.OLDEST : ServiceHistory.FAVOURED);
+          sortedBy(
+              which.workClass == WorkClass.UPLOAD
+                  ? ServiceHistory.OLDEST
+                  : ServiceHistory.FAVOURED);
     }
   }
 
   private final Set<CheckId> held = new HashSet<>();
-  private final Map<WorkClass, WaitingLine> lines = new EnumMap<>(WorkClass.class);
-  private final Map<WorkClass, Semaphore> lengths = new EnumMap<>(WorkClass.class);
+  private final Map<Line, WaitingLine> lines = new EnumMap<>(Line.class);
+  private final Map<Line, Semaphore> lengths = new EnumMap<>(Line.class);
 
-  private long waitingCost;
   private long keptBytes;
 
   JobQueue() {
-    for (WorkClass workClass : WorkClass.values()) {
-      lines.put(workClass, new WaitingLine(workClass));
-      lengths.put(workClass, new Semaphore(0));
+    for (Line which : Line.values()) {
+      lines.put(which, new WaitingLine(which));
+      lengths.put(which, new Semaphore(0));
     }
   }
 
@@ -64,19 +88,20 @@ final class JobQueue {
 
   /** Puts a held job in line. */
   synchronized void enqueue(QueuedJob job, WorkClass workClass) {
-    WaitingLine line = lines.get(workClass);
+    Line which = Line.of(job, workClass);
+    WaitingLine line = lines.get(which);
     line.preferred.add(job);
     line.longestWaiting.add(job);
     line.changes++;
-    waitingCost += job.cost();
+    line.cost += job.cost();
     keptBytes += job.keptBytes();
-    lengths.get(workClass).release();
+    lengths.get(which).release();
   }
 
-  QueuedJob take(WorkClass workClass) throws InterruptedException {
-    lengths.get(workClass).acquire();
+  QueuedJob take(Line which) throws InterruptedException {
+    lengths.get(which).acquire();
     synchronized (this) {
-      WaitingLine line = lines.get(workClass);
+      WaitingLine line = lines.get(which);
       QueuedJob job =
           (ServiceHistory.isRoundRobin(line.taken++) ? line.longestWaiting : line.preferred)
               .getFirst();
@@ -91,19 +116,22 @@ final class JobQueue {
    * Whether the job that was last taken is the one that has waited longest, in its turn. It gives
    * way to no newcomer, or steady arrivals would keep it out for ever.
    */
-  synchronized boolean tookLongestWaiting(WorkClass workClass) {
-    return ServiceHistory.isRoundRobin(lines.get(workClass).taken - 1);
+  synchronized boolean tookLongestWaiting(Line which) {
+    return ServiceHistory.isRoundRobin(lines.get(which).taken - 1);
   }
 
-  /** The first checks that are in line. */
+  /**
+   * The first checks that are in line, but for small ones, which hold little and soon have their
+   * turn.
+   */
   synchronized List<QueuedJob> waitingUploads() {
-    return List.copyOf(lines.get(WorkClass.UPLOAD).preferred);
+    return List.copyOf(lines.get(Line.UPLOAD).preferred);
   }
 
   /** Takes one of those out of line. False if it is being started. It stays held. */
   synchronized boolean withdraw(QueuedJob job) {
-    WaitingLine line = lines.get(WorkClass.UPLOAD);
-    boolean waiting = line.preferred.contains(job) && lengths.get(WorkClass.UPLOAD).tryAcquire();
+    WaitingLine line = lines.get(Line.UPLOAD);
+    boolean waiting = line.preferred.contains(job) && lengths.get(Line.UPLOAD).tryAcquire();
     if (waiting) {
       remove(line, line.preferred.ceiling(job));
     }
@@ -115,17 +143,17 @@ final class JobQueue {
     return lines.values().stream().flatMap(line -> Stream.ofNullable(line.beingStarted)).toList();
   }
 
-  synchronized void noLongerStarting(WorkClass workClass) {
-    lines.get(workClass).beingStarted = null;
+  synchronized void noLongerStarting(Line which) {
+    lines.get(which).beingStarted = null;
   }
 
   /** The job that was last taken is known to the scheduler now, or has been put off. */
-  synchronized void passedOn(WorkClass workClass) {
-    lines.get(workClass).costBeingStarted = 0;
+  synchronized void passedOn(Line which) {
+    lines.get(which).costBeingStarted = 0;
   }
 
-  synchronized long waitingCost() {
-    return waitingCost + lines.get(WorkClass.UPLOAD).costBeingStarted;
+  synchronized long waitingCost(Line which) {
+    return lines.get(which).cost + lines.get(which).costBeingStarted;
   }
 
   /** The size of the traces that the waiting jobs hold. */
@@ -136,13 +164,13 @@ final class JobQueue {
   private void remove(WaitingLine line, QueuedJob job) {
     line.preferred.remove(job);
     line.longestWaiting.remove(job);
-    waitingCost -= job.cost();
+    line.cost -= job.cost();
     keptBytes -= job.keptBytes();
   }
 
   /** Rises whenever the job that was last taken may no longer be the right one to start. */
-  synchronized long changes(WorkClass workClass) {
-    return lines.get(workClass).changes;
+  synchronized long changes(Line which) {
+    return lines.get(which).changes;
   }
 
   synchronized void markAllChanged() {

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.trace.Trace;
@@ -105,6 +106,10 @@ final class QueuedJob {
   /** What it adds to the backlog while it waits. That of a job from elsewhere is not known yet. */
   long cost() {
     return uploaded == null ? 0 : cost;
+  }
+
+  boolean isSmallUpload() {
+    return cost > 0 && Scheduler.isSmall(cost);
   }
 
   long queuedAtNanos() {

@@ -13,11 +13,12 @@ import java.util.stream.Stream;
  * Decides which work may hold memory, so that large runs wait here and don't exhaust the heap.
  *
  * <p>Uploads may use all of it, and have two places a core: one for validating and one for
- * checking. Any other class may hold a third, and all of them together two thirds, but one piece of
- * work is never too large by itself. Work that waits for memory holds back all behind it, so it is
- * not starved, unless only the end of long work could make room for it. Long work leaves where it
- * {@linkplain Permit#givesWayTo loses nothing}. Only urgent or overdue work of another class
- * preempts it sooner. An acknowledgement preempts any check, unless that has {@link Protection}.
+ * checking. Small ones have as many beside large ones. Any other class may hold a third, and all of
+ * them together two thirds, but one piece of work is never too large by itself. Work that waits for
+ * memory holds back all behind it, so it is not starved, unless only the end of long work could
+ * make room for it. Long work leaves where it {@linkplain Permit#givesWayTo loses nothing}. Only
+ * urgent or overdue work of another class preempts it sooner. An acknowledgement preempts any
+ * check, unless that has {@link Protection}.
  *
  * <p>Work that has waited beyond its patience is <em>overdue</em>. It goes first, and holds back
  * whatever keeps taking the room that it needs.
@@ -209,7 +210,11 @@ final class AdmissionController {
         admitted(p -> p.workClass == permit.workClass && p.acknowledges == permit.acknowledges)
             .toList();
     return switch (permit.workClass) {
-      case UPLOAD -> sameClass.stream().filter(p -> !p.waitsForIo).count() < cores;
+      case UPLOAD ->
+          sameClass.stream()
+                  .filter(p -> !p.waitsForIo && (p.isSmall() || !permit.isSmall()))
+                  .count()
+              < cores;
       case SPARE -> wanted == 0 || !memoryIsWanted;
       default -> fitsBeside(sameClass, wanted);
     };

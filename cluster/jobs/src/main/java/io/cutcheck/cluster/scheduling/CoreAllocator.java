@@ -15,7 +15,7 @@ import java.util.Set;
  * Each class has a pass: the time that it has used, divided by its weight. A core goes to the class
  * with the lowest. Within a class, uploads are validated before any is checked, each in order of
  * arrival, and other work takes turns. Uploads may keep coming, so a first check that is late has a
- * part of their time.
+ * part of their time. Small runs go first in every other slice.
  */
 final class CoreAllocator {
   /** How far behind the others a class's pass may fall, which bounds what it can save up. */
@@ -59,7 +59,8 @@ final class CoreAllocator {
     lines.forEach(
         (workClass, line) ->
             line.sort(
-                Comparator.<Permit, Boolean>comparing(p -> !goesBeforeValidation(p, now))
+                Comparator.<Permit, Boolean>comparing(p -> !passesLargeUploads(p))
+                    .thenComparing(p -> !goesBeforeValidation(p, now))
                     .thenComparing(p -> !p.acknowledges)
                     .thenComparing(p -> !(isProtectedWorksSlice(workClass) && p.isProtected()))
                     .thenComparing(p -> p.history, order(workClass))));
@@ -72,6 +73,12 @@ final class CoreAllocator {
       }
     }
     limitLag(lines);
+  }
+
+  private boolean passesLargeUploads(Permit permit) {
+    return permit.workClass == WorkClass.UPLOAD
+        && permit.isSmall()
+        && usedNanos(WorkClass.UPLOAD) / Scheduler.SLICE_NANOS % 2 == 1;
   }
 
   private boolean goesBeforeValidation(Permit permit, long now) {

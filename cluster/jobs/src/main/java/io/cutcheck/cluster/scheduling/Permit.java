@@ -159,6 +159,10 @@ public final class Permit implements SafePoint, AutoCloseable {
     late = true;
   }
 
+  boolean isSmall() {
+    return Scheduler.isSmall(fullCost);
+  }
+
   long cost() {
     return (long) Math.ceil((1 + shareLeft) / 2 * fullCost) * (late ? 2 : 1);
   }

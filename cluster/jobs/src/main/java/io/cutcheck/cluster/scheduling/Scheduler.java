@@ -23,6 +23,9 @@ public final class Scheduler {
    */
   private static final double USE_MEMORY_NANOS = Duration.ofSeconds(15).toNanos();
 
+  /** Such a run is read and checked within a second. */
+  private static final long SMALL_UP_TO = 16;
+
   private static final double BUSY_FROM = 0.2;
   private static final Duration LATE_FROM = Duration.ofSeconds(1);
 
@@ -75,6 +78,11 @@ public final class Scheduler {
   /** The size of the work on a trace, as the backlog counts it. */
   public long cost(long traceBytes) {
     return processor.cost(traceBytes);
+  }
+
+  /** Whether uploads of this {@link #cost} may pass larger ones, for half of the time. */
+  public static boolean isSmall(long cost) {
+    return cost <= SMALL_UP_TO;
   }
 
   public long memoryBytes() {

@@ -24,7 +24,7 @@ class JobQueueTest {
       enqueue(queue, "newer-" + second, kept, second);
     }
     int passedBy = 0;
-    while (!queue.take(WorkClass.UPLOAD).id().run().equals("dropped")) {
+    while (!queue.take(JobQueue.Line.SMALL_UPLOAD).id().run().equals("dropped")) {
       passedBy++;
     }
     assertThat(passedBy).isEqualTo(3);

@@ -223,6 +223,31 @@ class SchedulerTest {
   }
 
   @Test
+  void smallRunsPassLargeOnesWhichKeepHalfOfTheTime() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var node = new TestNode(cluster, 1);
+          for (int i = 0; i < 2; i++) {
+            Permit validation = node.scheduler().requestToAcknowledge(FULL_SIZE, 200);
+            Permit check = node.scheduler().request(WorkClass.UPLOAD, FULL_SIZE, 200);
+            cluster.clients().once("a validation", () -> visit(node, validation));
+            cluster.clients().once("a check", () -> visit(node, check));
+          }
+          node.sleep(100);
+          assertThat(node.start(WorkClass.UPLOAD, 1, Duration.ofMillis(200)).await())
+              .isLessThan(Duration.ofMillis(600));
+
+          for (int i = 0; i < 100; i++) {
+            node.start(WorkClass.UPLOAD, 1, Duration.ofMillis(200));
+          }
+          node.sleep(8000);
+          assertThat(node.all().stream().mapToLong(work -> work.done().toMillis()).sum())
+              .isBetween(3000L, 5500L);
+        });
+  }
+
+  @Test
   void aPersonsQueryIsAnsweredAtOnceOnAnOverloadedNode() {
     SimulatedCluster.play(
         0,

@@ -21,6 +21,7 @@ import java.util.function.LongPredicate;
  */
 public final class UploadAdmission {
   private static final long REFUSE_FROM = 2000;
+  private static final long ROOM_FOR_SMALL_RUNS = 200;
   private static final int MOST_WAITING_A_CORE = 128;
 
   /**
@@ -142,7 +143,7 @@ public final class UploadAdmission {
     if (!atBacklog.test(backlog())) {
       return false;
     }
-    requireRoom();
+    requireRoom(estimate);
     reserved.addAndGet(scheduler.cost(estimate));
     return true;
   }
@@ -154,7 +155,7 @@ public final class UploadAdmission {
         long start = clock.nanoTime();
         Duration hold = Collections.min(List.of(LONGEST_HOLD, WaitingClient.patienceLeft()));
         while (takesRuns() && !clock.hasElapsed(hold, start)) {
-          if (reserve(estimate, _ -> queued() < REFUSE_FROM)) {
+          if (reserve(estimate, _ -> !isFullFor(estimate))) {
             return;
           }
           WaitingClient.require();
@@ -180,12 +181,19 @@ public final class UploadAdmission {
     return notYetQueued + scheduler.load().backlog();
   }
 
-  private void requireRoom() throws Unavailable {
+  /** A node that is full of large runs still takes small ones, which pass those. */
+  private boolean isFullFor(long estimate) {
+    return queued() >= REFUSE_FROM
+        && (!Scheduler.isSmall(cost(estimate))
+            || dispatcher.waitingSmallCost() / scheduler.cores() >= ROOM_FOR_SMALL_RUNS);
+  }
+
+  private void requireRoom(long estimate) throws Unavailable {
     if (scratch.freeBytes() == 0) {
       throw new Unavailable("this node's disk is full, and no peer could take the upload");
     }
     if (!takesRuns()
-        || queued() >= REFUSE_FROM
+        || isFullFor(estimate)
         || scheduler.waiting(WorkClass.UPLOAD) >= MOST_WAITING_A_CORE * scheduler.cores()) {
       throw new Unavailable("the cluster has more uploads than it can take now");
     }
