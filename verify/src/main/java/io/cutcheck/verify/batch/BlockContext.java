@@ -38,6 +38,9 @@ public final class BlockContext {
   /** The names of the outermost block. */
   public List<Name> outerNames = List.of();
 
+  /** Each operator is done with it before it calls another. */
+  final BatchSearch search;
+
   private final IntSupplier numbers;
   private int operators;
 
@@ -69,6 +72,7 @@ public final class BlockContext {
     this.order = order;
     this.sizes = sizes;
     this.numbers = numbers;
+    this.search = new BatchSearch(sizes.batch);
     this.meter = meter;
     this.first = IntStream.rangeClosed(0, run.processes()).map(run::first).toArray();
   }

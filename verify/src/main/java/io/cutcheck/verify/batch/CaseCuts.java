@@ -3,6 +3,7 @@ package io.cutcheck.verify.batch;
 import io.cutcheck.verify.order.ChainLabels;
 import io.cutcheck.verify.order.EventLabels;
 import io.cutcheck.verify.order.GroupClocks;
+import io.cutcheck.verify.order.LabelIndex;
 import io.cutcheck.verify.order.Precedence;
 import java.util.Arrays;
 
@@ -101,21 +102,29 @@ public final class CaseCuts {
     date(chain, count, null);
   }
 
-  /** The same for the rows in {@link #kept}, and without the range that has these first states. */
+  /** The same by place in {@link #kept}, and without the range that has these first states. */
   private void date(ChainLabels chain, int count, int[] skipped) {
-    Arrays.fill(floors, 0);
-    Arrays.fill(ceilings, EventLabels.NEVER);
+    Arrays.fill(floors, 0, count, 0);
+    Arrays.fill(ceilings, 0, count, EventLabels.NEVER);
     for (int range = 0; range < from.length; range++) {
-      int[] others = processes[range];
-      int[] starts = from[range];
-      int[] ends = to[range];
-      for (int i = 0; i < count && starts != skipped; i++) {
-        int row = kept[i];
-        floors[row] = Math.max(floors[row], chain.past().at(others[row], starts[row]));
-        if (ends != null) {
-          ceilings[row] = Math.min(ceilings[row], chain.future().at(others[row], ends[row] + 1));
+      if (from[range] != skipped) {
+        raiseFloors(chain.past(), count, processes[range], from[range]);
+        if (to[range] != null) {
+          lowerCeilings(chain.future(), count, processes[range], to[range]);
         }
       }
+    }
+  }
+
+  private void raiseFloors(EventLabels past, int count, int[] others, int[] starts) {
+    for (int i = 0; i < count; i++) {
+      floors[i] = Math.max(floors[i], past.at(others[kept[i]], starts[kept[i]]));
+    }
+  }
+
+  private void lowerCeilings(EventLabels future, int count, int[] others, int[] ends) {
+    for (int i = 0; i < count; i++) {
+      ceilings[i] = Math.min(ceilings[i], future.at(others[kept[i]], ends[kept[i]] + 1));
     }
   }
 
@@ -206,14 +215,48 @@ public final class CaseCuts {
     }
   }
 
+  /** A range that becomes empty ends just before it starts. */
   private void narrowBy(ChainLabels chain, int count, int[] process, int[] least, int[] greatest) {
     date(chain, count, least);
+    moveEnds(chain.future(), floors, 0, count, process, least, greatest);
+    moveEnds(chain.past(), ceilings, 1, count, process, least, greatest);
+  }
+
+  /**
+   * Moves the least states up to the last whose label is at most the limit; or with a {@code less}
+   * of 1, the greatest down to the last whose label is below it.
+   */
+  private void moveEnds(
+      EventLabels labels,
+      int[] limits,
+      int less,
+      int count,
+      int[] process,
+      int[] least,
+      int[] greatest) {
+    LabelIndex index = labels.index(context.run);
+    BatchSearch search = context.search;
+    int[] first = context.first;
+    for (int i = 0; i < count; i++) {
+      search.keys[i] = limits[i] - less;
+      search.high[i] = index.bucket(process[kept[i]], limits[i] - less);
+    }
+    for (int i = 0; i < count; i++) {
+      search.low[i] = index.stateBefore(search.high[i]);
+      search.high[i] = index.stateBefore(search.high[i] + 1);
+    }
     for (int i = 0; i < count; i++) {
       int row = kept[i];
-      least[row] =
-          chain.future().lastBelow(floors[row] + 1, process[row], least[row], greatest[row]);
-      greatest[row] =
-          chain.past().lastBelow(ceilings[row], process[row], least[row], greatest[row]);
+      int base = first[process[row]] - 1;
+      int start = least[row] - less;
+      int end = greatest[row] + 1 - less;
+      search.low[i] = base + Math.max(start, Math.min(end, search.low[i]));
+      search.high[i] = base + Math.max(start, Math.min(end, search.high[i]));
+    }
+    search.run(labels.labels, count);
+    int[] ends = less == 0 ? least : greatest;
+    for (int i = 0; i < count; i++) {
+      ends[kept[i]] = search.low[i] - first[process[kept[i]]] + 1;
     }
   }
 }

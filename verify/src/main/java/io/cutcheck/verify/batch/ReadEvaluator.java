@@ -1,5 +1,6 @@
 package io.cutcheck.verify.batch;
 
+import io.cutcheck.verify.column.RangeExtremes;
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ public final class ReadEvaluator extends Evaluator {
   private final StateLocator state;
   private final StepTable table;
   private final Evaluator key;
-  private final int[] series;
+  private final int[] changing;
 
   ReadEvaluator(BlockContext context, Read read, Evaluator key) {
     super(context);
@@ -28,7 +29,7 @@ public final class ReadEvaluator extends Evaluator {
     this.key = key;
     this.firstStep = new int[low.length];
     this.lastStep = new int[low.length];
-    this.series = new int[low.length];
+    this.changing = new int[low.length];
   }
 
   @Override
@@ -45,7 +46,7 @@ public final class ReadEvaluator extends Evaluator {
     System.arraycopy(low, 0, high, 0, count);
     Arrays.fill(hints, 0, count, SplitHint.NONE);
     if (!Arrays.equals(firstStep, 0, count, lastStep, 0, count)) {
-      widen(table.index != null ? state.processes : series, count);
+      widen(count);
     }
     if (table.index == null && !key.isExact(count)) {
       widenToAllKeys(count);
@@ -72,36 +73,85 @@ public final class ReadEvaluator extends Evaluator {
   }
 
   private void readEntries(int count) {
-    table.findSeries(key.low, state.processes, count, series);
+    BatchSearch search = context.search;
     for (int row = 0; row < count; row++) {
-      // No series has no steps.
-      firstStep[row] = table.firstStep[Math.max(0, series[row])];
-      lastStep[row] = table.firstStep[series[row] + 1];
+      // An absent key has no steps.
+      search.low[row] = firstStep[row] = table.firstOfKey[Math.max(0, (int) key.low[row])] - 1;
+      search.high[row] = lastStep[row] = table.firstOfKey[(int) key.low[row] + 1] - 1;
+      search.keys[row] = table.origins[state.processes[row]] + state.from[row];
     }
-    int[] from = state.from;
-    int[] to = state.to;
+    search.run(table.states, count);
+    readFirstValues(search.low, count);
+    if (!Arrays.equals(state.from, 0, count, state.to, 0, count)) {
+      findLastSteps(search, count);
+    }
+    System.arraycopy(search.low, 0, lastStep, 0, count);
+  }
+
+  /** A step of an earlier key or process leaves the value 0. */
+  private void readFirstValues(int[] found, int count) {
     for (int row = 0; row < count; row++) {
-      int start = firstStep[row];
-      int end = lastStep[row];
-      int first = table.stepAt(from[row], start, end);
-      firstStep[row] = first;
-      lastStep[row] = table.stepAt(to[row], first + 1, end);
-      low[row] = first < start ? 0 : table.values[first];
+      int step = Math.max(0, found[row]);
+      int isForeign =
+          found[row] - firstStep[row] - 1
+              | table.states[step] - table.origins[state.processes[row]];
+      low[row] = table.values[step] & ~(isForeign >> 31);
+      firstStep[row] = found[row];
     }
   }
 
-  private void widen(int[] ofRow, int count) {
+  /** A range has at most a step for each state, and most often none. */
+  private void findLastSteps(BatchSearch search, int count) {
     for (int row = 0; row < count; row++) {
+      int step = firstStep[row];
+      int end = table.origins[state.processes[row]] + state.to[row];
+      search.keys[row] = end;
+      search.high[row] = Math.min(lastStep[row], step + 1 + end - table.states[step + 1]);
+    }
+    search.run(table.states, count);
+  }
+
+  /** The next step and the last have the extremes, unless more lie between and some fall. */
+  private void widen(int size) {
+    int count = 0;
+    for (int row = 0; row < size; row++) {
+      changing[count] = row;
+      count += firstStep[row] - lastStep[row] >>> 31;
+    }
+    int longer = 0;
+    for (int i = 0; i < count; i++) {
+      int row = changing[i];
       int first = firstStep[row];
       int last = lastStep[row];
-      if (first != last) {
-        set(
+      int middle = table.states[first + last + 1 >> 1] - table.origins[state.processes[row]];
+      include(row, table.values[first + 1], table.values[last]);
+      hints[row] = state.hint(row, middle, last - first, true);
+      changing[longer] = row;
+      longer += first + 2 - last >>> 31;
+    }
+    // Where there are only two values, neighbouring steps have both.
+    if (longer > 0 && table.greatest - table.least != 1) {
+      widenLongRanges(longer);
+    }
+  }
+
+  private void widenLongRanges(int count) {
+    boolean[] falls = table.falls();
+    for (int i = 0; i < count; i++) {
+      int row = changing[i];
+      if (falls[table.index == null ? (int) key.low[row] : state.processes[row]]) {
+        RangeExtremes extremes = table.extremes();
+        include(
             row,
-            Math.min(low[row], table.extreme(false, ofRow[row], first + 1, last)),
-            Math.max(low[row], table.extreme(true, ofRow[row], first + 1, last)),
-            state.hint(row, table.states[(first + last + 1) >> 1], last - first, true));
+            extremes.extreme(false, firstStep[row] + 2, lastStep[row]),
+            extremes.extreme(true, firstStep[row] + 2, lastStep[row]));
       }
     }
+  }
+
+  private void include(int row, long one, long other) {
+    low[row] = Math.min(low[row], Math.min(one, other));
+    high[row] = Math.max(high[row], Math.max(one, other));
   }
 
   private void widenToAllKeys(int count) {

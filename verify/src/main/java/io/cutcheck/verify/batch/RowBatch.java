@@ -72,9 +72,14 @@ public final class RowBatch {
 
   /** Becomes these rows of another batch, which may repeat; or with null, its first ones. */
   public void gather(RowBatch source, int[] rows, int count) {
+    gather(source, rows, count, -1);
+  }
+
+  /** The same, but for one slot, which the caller is about to fill. */
+  public void gather(RowBatch source, int[] rows, int count, int skipped) {
     for (int index = 0; index < source.columns.length; index++) {
       int[] values = source.columns[index];
-      if (values != null) {
+      if (values != null && index / SLOT_WIDTH != skipped) {
         int[] own = column(index / SLOT_WIDTH, index % SLOT_WIDTH);
         if (rows == null) {
           System.arraycopy(values, 0, own, 0, count);

@@ -1,14 +1,20 @@
 package io.cutcheck.verify.batch;
 
+import io.cutcheck.verify.column.ValueTest;
+import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
 import io.cutcheck.verify.formula.JoinFormula.Attribute;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Time;
+import io.cutcheck.verify.formula.KeyLookup;
+import io.cutcheck.verify.formula.KeyTranslation;
 import io.cutcheck.verify.formula.MessageField;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.order.ChainLabels;
+import io.cutcheck.verify.run.FieldValues;
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 
@@ -23,13 +29,27 @@ final class SimpleEvaluators {
       @Override
       public void evaluate(RowBatch batch) {
         int[] members = batch.members(attribute.name().number());
-        for (int row = 0; row < batch.size; row++) {
-          low[row] = function.applyAsLong(members[row]);
-        }
+        read(function, members, batch.size, low);
         System.arraycopy(low, 0, high, 0, batch.size);
         context.charge(batch.size);
       }
     };
+  }
+
+  /** The commonest functions have loops of their own, in which they are not virtual calls. */
+  private static void read(IntToLongFunction function, int[] members, int count, long[] values) {
+    if (function instanceof FieldValues field) {
+      field.read(members, count, values);
+    } else if (function instanceof KeyTranslation translation) {
+      for (int row = 0; row < count; row++) {
+        values[row] = translation.applyAsLong(members[row]);
+      }
+    } else {
+      for (int row = 0; row < count; row++) {
+        values[row] =
+            function == JoinFormula.ITSELF ? members[row] : function.applyAsLong(members[row]);
+      }
+    }
   }
 
   static Evaluator of(BlockContext context, Position position) {
@@ -94,26 +114,39 @@ final class SimpleEvaluators {
     };
   }
 
-  /** Neighbouring rows often have the same operand, for which the function is called once. */
   static Evaluator of(BlockContext context, Apply apply, Evaluator operand) {
     LongUnaryOperator function = apply.function();
     return new Evaluator(context) {
       @Override
       public void evaluate(RowBatch batch) {
         operand.evaluate(batch);
-        for (int row = 0, known = -1; row < batch.size; row++) {
-          long value = operand.low[row];
-          if (value != operand.high[row]) {
-            set(row, apply.least(), apply.greatest(), operand.hints[row]);
-          } else {
-            boolean repeats = known >= 0 && operand.low[known] == value;
-            long result = repeats ? low[known] : function.applyAsLong(value);
+        context.charge(batch.size);
+        if (operand.isExact(batch.size)) {
+          apply(function, operand.low, batch.size, low);
+          System.arraycopy(low, 0, high, 0, batch.size);
+          Arrays.fill(hints, 0, batch.size, SplitHint.NONE);
+          return;
+        }
+        for (int row = 0; row < batch.size; row++) {
+          if (operand.low[row] == operand.high[row]) {
+            long result = function.applyAsLong(operand.low[row]);
             set(row, result, result, SplitHint.NONE);
-            known = row;
+          } else {
+            set(row, apply.least(), apply.greatest(), operand.hints[row]);
           }
         }
-        context.charge(batch.size);
       }
     };
+  }
+
+  private static void apply(LongUnaryOperator function, long[] values, int count, long[] results) {
+    for (int row = 0; row < count; row++) {
+      results[row] =
+          function instanceof ValueTest test
+              ? test.applyAsLong(values[row])
+              : function instanceof KeyLookup keys
+                  ? keys.applyAsLong(values[row])
+                  : function.applyAsLong(values[row]);
+    }
   }
 }

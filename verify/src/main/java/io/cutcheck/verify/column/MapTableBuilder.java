@@ -1,62 +1,63 @@
 package io.cutcheck.verify.column;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.run.ChangesByKey;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 
 /**
- * Builds the {@link StepTable} of a map, by a counting sort of its changes, which come by process
- * and state. It keeps only those that change the column's value.
+ * Builds the {@link StepTable} of a map from its changes in order of key. A first pass marks those
+ * that change the column's value, and later ones copy them. None branches on a value.
  */
 final class MapTableBuilder {
   private static final int STEPS_PER_CHANGE = 4;
 
   private final MapChanges map;
+  private final ChangesByKey sorted;
   private final Column column;
-  private final int processCount;
+  private final int[] origins;
 
-  /** By change: whether it is kept as the first step of a series, or as a later one. */
-  private final byte[] roles;
-
-  private static final byte FIRST = 1;
-  private static final byte LATER = 2;
-
-  // By key, where its next series and its next step go. While counting, they are one place later.
-  private final int[] nextSeries;
-  private final int[] nextStep;
+  // A bit for each slot that is the first of its key, that is a step, and that starts a series.
+  private final long[] keyStarts;
+  private final long[] steps;
+  private final long[] seriesStarts;
 
   MapTableBuilder(Run run, Column column) {
     this.map = run.map(column.name()).orElseThrow();
+    this.sorted = map.byKey();
     this.column = column;
-    this.processCount = run.processes();
-    this.roles = new byte[map.first(processCount)];
-    this.nextSeries = new int[map.keyCount() + 1];
-    this.nextStep = new int[nextSeries.length];
+    this.origins = new int[run.processes()];
+    Arrays.setAll(origins, process -> run.first(process) + process);
+    this.keyStarts = new long[sorted.changes.length / Long.SIZE + 1];
+    this.steps = new long[keyStarts.length];
+    this.seriesStarts = new long[keyStarts.length];
   }
 
   StepTable build(Meter meter) {
-    meter.charge((long) STEPS_PER_CHANGE * roles.length);
-    int keys = map.keyCount();
-    int[] lastKept = new int[keys];
-    Arrays.fill(lastKept, -1);
-    for (int process = 0; process < processCount; process++) {
-      count(map.first(process), map.first(process + 1), lastKept);
+    meter.charge((long) STEPS_PER_CHANGE * sorted.changes.length);
+    for (int slot : sorted.firstSlot) {
+      keyStarts[slot >> 6] |= 1L << slot;
     }
-    for (int key = 0; key < keys; key++) {
-      nextSeries[key + 1] += nextSeries[key];
-      nextStep[key + 1] += nextStep[key];
+    mark();
+    int[] firstOfKey = countBefore(sorted.firstSlot, steps);
+    int[] firstSeries = countBefore(sorted.firstSlot, seriesStarts);
+    int[] starts = list(seriesStarts, firstSeries[map.keyCount()]);
+    char[] processes = new char[starts.length - 1];
+    for (int series = 0; series < processes.length; series++) {
+      processes[series] = sorted.processes[starts[series]];
     }
-    int[] firstSeries = nextSeries.clone();
-    char[] processes = new char[nextSeries[keys]];
-    int[] firstStep = new int[processes.length + 1];
-    int[] states = new int[nextStep[keys]];
-    long[] values = new long[states.length];
-    firstStep[processes.length] = states.length;
-    for (int process = 0; process < processCount; process++) {
-      place(process, processes, firstStep, states, values);
-    }
-    return new StepTable(null, firstSeries, processes, firstStep, states, values);
+    int[] states = list(steps, firstOfKey[map.keyCount()]);
+    long[] values = toSteps(states);
+    return new StepTable(
+        null,
+        firstSeries,
+        firstOfKey,
+        processes,
+        countBefore(starts, steps),
+        origins,
+        states,
+        values);
   }
 
   private long valueOf(int change) {
@@ -64,31 +65,58 @@ final class MapTableBuilder {
     return column.tested(isEntry ? map.value(change) : map.isRemoval(change) ? 0 : 1);
   }
 
-  private void count(int start, int end, int[] lastKept) {
-    for (int change = start; change < end; change++) {
-      int key = map.key(change);
-      boolean isFirst = lastKept[key] < start;
-      if (valueOf(change) != (isFirst ? 0 : valueOf(lastKept[key]))) {
-        roles[change] = isFirst ? FIRST : LATER;
-        lastKept[key] = change;
-        nextSeries[key + 1] += isFirst ? 1 : 0;
-        nextStep[key + 1]++;
-      }
+  /** Each flag is 0 or 1, so that one less than it is a mask. */
+  private void mark() {
+    long last = 0;
+    long hasStep = 0;
+    for (int slot = 0, process = 0; slot < sorted.changes.length; slot++) {
+      long isFirst = keyStarts[slot >> 6] >>> slot & 1 | -(process ^ sorted.processes[slot]) >>> 31;
+      long value = valueOf(sorted.changes[slot]);
+      long change = value ^ last & isFirst - 1;
+      long isStep = (change | -change) >>> 63;
+      hasStep &= isFirst - 1;
+      steps[slot >> 6] |= isStep << slot;
+      seriesStarts[slot >> 6] |= (isStep & ~hasStep) << slot;
+      hasStep |= isStep;
+      process = sorted.processes[slot];
+      last = value;
     }
   }
 
-  private void place(int process, char[] processes, int[] firstStep, int[] states, long[] values) {
-    for (int change = map.first(process), end = map.first(process + 1); change < end; change++) {
-      if (roles[change] != 0) {
-        int key = map.key(change);
-        int step = nextStep[key]++;
-        if (roles[change] == FIRST) {
-          processes[nextSeries[key]] = (char) process;
-          firstStep[nextSeries[key]++] = step;
-        }
-        states[step] = map.state(change);
-        values[step] = valueOf(change);
+  /** Turns the steps' slots into their states, and returns their values. */
+  private long[] toSteps(int[] slots) {
+    long[] values = new long[slots.length];
+    for (int step = 0; step < slots.length - 1; step++) {
+      int change = sorted.changes[slots[step]];
+      values[step] = valueOf(change);
+      slots[step] = origins[sorted.processes[slots[step]]] + map.state(change);
+    }
+    return values;
+  }
+
+  /** The marked slots, and then the number of all slots. */
+  private int[] list(long[] marks, int count) {
+    int[] slots = new int[count + 1];
+    for (int word = 0, at = 0; word < marks.length; word++) {
+      for (long bits = marks[word]; bits != 0; bits &= bits - 1) {
+        slots[at++] = word << 6 | Long.numberOfTrailingZeros(bits);
       }
     }
+    slots[count] = sorted.changes.length;
+    return slots;
+  }
+
+  /** For each of some slots, how many earlier ones are marked. */
+  private static int[] countBefore(int[] slots, long[] marks) {
+    int[] beforeWord = new int[marks.length];
+    for (int word = 1; word < marks.length; word++) {
+      beforeWord[word] = beforeWord[word - 1] + Long.bitCount(marks[word - 1]);
+    }
+    int[] counts = new int[slots.length];
+    for (int i = 0; i < counts.length; i++) {
+      int slot = slots[i];
+      counts[i] = beforeWord[slot >> 6] + Long.bitCount(marks[slot >> 6] & (1L << slot) - 1);
+    }
+    return counts;
   }
 }

@@ -1,7 +1,7 @@
 package io.cutcheck.verify.column;
 
 /** The least or greatest of any range of a list of values, from a tree with eight branches. */
-final class RangeExtremes {
+public final class RangeExtremes {
   private static final int BRANCH_BITS = 3;
   private static final int BRANCHES = 1 << BRANCH_BITS;
 
@@ -29,7 +29,7 @@ final class RangeExtremes {
   }
 
   /** Of the values from one place up to a later one, excluded. */
-  long extreme(boolean isGreatest, int start, int end) {
+  public long extreme(boolean isGreatest, int start, int end) {
     long[][] tree = isGreatest ? maxima : minima;
     long flip = isGreatest ? 0 : -1;
     long best = Long.MIN_VALUE;

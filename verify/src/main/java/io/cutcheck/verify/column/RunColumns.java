@@ -4,9 +4,10 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
+import io.cutcheck.verify.run.FieldValues;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -18,12 +19,14 @@ import java.util.function.IntToLongFunction;
 public final class RunColumns {
 
   private final Run run;
-  private final MeteredCache<Column, StepTable> tables =
-      new MeteredCache<>(CheckerLimits.CACHED_CHANGES, StepTable::steps);
+  private final MeteredCache<Column, StepTable> tables;
   private final MeteredCache<String, List<IntArrayList>> groups = new MeteredCache<>(2);
 
   public RunColumns(Run run) {
     this.run = run;
+    this.tables =
+        new MeteredCache<>(
+            CheckerLimits.scaled(CheckerLimits.CACHED_CHANGES, run), StepTable::steps);
   }
 
   public Run run() {
@@ -68,19 +71,46 @@ public final class RunColumns {
     List<IntArrayList> divided = new ArrayList<>();
     for (IntArrayList group : groups) {
       meter.charge(10 + 4L * group.size());
-      // With room to spare, a few values seldom collide.
-      var byValue = new Long2ObjectOpenHashMap<IntArrayList>(Math.min(group.size(), 256));
-      for (int i = 0; i < group.size(); i++) {
-        int message = group.getInt(i);
-        long value = attribute.applyAsLong(message);
-        IntArrayList alike = byValue.get(value);
-        if (alike == null) {
-          byValue.put(value, alike = new IntArrayList(2));
-          divided.add(alike);
-        }
-        alike.add(message);
-      }
+      divide(group.elements(), group.size(), attribute, divided);
     }
     return divided;
+  }
+
+  /** A counting sort. */
+  private static void divide(
+      int[] messages, int size, IntToLongFunction attribute, List<IntArrayList> divided) {
+    int[] parts = new int[size];
+    int[] counts = new int[number(messages, attribute, parts)];
+    for (int part : parts) {
+      counts[part]++;
+    }
+    int[][] lists = new int[counts.length][];
+    for (int part = 0; part < lists.length; part++) {
+      lists[part] = new int[counts[part]];
+      divided.add(IntArrayList.wrap(lists[part]));
+    }
+    for (int i = size - 1; i >= 0; i--) {
+      lists[parts[i]][--counts[parts[i]]] = messages[i];
+    }
+  }
+
+  /** Numbers the different values as they come, and returns how many there are. */
+  private static int number(int[] messages, IntToLongFunction attribute, int[] numbers) {
+    // With room to spare, a few values seldom collide. The key 0 would take a branch of its own.
+    var byValue = new Long2IntOpenHashMap(Math.min(numbers.length, 4096));
+    byValue.defaultReturnValue(-1);
+    for (int i = 0; i < numbers.length; i++) {
+      long key =
+          Long.MIN_VALUE
+              ^ (attribute instanceof FieldValues field
+                  ? field.applyAsLong(messages[i])
+                  : attribute.applyAsLong(messages[i]));
+      numbers[i] = byValue.get(key);
+      if (numbers[i] < 0) {
+        numbers[i] = byValue.size();
+        byValue.put(key, numbers[i]);
+      }
+    }
+    return byValue.size();
   }
 }

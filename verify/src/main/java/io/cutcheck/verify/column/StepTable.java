@@ -12,12 +12,11 @@ import java.util.stream.IntStream;
  * arrays are shared: only read them. Safe to share between threads.
  */
 public final class StepTable {
-  private static final int NO_SERIES = -1;
-
-  private static final int LONGEST_SCAN = 8;
-
   /** By key, its first series; and at the end the total. */
   public final int[] firstSeries;
+
+  /** By key, its first step; and at the end the total. */
+  public final int[] firstOfKey;
 
   /** By series, its process. */
   public final char[] processes;
@@ -25,7 +24,13 @@ public final class StepTable {
   /** By series, its first step; and at the end the total. */
   public final int[] firstStep;
 
-  /** By step, the state from which it holds, and its value. */
+  /**
+   * By process, what is added to its {@link #states}. For a variable that is 0. For a map it makes
+   * them ascend through all series of a key, so that one search finds an entry.
+   */
+  public final int[] origins;
+
+  /** By step, the state from which it holds, and its value. A map has a spare one at the end. */
   public final int[] states;
 
   public final long[] values;
@@ -38,14 +43,16 @@ public final class StepTable {
   /** For a variable, which steps there are; null for a map. */
   public final StepIndex index;
 
-  private final boolean[] rising;
   private RangeExtremes extremes;
+  private volatile boolean[] falls;
 
   StepTable(
       StepIndex index,
       int[] firstSeries,
+      int[] firstOfKey,
       char[] processes,
       int[] firstStep,
+      int[] origins,
       int[] states,
       long[] values) {
     this.index = index;
@@ -54,20 +61,15 @@ public final class StepTable {
     this.firstStep = firstStep;
     this.states = states;
     this.values = values;
-    this.rising = new boolean[processes.length];
+    this.firstOfKey = firstOfKey;
+    this.origins = origins;
     long min = 0;
     long max = 0;
-    for (int series = 0; series < rising.length; series++) {
-      boolean rises = true;
-      long last = Long.MIN_VALUE;
-      for (int step = firstStep[series]; step < firstStep[series + 1]; step++) {
-        rises &= values[step] >= last;
-        last = values[step];
-        min = Math.min(min, last);
-        max = Math.max(max, last);
-      }
-      rising[series] = rises;
+    for (int step = 0, end = steps(); step < end; step++) {
+      min = Math.min(min, values[step]);
+      max = Math.max(max, values[step]);
     }
+
     this.least = min;
     this.greatest = max;
   }
@@ -80,55 +82,36 @@ public final class StepTable {
     return firstStep[processes.length];
   }
 
-  /** Gives the series of each key and process, or -1. A key may be negative. */
-  public void findSeries(long[] keys, int[] ofProcesses, int count, int[] found) {
-    for (int i = 0, guess = 0; i < count; i++) {
-      found[i] = keys[i] < 0 ? NO_SERIES : series((int) keys[i], ofProcesses[i], guess);
-      guess = found[i] == NO_SERIES ? guess : found[i];
-    }
-  }
-
-  private int series(int key, int process, int guess) {
-    int start = firstSeries[key];
-    int end = firstSeries[key + 1];
-    int near = guess >= start && guess < end && processes[guess] <= process ? guess : start;
-    for (int stop = Math.min(end, near + LONGEST_SCAN); near < stop; near++) {
-      if (processes[near] >= process) {
-        return processes[near] == process ? near : NO_SERIES;
-      }
-    }
-    return Math.max(NO_SERIES, Arrays.binarySearch(processes, near, end, (char) process));
-  }
-
-  /**
-   * The last step before the end that starts at or before the state; or else the one before the
-   * start. Both are steps of one series.
-   */
-  public int stepAt(int state, int start, int end) {
-    int low = start - 1;
-    for (int high = end; high - low > 1; ) {
-      int middle = (low + high) >> 1;
-      if (states[middle] <= state) {
-        low = middle;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  /** The greatest or least value of some steps of the series, both ends included. */
-  public long extreme(boolean isGreatest, int series, int first, int last) {
-    if (rising[series]) {
-      return values[isGreatest ? last : first];
-    }
+  /** The extremes of any range of its values. Threads that race only make them twice. */
+  public RangeExtremes extremes() {
     RangeExtremes known = extremes;
     if (known == null) {
-      // Two threads may both build it; its fields are final, so either is whole when seen.
-      known = new RangeExtremes(values, steps());
-      extremes = known;
+      extremes = known = new RangeExtremes(values, steps());
     }
-    return known.extreme(isGreatest, first, last + 1);
+    return known;
+  }
+
+  /** By process for a variable, and by key for a map: whether a series' value ever falls. */
+  public boolean[] falls() {
+    if (falls == null) {
+      boolean[] found = new boolean[index == null ? keys() : processes.length];
+      for (int key = 0; key < keys(); key++) {
+        for (int series = firstSeries[key]; series < firstSeries[key + 1]; series++) {
+          found[index == null ? key : series] |= falls(series);
+        }
+      }
+      falls = found;
+    }
+    return falls;
+  }
+
+  private boolean falls(int series) {
+    for (int step = firstStep[series] + 1; step < firstStep[series + 1]; step++) {
+      if (values[step] < values[step - 1]) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether this is a variable that never changes on these processes. */
@@ -139,8 +122,12 @@ public final class StepTable {
   /** The table that is always 1 where this one, of a map, has a series. */
   public StepTable everHeld() {
     int[] ownStep = IntStream.rangeClosed(0, processes.length).toArray();
-    long[] ones = new long[processes.length];
+    long[] ones = new long[ownStep.length];
     Arrays.fill(ones, 1);
-    return new StepTable(null, firstSeries, processes, ownStep, new int[ones.length], ones);
+    int[] starts = new int[ownStep.length];
+    for (int series = 0; series < processes.length; series++) {
+      starts[series] = origins[processes[series]];
+    }
+    return new StepTable(null, firstSeries, firstSeries, processes, ownStep, origins, starts, ones);
   }
 }

@@ -28,7 +28,11 @@ public record ValueTest(long least, long greatest, LongSet only, boolean isNegat
   /** 1 for a value that passes, and otherwise 0. */
   @Override
   public long applyAsLong(long value) {
-    boolean isIn = value >= least && value <= greatest && (only == null || only.contains(value));
-    return isIn == isNegated ? 0 : 1;
+    // The borrow of an unsigned subtraction says whether it is outside, and takes no branch.
+    long width = greatest - least;
+    long offset = value - least;
+    long isOutside = (~width & offset | ~(width ^ offset) & width - offset) >>> 63;
+    long isIn = only == null ? 1 - isOutside : only.contains(value) ? 1 : 0;
+    return isNegated ? 1 - isIn : isIn;
   }
 }

@@ -55,7 +55,14 @@ final class VariableTableBuilder {
     }
     var index = new StepIndex(run, firstStep, states);
     return new StepTable(
-        index, new int[] {0, processes.length}, processes, firstStep, states, values);
+        index,
+        new int[] {0, processes.length},
+        new int[] {0, steps},
+        processes,
+        firstStep,
+        new int[processes.length],
+        states,
+        values);
   }
 
   private void addAssignments(Variable variable, int process) {

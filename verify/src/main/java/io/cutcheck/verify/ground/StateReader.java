@@ -128,7 +128,9 @@ final class StateReader {
     boolean isKept = end - first > SHORT_ENTRY || table.index != null;
     GroundTerm term = isKept ? known.get(series) : null;
     if (term == null) {
-      term = StepFunctions.ofSteps(process, table.states, table.values, first, end);
+      term =
+          StepFunctions.ofSteps(
+              process, table.states, table.origins[process], table.values, first, end);
       if (isKept) {
         terms.made(table.index == null ? end - first : 0);
         known.put(series, term);

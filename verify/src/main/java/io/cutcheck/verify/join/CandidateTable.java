@@ -51,7 +51,7 @@ final class CandidateTable implements Sink {
   @Override
   public void push(RowBatch batch) {
     context.charge((long) STEPS_PER_ROW * batch.size);
-    if (size() > CheckerLimits.TABLE_ROWS) {
+    if (size() > CheckerLimits.scaled(CheckerLimits.TABLE_ROWS, context.run)) {
       throw new CheckerLimitReached("a table of the checker's join would be too large");
     }
     for (Evaluator key : keys) {

@@ -25,6 +25,7 @@ final class RangeSplitter {
     int slot = read.state().name().number();
     int back = read.state().back();
     int[] states = read.table().states;
+    int[] origins = read.table().origins;
     ReadEvaluator steps = compiler.read(read);
     var buffer = new RowBuffer(compiler.context(), slot, true, next);
     Sink splitting =
@@ -35,9 +36,10 @@ final class RangeSplitter {
               int[] to = batch.to(slot);
               for (int row = 0; row < batch.size; row++) {
                 int start = from[row];
+                int shift = back - origins[processes[row]];
                 for (int step = steps.firstStep[row] + 1; step <= steps.lastStep[row]; step++) {
-                  buffer.add(row, processes[row], start, states[step] + back - 1);
-                  start = states[step] + back;
+                  buffer.add(row, processes[row], start, states[step] + shift - 1);
+                  start = states[step] + shift;
                 }
                 buffer.add(row, processes[row], start, to[row]);
               }

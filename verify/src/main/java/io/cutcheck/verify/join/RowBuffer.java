@@ -13,7 +13,12 @@ final class RowBuffer {
   private final Sink next;
   private final RowBatch output;
   private final int[] rows;
-  private final int[][] values;
+  private final int[] members;
+
+  /** Null without ranges. */
+  private final int[] starts;
+
+  private final int[] ends;
   private RowBatch input;
   private int count;
 
@@ -24,7 +29,9 @@ final class RowBuffer {
     this.next = next;
     this.output = context.newBatch();
     this.rows = new int[output.capacity];
-    this.values = new int[withRange ? 3 : 1][output.capacity];
+    this.members = new int[rows.length];
+    this.starts = withRange ? new int[rows.length] : null;
+    this.ends = withRange ? new int[rows.length] : null;
   }
 
   /** The operator that adds rows for each row of its input. */
@@ -38,7 +45,7 @@ final class RowBuffer {
 
   void add(int row, int member) {
     rows[count] = row;
-    values[0][count] = member;
+    members[count] = member;
     if (++count == rows.length) {
       flush();
     }
@@ -47,8 +54,8 @@ final class RowBuffer {
   /** An empty range adds nothing. */
   void add(int row, int process, int from, int to) {
     if (from <= to) {
-      values[1][count] = from;
-      values[2][count] = to;
+      starts[count] = from;
+      ends[count] = to;
       add(row, process);
     }
   }
@@ -56,10 +63,13 @@ final class RowBuffer {
   private void flush() {
     if (count > 0) {
       context.charge(2L * count);
-      output.gather(input, rows, count);
-      for (int offset = 0; offset < values.length; offset++) {
-        System.arraycopy(values[offset], 0, output.column(slot, offset), 0, count);
+      output.gather(input, rows, count, slot);
+      System.arraycopy(members, 0, output.members(slot), 0, count);
+      if (starts != null) {
+        System.arraycopy(starts, 0, output.from(slot), 0, count);
+        System.arraycopy(ends, 0, output.to(slot), 0, count);
       }
+
       count = 0;
       next.push(output);
     }

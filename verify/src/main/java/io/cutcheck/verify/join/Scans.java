@@ -138,13 +138,14 @@ final class Scans {
       buffer.add(row, process, from, to);
       return;
     }
+    int origin = table.origins[process];
     for (int step = table.firstStep[series], end = table.firstStep[series + 1];
         step < end;
         step++) {
       if (table.values[step] != 0) {
-        int start = table.states[step] == 0 ? 0 : table.states[step] + path.back();
+        int start = table.states[step] == origin ? 0 : table.states[step] - origin + path.back();
         step = extent == Extent.HULL ? end - (table.values[end - 1] == 0 ? 2 : 1) : step;
-        int last = step + 1 == end ? to : table.states[step + 1] + path.back() - 1;
+        int last = step + 1 == end ? to : table.states[step + 1] - origin + path.back() - 1;
         buffer.add(row, process, Math.max(from, start), Math.min(to, last));
       }
     }

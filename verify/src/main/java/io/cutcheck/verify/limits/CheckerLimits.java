@@ -1,5 +1,7 @@
 package io.cutcheck.verify.limits;
 
+import io.cutcheck.verify.run.Run;
+
 /**
  * The limits on the checker's time and memory. None decides whether a claim is true: at a limit the
  * checker recomputes, takes a slower way, or gives up.
@@ -103,5 +105,13 @@ public final class CheckerLimits {
   /** The edges of a path that is followed by recursion. */
   public static final int LONGEST_PATH = 3_000;
 
+  /** The events of the longest run to which the limits on memory apply as they are. */
+  private static final long USUAL_EVENTS = 2_000_000;
+
   private CheckerLimits() {}
+
+  /** A limit on memory for this run. A longer one gets more in proportion, as far as arrays go. */
+  public static int scaled(long limit, Run run) {
+    return (int) Math.min(1 << 30, limit * Math.max(USUAL_EVENTS, run.events()) / USUAL_EVENTS);
+  }
 }

@@ -11,6 +11,9 @@ import java.util.BitSet;
  * cut and drops the future of whatever it lacks. Each message is followed at most once.
  */
 public final class CausalClosure {
+  /** A process that moves further than this first takes a chain's labels along. */
+  private static final int LONGEST_MOVE = 1024;
+
   private final HappenedBefore order;
   private final Run run;
   private final boolean up;
@@ -22,6 +25,9 @@ public final class CausalClosure {
   private final int[] frontier;
   private final int[] followed;
   private final int[] limit;
+
+  /** By process, how far a chain's labels have moved it. The links up to there need no look. */
+  private final int[] implied;
 
   private final boolean[] queued;
   private final int[] queue;
@@ -54,6 +60,7 @@ public final class CausalClosure {
       frontier[process] = followed[process] = first + (up ? cuts.lower() : cuts.upper())[process];
       limit[process] = first + (up ? cuts.upper() : cuts.lower())[process];
     }
+    implied = frontier.clone();
     moved.set(0, processes);
     meter.charge(20 + processes / 2);
     if (neverInFlight != null) {
@@ -135,13 +142,12 @@ public final class CausalClosure {
         label(labels.base[process] + state, Math.abs(now - before));
       }
       if (process == order.tickProcess()) {
-        followTicks(now - order.first(process));
-      } else if (up) {
-        followUp(before, now);
-      } else {
-        followDown(now, before);
+        followChain(order.ticks, now - order.first(process));
+      } else if (before != now) {
+        follow(process, before, now);
       }
     }
+
     return true;
   }
 
@@ -150,6 +156,30 @@ public final class CausalClosure {
     for (int end = place + count; place < end; place++) {
       all[place] = up ? Math.min(all[place], label) : label;
     }
+  }
+
+  private void follow(int process, int before, int now) {
+
+    int ticks = up ? order.lastTickBefore(now - 1) : order.firstTickAfter(now) - 1;
+    moveTo(order.tickProcess(), ticks);
+    if (Math.abs(now - unknownFrom(process, before, now)) > LONGEST_MOVE
+        && neverInFlight == null
+        && members.length == frontier.length) {
+      ChainLabels chain = order.clocks.longestChain(meter).labels();
+      followChain(chain, up ? chain.past().labels[now - 1] : chain.future().labels[now] - 1);
+    }
+    if (up) {
+      followUp(unknownFrom(process, before, now), now);
+    } else {
+      followDown(now, unknownFrom(process, before, now));
+    }
+  }
+
+  /** Where the part of a move starts whose messages must be followed. */
+  private int unknownFrom(int process, int before, int now) {
+    return neverInFlight != null
+        ? before
+        : Math.clamp(implied[process], Math.min(before, now), Math.max(before, now));
   }
 
   private void followUp(int from, int to) {
@@ -168,7 +198,6 @@ public final class CausalClosure {
         land(message);
       }
     }
-    moveTo(order.tickProcess(), order.lastTickBefore(to - 1));
   }
 
   private void followDown(int from, int to) {
@@ -188,7 +217,6 @@ public final class CausalClosure {
         land(run.received(slot));
       }
     }
-    moveTo(order.tickProcess(), order.firstTickAfter(from) - 1);
   }
 
   /** Moves the cut, if need be, so that a message that may not be in flight is not. */
@@ -207,21 +235,29 @@ public final class CausalClosure {
     }
   }
 
-  private void followTicks(int ticks) {
+  /**
+   * Takes in the whole past of a chain's position, or drops the whole future of the next one. That
+   * is closed under messages already.
+   */
+  private void followChain(ChainLabels chain, int position) {
+    int[] all = (up ? chain.future() : chain.past()).labels;
     for (int process : members) {
-      int event = frontier[process];
-      int start = order.first(process);
-      int end = order.first(process + 1);
-      if (process == order.tickProcess() || event < start || event > end) {
-        continue;
+      int end = up ? order.first(process + 1) : order.first(process);
+      if (process != order.tickProcess()) {
+        int event = implied[process];
+        // Leaps double while they succeed, and then halve.
+        for (int leap = 1; leap > 0; ) {
+          boolean passes =
+              leap <= Math.abs(end - event)
+                  && (up ? all[event + leap - 1] <= position : all[event - leap] > position);
+          event += passes ? up ? leap : -leap : 0;
+          leap = passes ? 2 * leap : leap / 2;
+        }
+        if (event != implied[process]) {
+          implied[process] = event;
+          reach(process, event);
+        }
       }
-      while (up && event < end && order.firstTickAfter(event) <= ticks) {
-        event++;
-      }
-      while (!up && event > start && order.lastTickBefore(event - 1) > ticks) {
-        event--;
-      }
-      reach(process, event);
     }
     meter.charge(members.length);
   }

@@ -21,15 +21,16 @@ final class CausalSweep {
   CausalSweep(Run run) {
     this.run = run;
     this.lamportTimes = new int[run.events()];
-    this.entries = new int[3 * entryCount(run.firstReceipts())];
+    this.entries = new int[3 * entryCount(run.firstReceipts(), 0, run.events())];
     for (int rank = 0, at = 0; rank < run.events(); rank += ENTRIES_BETWEEN_POLLS) {
       at = list(rank, Math.min(run.events(), rank + ENTRIES_BETWEEN_POLLS), at);
     }
   }
 
-  private static int entryCount(int[] firstReceipts) {
+  static int entryCount(int[] firstReceipts, int firstEvent, int endEvent) {
     int count = 0;
-    for (int event = 1; event < firstReceipts.length; event++) {
+    for (int event = firstEvent + 1; event <= endEvent; event++) {
+
       count += Math.max(1, firstReceipts[event] - firstReceipts[event - 1]);
     }
     return count;

@@ -22,14 +22,60 @@ public record ChainLabels(EventLabels past, EventLabels future) {
         new EventLabels(empty, full, 0), new EventLabels(empty, full, EventLabels.NEVER));
   }
 
-  /** The labels of the whole run, by its messages; or nothing, if the events are no chain. */
-  static Optional<ChainLabels> of(RunClocks clocks, int[] chain, Meter meter) {
-    ChainLabels labels = clocks.sweep().spread(blank(clocks.run(), 0).with(chain), meter);
-    return Optional.of(labels)
-        .filter(
-            _ ->
-                IntStream.range(1, chain.length)
-                    .allMatch(i -> labels.lastBefore(chain[i], clocks.run()) == i));
+  /** The labels of the whole run; or nothing, if the events are no chain. */
+  static Optional<ChainLabels> of(HappenedBefore order, int[] chain, Meter meter) {
+    Run run = order.run();
+    ChainLabels labels = blank(run, order.first(order.processes()) - run.events()).with(chain);
+    if (IntStream.of(chain).anyMatch(event -> event < run.events())) {
+      order.clocks.sweep().spread(labels, meter);
+    }
+    for (int i = 1; i < chain.length; i++) {
+      boolean byTicks =
+          chain[i] != chain[i - 1]
+              && order.firstTickAfter(chain[i - 1]) <= order.lastTickBefore(chain[i]);
+      if (!byTicks && (chain[i] >= run.events() || labels.lastBefore(chain[i], run) != i)) {
+        return Optional.empty();
+      }
+    }
+    if (order.hasTicks()) {
+      labels.addPathsByTicks(order, chain);
+    }
+    return Optional.of(labels);
+  }
+
+  /**
+   * The ticks are a chain themselves, and their labels have been spread. So a path goes through one
+   * exactly if the first tick after its start is no later than the last before its end.
+   */
+  private void addPathsByTicks(HappenedBefore order, int[] chain) {
+    int beyond = past.labels.length - order.run().events() + 1;
+    // By tick, the last position in its past and the first in its future.
+    int[] last = new int[beyond + 1];
+    int[] first = new int[beyond + 1];
+    Arrays.fill(first, EventLabels.NEVER);
+    for (int position = 1; position <= chain.length; position++) {
+      last[order.firstTickAfter(chain[position - 1])] = position;
+      int tick = order.lastTickBefore(chain[position - 1]);
+      first[tick] = Math.min(first[tick], position);
+    }
+    for (int tick = 1; tick <= beyond; tick++) {
+      last[tick] = Math.max(last[tick], last[tick - 1]);
+      first[beyond - tick] = Math.min(first[beyond - tick], first[beyond - tick + 1]);
+    }
+    raise(past.labels, last, order.ticks.past.labels);
+    lower(future.labels, first, order.ticks.future.labels);
+  }
+
+  private static void raise(int[] labels, int[] byTick, int[] ticks) {
+    for (int event = 0; event < labels.length; event++) {
+      labels[event] = Math.max(labels[event], byTick[ticks[event]]);
+    }
+  }
+
+  private static void lower(int[] labels, int[] byTick, int[] ticks) {
+    for (int event = 0; event < labels.length; event++) {
+      labels[event] = Math.min(labels[event], byTick[Math.min(ticks[event], byTick.length - 1)]);
+    }
   }
 
   /** Gives the chain's own events their positions. */

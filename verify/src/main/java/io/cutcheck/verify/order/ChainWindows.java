@@ -74,10 +74,10 @@ public final class ChainWindows implements Windows {
         IntStream.of(events)
             .takeWhile(event -> order.isEvent(event) && order.isIn(event, cuts.upper()))
             .toArray();
-    // Where only messages order the events, two passes along a topological order are quicker.
-    if (chain.length > 0 && cuts.isWhole() && !order.hasTicks()) {
+    // On the whole run, two passes along a topological order are quicker.
+    if (chain.length > 0 && cuts.isWhole()) {
       meter.charge(6L * order.run().events());
-      return ChainLabels.of(order.clocks, chain, meter)
+      return ChainLabels.of(order, chain, meter)
           .map(labels -> new ChainWindows(cuts, chain, cuts.allProcesses(), labels, 0));
     }
     ChainWindows windows = unlabelled(cuts, chain, cuts.allProcesses(), meter);

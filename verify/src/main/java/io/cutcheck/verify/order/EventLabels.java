@@ -1,5 +1,6 @@
 package io.cutcheck.verify.order;
 
+import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.Ticks;
 import java.util.Arrays;
 
@@ -14,13 +15,14 @@ public final class EventLabels {
    * Process by process. If they are for the whole run, the label of the state after an event is at
    * the event's number.
    */
-  final int[] labels;
+  public final int[] labels;
 
   /** By process, the place that the label of its state 0 would have. */
   final int[] base;
 
   private final int[] lower;
   private final int[] upper;
+  private LabelIndex index;
 
   EventLabels(int[] lower, int[] upper, int initial) {
     this.lower = lower;
@@ -43,18 +45,19 @@ public final class EventLabels {
         : state > upper[process] ? NEVER : labels[base[process] + state];
   }
 
+  /** For labels of the whole run. Threads that race only make it twice. */
+  public LabelIndex index(Run run) {
+    LabelIndex known = index;
+    if (known == null) {
+      index = known = new LabelIndex(run, labels);
+    }
+    return known;
+  }
+
   /** The last state in the range whose label is less than this one; or else the range's first. */
   public int lastBelow(int label, int process, int from, int to) {
     int low = Math.max(from, lower[process]);
     int high = Math.min(to, upper[process]);
-    // Most often the label says nothing of one end of the range.
-    if (low < high && labels[base[process] + low + 1] >= label) {
-      return low;
-    }
-    if (low < high && labels[base[process] + high] < label) {
-      return high;
-    }
-
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       if (labels[base[process] + middle] < label) {

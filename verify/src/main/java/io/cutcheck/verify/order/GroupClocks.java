@@ -19,8 +19,8 @@ public final class GroupClocks {
   // By process: its group or null, its number there, and once fetched its part of the clocks.
   private final int[][] groupOf;
   private final int[] memberOf;
-  private final int[][] known;
-  private final int[][] latest;
+  private final int[][] entries;
+  private final int[] firstRow;
 
   /**
    * Groups whose clocks would take too much memory are left out.
@@ -33,12 +33,12 @@ public final class GroupClocks {
     this.meter = meter;
     this.groupOf = new int[run.processes()][];
     this.memberOf = new int[groupOf.length];
-    this.known = new int[groupOf.length][];
-    this.latest = new int[groupOf.length][];
+    this.entries = new int[groupOf.length][];
+    this.firstRow = new int[groupOf.length];
     Arrays.fill(memberOf, -1);
-    long room = CheckerLimits.CLOCK_ENTRIES;
+    long room = CheckerLimits.scaled(CheckerLimits.CLOCK_ENTRIES, run);
     for (int[] group : groups) {
-      long entries = 0;
+      long needed = 0;
       for (int member = 0, last = -1; member < group.length; last = group[member++]) {
         int process = group[member];
         if (process <= last || process >= memberOf.length || memberOf[process] >= 0) {
@@ -46,10 +46,10 @@ public final class GroupClocks {
               "the plan's groups are not disjoint, ascending sets of the run's processes");
         }
         memberOf[process] = member;
-        entries += 2L * (run.length(process) + 1) * group.length;
+        needed += 2L * (run.length(process) + 1) * group.length;
       }
-      if (entries <= room) {
-        room -= entries;
+      if (needed <= room) {
+        room -= needed;
         IntStream.of(group).forEach(process -> groupOf[process] = group);
       }
     }
@@ -61,7 +61,7 @@ public final class GroupClocks {
     if (group == null || group != groupOf[other]) {
       return false;
     }
-    if (known[process] == null) {
+    if (entries[process] == null) {
       fetch(group);
     }
     return true;
@@ -70,18 +70,22 @@ public final class GroupClocks {
   private void fetch(int[] group) {
     VectorClocks vectors = clocks.ofGroup(group, meter);
     for (int member = 0; member < group.length; member++) {
-      known[group[member]] = vectors.known[member];
-      latest[group[member]] = vectors.latest[member];
+      entries[group[member]] = vectors.entries;
+      firstRow[group[member]] = vectors.firstRow[member];
     }
   }
 
   /** The last state of the other process that this state needs. */
   public int leastBeside(int process, int state, int other) {
-    return known[process][state * groupOf[process].length + memberOf[other]];
+    return entries[process][place(process, state, other)];
   }
 
   /** The last state of the other process that needs no later state than this. */
   public int greatestBeside(int process, int state, int other) {
-    return latest[process][state * groupOf[process].length + memberOf[other]];
+    return entries[process][place(process, state, other) + 1];
+  }
+
+  private int place(int process, int state, int other) {
+    return 2 * ((firstRow[process] + state) * groupOf[process].length + memberOf[other]);
   }
 }

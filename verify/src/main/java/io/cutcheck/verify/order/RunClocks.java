@@ -17,8 +17,7 @@ import java.util.stream.IntStream;
 public final class RunClocks {
   private final Run run;
   private final MeteredCache<ClockSkew, HappenedBefore> orders = new MeteredCache<>(2);
-  private final MeteredCache<IntList, VectorClocks> groups =
-      new MeteredCache<>(CheckerLimits.CLOCK_ENTRIES, VectorClocks::entries);
+  private final MeteredCache<IntList, VectorClocks> groups;
   private CausalSweep sweep;
   private LongestChain longestChain;
 
@@ -31,6 +30,9 @@ public final class RunClocks {
 
   public RunClocks(Run run) {
     this.run = run;
+    this.groups =
+        new MeteredCache<>(
+            CheckerLimits.scaled(CheckerLimits.CLOCK_ENTRIES, run), it -> it.entries.length);
   }
 
   public Run run() {

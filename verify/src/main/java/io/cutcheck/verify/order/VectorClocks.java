@@ -3,102 +3,116 @@ package io.cutcheck.verify.order;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
-import java.util.stream.Stream;
 
 /**
  * Vector clocks of a few processes, over only the messages that they send each other. The order
- * that they show is real, but may not be all of it. Members are numbered from 0.
+ * that they show is real, but may not be all of it. Members are numbered from 0, and so are the
+ * <em>rows</em>: one for each state, member by member.
  */
 final class VectorClocks {
-  /** By member, the clock of each of its states, one after the other. */
-  final int[][] known;
+  /**
+   * By row and member, two states of that member side by side: the last that the row's state needs,
+   * and the last that needs no later state than the row's.
+   */
+  final int[] entries;
 
-  /** In the same layout, the last state of each member that knows no more of it than that state. */
-  final int[][] latest;
+  /** By member, the row of its state 0; and at the end the total. */
+  final int[] firstRow;
 
-  private final int size;
+  /** The entries of a row. */
+  private final int width;
 
   /** The processes ascend. */
   VectorClocks(Run run, int[] processes, Meter meter) {
-    size = processes.length;
-    known = new int[size][];
-    latest = new int[size][];
-    int[] memberOf = new int[run.processes()];
-    Arrays.fill(memberOf, -1);
+    int size = processes.length;
+    width = 2 * size;
+    firstRow = new int[size + 1];
+    // By process, what turns an event into its row. It turns those of outsiders negative.
+    int[] toRow = new int[run.processes()];
+    Arrays.fill(toRow, Integer.MIN_VALUE);
     for (int member = 0; member < size; member++) {
-      memberOf[processes[member]] = member;
-      known[member] = new int[(run.length(processes[member]) + 1) * size];
-      latest[member] = new int[known[member].length];
+      firstRow[member + 1] = firstRow[member] + run.length(processes[member]) + 1;
+      toRow[processes[member]] = firstRow[member] + 1 - run.first(processes[member]);
     }
-    int[] done = new int[size];
-    for (boolean moved = true; moved; ) {
-      moved = false;
-      for (int member = 0; member < size; member++) {
-        moved |= advance(run, processes[member], memberOf, done);
-      }
-      meter.poll(16L * size);
-    }
+    entries = new int[firstRow[size] * width];
+    int[][] links = new int[size][];
     for (int member = 0; member < size; member++) {
-      complete(latest[member], done);
+      links[member] = links(run, processes[member], toRow);
+      number(member);
     }
-  }
-
-  long entries() {
-    return Stream.of(known).mapToLong(own -> 2L * own.length).sum();
-  }
-
-  /** Plays the process until it waits for another member's message; false if it already does. */
-  private boolean advance(Run run, int process, int[] memberOf, int[] done) {
-    int[] firstReceipts = run.firstReceipts();
-    int[] sends = run.sendsReceived();
-    int member = memberOf[process];
-    int[] own = known[member];
-    int start = done[member];
-    for (int event = run.first(process) + start, end = run.first(process + 1);
-        event < end;
-        event++) {
-      int at = (done[member] + 1) * size;
-      for (int other = at; other < at + size; other++) {
-        own[other] = Math.max(own[other], own[other - size]);
-      }
-      for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
-        int source = run.processOf(sends[slot]);
-        int sender = memberOf[source];
-        if (sender >= 0) {
-          int state = sends[slot] - run.first(source) + 1;
-          if (state > done[sender]) {
-            return done[member] > start;
-          }
-          learn(member, done[member], known[sender], state * size);
-        }
-      }
-      own[at + member] = ++done[member];
+    play(links, meter);
+    for (int pair = 0; pair < size * size; pair++) {
+      invert(pair / size, pair % size);
     }
-    return done[member] > start;
   }
 
   /**
-   * Merges a message's clock into that of the state after this one. Where that tells of a new state
-   * of another member, it notes in {@link #latest} that earlier ones go with no later state here.
+   * Each of the process's events as its row, followed by the row of a member's send that it
+   * receives, or else by row 0, which knows nothing. An event with several receipts comes again.
    */
-  private void learn(int member, int state, int[] clocks, int from) {
-    int[] own = known[member];
-    for (int other = 0, at = (state + 1) * size; other < size; other++, at++) {
-      int news = clocks[from + other];
-      if (news > own[at]) {
-        own[at] = news;
-        latest[other][(news - 1) * size + member] = state + 1;
-      }
+  private static int[] links(Run run, int process, int[] toRow) {
+    int[] firstReceipts = run.firstReceipts();
+    int[] sends = run.sendsReceived().length == 0 ? new int[1] : run.sendsReceived();
+    int[] links =
+        new int
+            [2 * CausalSweep.entryCount(firstReceipts, run.first(process), run.first(process + 1))];
+    for (int event = run.first(process), at = 0; at < links.length; event++) {
+      int slot = firstReceipts[event];
+      int end = firstReceipts[event + 1];
+      do {
+        // All ones if the event receives, so that choosing by it needs no branch.
+        int receives = slot - end >> 31;
+        int send = sends[slot & receives];
+        links[at++] = event + toRow[process];
+        links[at++] = Math.max(0, send + toRow[run.processOf(send)]) & receives;
+      } while (++slot < end);
+    }
+    return links;
+  }
+
+  private void number(int member) {
+    for (int row = firstRow[member], state = 0; row < firstRow[member + 1]; row++) {
+      entries[row * width + 2 * member] = state++;
     }
   }
 
-  /** Turns those notes, each one more than a last state, into an entry for every state. */
-  private void complete(int[] entries, int[] lengths) {
-    for (int other = 0; other < size; other++) {
-      for (int at = entries.length - size + other, last = lengths[other]; at >= 0; at -= size) {
-        last = entries[at] == 0 ? last : entries[at] - 1;
-        entries[at] = last;
+  /** Lets the members take turns, each until it waits for another's message. */
+  private void play(int[][] links, Meter meter) {
+    boolean[] isDone = new boolean[firstRow[links.length]];
+    isDone[0] = true;
+    int[] next = new int[links.length];
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (int member = 0; member < links.length; member++) {
+        int start = next[member];
+        next[member] = advance(links[member], start, isDone);
+        moved |= next[member] > start;
       }
+      meter.poll(8L * width);
+    }
+  }
+
+  private int advance(int[] links, int start, boolean[] isDone) {
+    int at = start;
+    for (; at < links.length && isDone[links[at + 1]]; at += 2) {
+      int own = links[at] * width;
+      int sent = links[at + 1] * width;
+      for (int end = own + width; own != end; own += 2, sent += 2) {
+        entries[own] = Math.max(entries[own], Math.max(entries[own - width], entries[sent]));
+      }
+      isDone[links[at]] = at + 2 == links.length || links[at + 2] != links[at];
+    }
+    return at;
+  }
+
+  /** Gives each state of the other member the last state of this one that needs no later one. */
+  private void invert(int member, int other) {
+    int base = firstRow[other] * width + 2 * member + 1;
+    for (int row = firstRow[member], end = firstRow[member + 1], state = 0; row < end; row++) {
+      entries[base + entries[row * width + 2 * other] * width] = state++;
+    }
+    for (int at = base, end = firstRow[other + 1] * width, most = 0; at < end; at += width) {
+      entries[at] = most = Math.max(most, entries[at]);
     }
   }
 }

@@ -2,16 +2,19 @@ package io.cutcheck.verify.run;
 
 import java.util.BitSet;
 
-/** A map's changes in order of key, then of process, and then of state: a counting sort. */
-final class ChangesByKey {
+/**
+ * A map's changes in order of key, then of process, and then of state: a counting sort. The arrays
+ * are shared: only read them.
+ */
+public final class ChangesByKey {
   private final MapChanges map;
 
   /** By key, its first slot; and after the last key the total. */
-  private final int[] firstSlot;
+  public final int[] firstSlot;
 
   // By slot.
-  private final int[] changes;
-  private final char[] processes;
+  public final int[] changes;
+  public final char[] processes;
 
   ChangesByKey(MapChanges map, int processCount) {
     this.map = map;

@@ -127,7 +127,7 @@ public final class MapChanges {
     }
   }
 
-  private ChangesByKey byKey() {
+  public ChangesByKey byKey() {
     ChangesByKey known = byKey;
     if (known == null) {
       byKey = known = new ChangesByKey(this, run.processes());

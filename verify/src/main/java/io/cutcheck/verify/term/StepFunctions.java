@@ -44,18 +44,25 @@ public final class StepFunctions {
         process, Arrays.copyOf(states, pieces), Arrays.copyOf(values, pieces), 0, pieces - 1);
   }
 
-  /** The function with these steps, which is 0 before the first. It may share the arrays. */
-  public static GroundTerm ofSteps(int process, int[] states, long[] values, int first, int end) {
+  /**
+   * The function with these steps, which is 0 before the first. It may share the arrays.
+   *
+   * @param origin what has been added to the states
+   */
+  public static GroundTerm ofSteps(
+      int process, int[] states, int origin, long[] values, int first, int end) {
     if (states[first] == 0) {
+
       return Local.of(process, states, values, first, end - 1);
     }
-    int[] ownStates = new int[end - first + 1];
+    int zeros = states[first] == origin ? 0 : 1;
+    int[] ownStates = new int[zeros + end - first];
     long[] ownValues = new long[ownStates.length];
-    for (int piece = 1; piece < ownStates.length; piece++) {
-      ownStates[piece] = states[first + piece - 1];
-      ownValues[piece] = values[first + piece - 1];
+    for (int piece = zeros; piece < ownStates.length; piece++) {
+      ownStates[piece] = states[first + piece - zeros] - origin;
+      ownValues[piece] = values[first + piece - zeros];
     }
-    return Local.of(process, ownStates, ownValues, 0, end - first);
+    return Local.of(process, ownStates, ownValues, 0, ownStates.length - 1);
   }
 
   /** In each piece of the selector, follows the constant or local that is given for its value. */
