@@ -21,6 +21,7 @@ import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.CutEvaluator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -134,7 +135,8 @@ final class VerdictCheck {
     if (fault.isPresent() || possibly) {
       return fault.map(Finding::refused).orElse(Finding.inFull("by its witness"));
     }
-    return claims.isUnavoidable(predicate, derivation.orElse(Derivation.END_OF_RUN))
+    boolean isAnEnd = Arrays.equals(cut, run.fullCut()) || Arrays.equals(cut, new int[cut.length]);
+    return isAnEnd || claims.isUnavoidable(predicate, derivation.orElse(Derivation.END_OF_RUN))
         ? Finding.inFull("every schedule passes a true cut")
         : Finding.refused("the verdict is false: a schedule avoids the predicate");
   }

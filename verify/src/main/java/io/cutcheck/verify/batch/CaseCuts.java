@@ -16,6 +16,7 @@ import java.util.Arrays;
  */
 public final class CaseCuts {
   private static final int STEPS_PER_RANGE = 3;
+  private static final int FEW_RECEIPTS = 8;
 
   /** By row, the last position of a chain that its ranges put in all of its cuts. */
   final int[] floors;
@@ -176,8 +177,15 @@ public final class CaseCuts {
       kept[count] = row;
       count += isLoose[row] && least[row] <= greatest[row] ? 1 : 0;
     }
-    for (int chain = 0; count > 0 && chain < order.chainCount(); chain++) {
-      narrowBy(order.chains()[chain], count, process, least, greatest);
+    if (count > 0) {
+      for (int range = 0; range < from.length; range++) {
+        if (from[range] != least) {
+          raiseByReceipts(range, count, process, least, greatest);
+        }
+      }
+      for (ChainLabels chain : order.finestChains()) {
+        narrowBy(chain, count, process, least, greatest);
+      }
     }
     count = 0;
     for (int row = 0; row < batch.size; row++) {
@@ -212,6 +220,30 @@ public final class CaseCuts {
       }
       least[row] = Math.max(least[row], floor);
       greatest[row] = Math.min(greatest[row], ceiling);
+    }
+  }
+
+  /**
+   * A chain knows least of the recent past, where the reason for an invariant mostly lies. So the
+   * last few messages that the range's process has received are looked at too.
+   */
+  private void raiseByReceipts(int range, int count, int[] process, int[] least, int[] greatest) {
+    int[] first = context.first;
+    int[] firstReceipts = context.run.firstReceipts();
+    int[] sends = context.run.sendsReceived();
+    for (int i = 0; i < count; i++) {
+      floors[i] = firstReceipts[first[processes[range][kept[i]]] + from[range][kept[i]]];
+    }
+    for (int i = 0; i < count; i++) {
+      int row = kept[i];
+      int start = Math.max(floors[i] - FEW_RECEIPTS, firstReceipts[first[processes[range][row]]]);
+      int beyond = first[process[row] + 1];
+      int last = -1;
+      for (int slot = floors[i] - 1; slot >= start; slot--) {
+        // A later process's send becomes -1, and an earlier one's gives no state.
+        last = Math.max(last, sends[slot] | beyond - 1 - sends[slot] >> 31);
+      }
+      least[row] = Math.max(least[row], Math.min(greatest[row], last - first[process[row]]) + 1);
     }
   }
 

@@ -5,7 +5,9 @@ import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.order.ChainLabels;
 import io.cutcheck.verify.order.EventLabels;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Whether the cuts of a case have got as far as a state. */
 final class ReachedEvaluator extends Evaluator {
@@ -13,6 +15,9 @@ final class ReachedEvaluator extends Evaluator {
   private final StateBounds states;
 
   private final CaseCuts cuts;
+
+  /** By chain, the last position that all cuts of the box have, and the first that none has. */
+  private final List<int[]> boxTimes = new ArrayList<>();
 
   ReachedEvaluator(BlockContext context, Reached reached, EvaluatorCompiler compiler) {
     super(context);
@@ -61,12 +66,12 @@ final class ReachedEvaluator extends Evaluator {
     Arrays.fill(hints, 0, count, SplitHint.NONE);
     for (int index = 0; index < states.times().size(); index++) {
       ChainLabels chain = context.order.chains()[index];
-      int floor = 0;
-      int ceiling = EventLabels.NEVER;
-      for (int process = 0; process < context.run.processes(); process++) {
-        floor = Math.max(floor, chain.past().at(process, context.box.lower()[process]));
-        ceiling = Math.min(ceiling, chain.future().at(process, context.box.upper()[process] + 1));
+      if (index == boxTimes.size()) {
+        boxTimes.add(timesOfBox(chain));
       }
+      int floor = boxTimes.get(index)[0];
+      int ceiling = boxTimes.get(index)[1];
+
       cuts.date(chain, count);
       Evaluator time = states.times().get(index);
       for (int row = 0; row < count; row++) {
@@ -75,5 +80,15 @@ final class ReachedEvaluator extends Evaluator {
         low[row] = high[row] & (time.high[row] <= Math.max(floor, cuts.floors[row]) ? 1 : low[row]);
       }
     }
+  }
+
+  private int[] timesOfBox(ChainLabels chain) {
+    int floor = 0;
+    int ceiling = EventLabels.NEVER;
+    for (int process = 0; process < context.run.processes(); process++) {
+      floor = Math.max(floor, chain.past().at(process, context.box.lower()[process]));
+      ceiling = Math.min(ceiling, chain.future().at(process, context.box.upper()[process] + 1));
+    }
+    return new int[] {floor, ceiling};
   }
 }

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
  * Jagadish 1990.)
  */
 public record ChainLabels(EventLabels past, EventLabels future) {
+  private static final int SAMPLES = 101;
+
   /** Labels for the whole run, with so many ticks, that order nothing yet. */
   static ChainLabels blank(Run run, int ticks) {
     int[] empty = new int[run.processes() + 1];
@@ -25,7 +27,7 @@ public record ChainLabels(EventLabels past, EventLabels future) {
   /** The labels of the whole run; or nothing, if the events are no chain. */
   static Optional<ChainLabels> of(HappenedBefore order, int[] chain, Meter meter) {
     Run run = order.run();
-    ChainLabels labels = blank(run, order.first(order.processes()) - run.events()).with(chain);
+    ChainLabels labels = blank(run, order.tickCount()).with(chain);
     if (IntStream.of(chain).anyMatch(event -> event < run.events())) {
       order.clocks.sweep().spread(labels, meter);
     }
@@ -48,7 +50,7 @@ public record ChainLabels(EventLabels past, EventLabels future) {
    * exactly if the first tick after its start is no later than the last before its end.
    */
   private void addPathsByTicks(HappenedBefore order, int[] chain) {
-    int beyond = past.labels.length - order.run().events() + 1;
+    int beyond = order.tickCount() + 1;
     // By tick, the last position in its past and the first in its future.
     int[] last = new int[beyond + 1];
     int[] first = new int[beyond + 1];
@@ -94,6 +96,17 @@ public record ChainLabels(EventLabels past, EventLabels future) {
       last = Math.max(last, past.labels[run.sendsReceived()[slot]]);
     }
     return last;
+  }
+
+  /** About what share of a chain of this length is neither before nor after a typical event. */
+  double unorderedShare(Run run, int length) {
+    int[] widths = new int[SAMPLES];
+    for (int sample = 0; sample < SAMPLES; sample++) {
+      int event = (int) ((long) sample * run.events() / SAMPLES);
+      widths[sample] = Math.min(future.labels[event], length + 1) - past.labels[event];
+    }
+    Arrays.sort(widths);
+    return (double) widths[SAMPLES / 2] / length;
   }
 
   /** For labels of the whole run. */

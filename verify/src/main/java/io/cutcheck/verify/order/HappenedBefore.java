@@ -53,6 +53,10 @@ public final class HappenedBefore {
     return first.length - 2;
   }
 
+  int tickCount() {
+    return first[processes()] - first[tickProcess()];
+  }
+
   public boolean hasTicks() {
     return ticks != null;
   }
@@ -106,7 +110,7 @@ public final class HappenedBefore {
 
   /** The first tick in its future, or one beyond the last. */
   public int firstTickAfter(int event) {
-    int beyond = first[processes()] - first[tickProcess()] + 1;
+    int beyond = tickCount() + 1;
     return ticks == null ? beyond : Math.min(beyond, ticks.future().labels[event]);
   }
 }

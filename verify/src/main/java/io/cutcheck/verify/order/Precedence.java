@@ -27,6 +27,7 @@ public final class Precedence {
   private final IntArrayList queue = new IntArrayList();
   private RunClocks.LongestChain longest;
   private ChainLabels[] chains;
+  private ChainLabels[] finestChains;
 
   public Precedence(HappenedBefore order, List<int[]> groups, Meter meter) {
     this.order = order;
@@ -52,6 +53,21 @@ public final class Precedence {
               .toArray(ChainLabels[]::new);
     }
     return chains;
+  }
+
+  /** The same, without a chain that orders far less than the other. */
+  public ChainLabels[] finestChains() {
+    if (finestChains == null) {
+      finestChains = chains();
+      if (order.hasTicks()) {
+        double ofTicks = order.ticks.unorderedShare(run, order.tickCount());
+        double ofLongest = longest.labels().unorderedShare(run, longest.events().length);
+        if (Math.max(ofTicks, ofLongest) > 2 * Math.min(ofTicks, ofLongest)) {
+          finestChains = new ChainLabels[] {ofTicks < ofLongest ? order.ticks : longest.labels()};
+        }
+      }
+    }
+    return finestChains;
   }
 
   /** A number that rises along each process and message, and tends to with the ticks. */

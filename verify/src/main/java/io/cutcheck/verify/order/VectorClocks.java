@@ -41,8 +41,11 @@ final class VectorClocks {
       number(member);
     }
     play(links, meter);
-    for (int pair = 0; pair < size * size; pair++) {
-      invert(pair / size, pair % size);
+    for (int member = 0; member < size; member++) {
+      invert(member);
+    }
+    for (int member = 0; member < size; member++) {
+      fillGaps(member);
     }
   }
 
@@ -105,14 +108,20 @@ final class VectorClocks {
     return at;
   }
 
-  /** Gives each state of the other member the last state of this one that needs no later one. */
-  private void invert(int member, int other) {
-    int base = firstRow[other] * width + 2 * member + 1;
-    for (int row = firstRow[member], end = firstRow[member + 1], state = 0; row < end; row++) {
-      entries[base + entries[row * width + 2 * other] * width] = state++;
+  /** Notes each of the member's states at the last states that it needs. The latest note stays. */
+  private void invert(int member) {
+    for (int row = firstRow[member], state = 0; row < firstRow[member + 1]; row++, state++) {
+      for (int other = 0, at = row * width; other != width / 2; other++, at += 2) {
+        entries[(firstRow[other] + entries[at]) * width + 2 * member + 1] = state;
+      }
     }
-    for (int at = base, end = firstRow[other + 1] * width, most = 0; at < end; at += width) {
-      entries[at] = most = Math.max(most, entries[at]);
+  }
+
+  private void fillGaps(int member) {
+    for (int at = (firstRow[member] + 1) * width + 1, end = firstRow[member + 1] * width;
+        at < end;
+        at += 2) {
+      entries[at] = Math.max(entries[at], entries[at - width]);
     }
   }
 }

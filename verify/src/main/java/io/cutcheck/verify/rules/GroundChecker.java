@@ -67,7 +67,7 @@ public final class GroundChecker {
   /** The first cut of a faultless schedule at which the predicate is true, if there is one. */
   public Optional<int[]> trueCutOn(Expr predicate, Schedule schedule, Meter meter) {
     GroundTerm term = ground(predicate, Derivation.BOUNDS, meter);
-    return ScheduleCheck.firstTrueCut(term, order.run(), schedule, meter);
+    return ScheduleCheck.firstTrueCut(term, windowCache.whole(), schedule, meter);
   }
 
   /** The step {@code induction} is made here, while the compared sums are still whole. */

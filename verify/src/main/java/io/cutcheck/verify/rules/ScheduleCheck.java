@@ -2,10 +2,14 @@ package io.cutcheck.verify.rules;
 
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.ScheduleWindows;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.RelevantEvents;
 import io.cutcheck.verify.term.Restriction;
+import io.cutcheck.verify.term.WindowBounds;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -16,6 +20,8 @@ import java.util.stream.IntStream;
  * logarithm.
  */
 final class ScheduleCheck {
+  private static final int FEW_PASSES = 8;
+
   private final Run run;
   private final int[] steps;
   private final int[] lower;
@@ -78,10 +84,12 @@ final class ScheduleCheck {
   }
 
   /** The first cut of a faultless schedule at which the term is true, if there is one. */
-  static Optional<int[]> firstTrueCut(GroundTerm term, Run run, Schedule schedule, Meter meter) {
-    if (term.max() == 0) {
+  static Optional<int[]> firstTrueCut(
+      GroundTerm term, CutInterval whole, Schedule schedule, Meter meter) {
+    if (term.max() == 0 || isFalseAfterEachChange(term, whole, schedule, meter)) {
       return Optional.empty();
     }
+    Run run = whole.run();
     int[] steps = new int[run.events()];
     for (int turn = 0, step = 0; turn < schedule.turns(); turn++) {
       for (int i = 0; i < schedule.length(turn); i++) {
@@ -90,6 +98,29 @@ final class ScheduleCheck {
     }
     ScheduleCheck replay = new ScheduleCheck(run, steps, meter);
     return replay.avoids(term, 0, steps.length) ? Optional.empty() : Optional.of(replay.lower);
+  }
+
+  /** Halving is slow where a wide sum stays near its bound. This costs each operator a pass. */
+  private static boolean isFalseAfterEachChange(
+      GroundTerm term, CutInterval whole, Schedule schedule, Meter meter) {
+    if (passesLeft(term, FEW_PASSES) < 0) {
+      return false;
+    }
+    meter.charge(whole.run().events());
+    var windows =
+        new ScheduleWindows(whole.run(), schedule, new RelevantEvents(term, whole, meter).asSet());
+    return WindowBounds.refute(term, windows, whole.run(), meter);
+  }
+
+  /** The linear parts of a sum share its pass. */
+  private static int passesLeft(GroundTerm term, int passes) {
+    int left = passes - 1;
+    for (GroundTerm operand : term.operands()) {
+      if (left >= 0 && !(term instanceof GroundTerm.Sum && operand.operands().isEmpty())) {
+        left = passesLeft(operand, left);
+      }
+    }
+    return left;
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 
 /**
  * The checker's own dictionary of a run's strings, from one pass over their texts: each text's
@@ -33,21 +34,31 @@ final class Texts {
     this.strings = strings;
     this.slots = new long[HashCommon.arraySize(strings.size() + 1, 0.75f)];
     this.integers = new long[strings.size()];
-    for (int code = 0; code < integers.length; code++) {
-      add(strings.get(code), code);
+    long[] hashes = new long[integers.length];
+    for (int code = 0; code < hashes.length; code++) {
+      hashes[code] = read(code);
+    }
+    // In a short loop of their own, the table's cache misses overlap.
+    for (int code = 0; code < hashes.length; code++) {
+      insert(code, hashes[code]);
     }
   }
 
-  private void add(String text, int code) {
-    long hash = hash(text);
-    int slot = slotOf(text, hash);
-    IndexAudit.require(slots[slot] == 0, "strings");
-    slots[slot] = hash & -1L << 32 | code + 1;
+  /** Notes the text's integer, and returns its hash. */
+  private long read(int code) {
+    String text = strings.get(code);
     OptionalLong integer = TextTypes.integerOf(text);
     if (integer.isPresent()) {
       integers[code] = integer.getAsLong();
       areIntegers.set(code);
     }
+    return hash(text);
+  }
+
+  private void insert(int code, long hash) {
+    int slot = slotOf(hash, other -> strings.get(other).equals(strings.get(code)));
+    IndexAudit.require(slots[slot] == 0, "strings");
+    slots[slot] = hash & -1L << 32 | code + 1;
   }
 
   private long hash(String text) {
@@ -59,10 +70,10 @@ final class Texts {
   }
 
   /** The slot that has the text, or the empty one where it belongs. */
-  private int slotOf(String text, long hash) {
+  private int slotOf(long hash, IntPredicate isText) {
     int slot = (int) hash & slots.length - 1;
     while (slots[slot] != 0
-        && !(slots[slot] >> 32 == hash >> 32 && strings.get((int) slots[slot] - 1).equals(text))) {
+        && !(slots[slot] >> 32 == hash >> 32 && isText.test((int) slots[slot] - 1))) {
       slot = slot + 1 & slots.length - 1;
     }
     return slot;
@@ -70,7 +81,7 @@ final class Texts {
 
   /** A string that the run does not have gets a negative code. */
   long code(String text) {
-    int code = (int) slots[slotOf(text, hash(text))] - 1;
+    int code = (int) slots[slotOf(hash(text), it -> strings.get(it).equals(text))] - 1;
     return code >= 0 ? code : foreignCode(text);
   }
 

@@ -4,8 +4,8 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.SumId;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
-import io.cutcheck.verify.term.StepFunctions;
 import io.cutcheck.verify.term.TermBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,24 +48,29 @@ public final class EventWeights {
   public GroundTerm total(Run run, Meter meter) {
     if (total == null) {
       meter.charge(events.length);
-      StepFunctions pieces = new StepFunctions();
       List<Part> parts = new ArrayList<>();
       for (int next = 0; next < events.length; ) {
         int process = run.processOf(events[next]);
-        next = addUp(next, run.first(process), run.first(process + 1), pieces);
-        parts.add(new Part(1, pieces.build(process)));
+        int found = Arrays.binarySearch(events, next, events.length, run.first(process + 1));
+        int end = found < 0 ? ~found : found;
+        parts.add(new Part(1, addUp(process, run.first(process), next, end)));
+        next = end;
       }
+
       total = new TermBuilder(meter).sum(0, parts);
     }
     return total;
   }
 
-  private int addUp(int next, int firstEvent, int endEvent, StepFunctions pieces) {
-    for (long sum = 0; next < events.length && events[next] < endEvent; next++) {
-      sum = Math.addExact(sum, weights[next]);
-      pieces.change(events[next] - firstEvent + 1, sum);
+  private GroundTerm addUp(int process, int firstEvent, int start, int end) {
+    int[] states = new int[end - start + 1];
+    long[] sums = new long[states.length];
+    long sum = 0;
+    for (int piece = 1; piece < states.length; piece++) {
+      states[piece] = events[start + piece - 1] - firstEvent + 1;
+      sums[piece] = sum = Math.addExact(sum, weights[start + piece - 1]);
     }
-    return next;
+    return Local.of(process, states, sums, 0, end - start);
   }
 
   @Override

@@ -7,21 +7,26 @@ import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import io.cutcheck.verify.term.TermBuilder;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 
 /** Adds up by how much each event changes a sum. */
 public final class EventWeightsBuilder {
-  /** With an amount for more than one event in so many, an array is quicker than sorting. */
-  private static final int DENSE = 64;
+  /** With amounts out of order for one event in so many, an array is quicker than sorting. */
+  private static final int DENSE = 32;
 
   private final Run run;
   private final Meter meter;
+
+  /** By event, its amount. Until that is needed, the amounts are in two lists. */
   private long[] dense;
 
-  /** What has been added, until there is an array. */
-  private final Int2LongOpenHashMap sparse = new Int2LongOpenHashMap();
-
+  private int[] events = new int[8];
+  private long[] amounts = new long[8];
+  private int size;
+  private boolean isAscending = true;
   private long constant;
 
   public EventWeightsBuilder(Run run, Meter meter) {
@@ -34,8 +39,19 @@ public final class EventWeightsBuilder {
     var table = new EventWeightsBuilder(run, meter);
     table.addConstant(Inequality.constantOf(term));
     List<Part> parts = Inequality.partsOf(term);
-    table.expect(
-        parts.stream().mapToInt(it -> it.term() instanceof Local local ? local.pieces() : 0).sum());
+    long messages =
+        parts.stream()
+            .mapToLong(it -> it.term() instanceof Traffic all ? all.messages().length : 0)
+            .sum();
+    if (messages > run.events() / DENSE) {
+      table.moveToArray();
+    } else {
+      table.expect(
+          parts.stream()
+              .mapToInt(it -> it.term() instanceof Local local ? local.pieces() - 1 : 0)
+              .sum());
+    }
+
     parts.forEach(table::addIfLinear);
     return table;
   }
@@ -47,17 +63,34 @@ public final class EventWeightsBuilder {
   public void add(int event, long amount) {
     if (dense != null) {
       dense[event] = Math.addExact(dense[event], amount);
+    } else if (size > 0 && events[size - 1] == event) {
+      amounts[size - 1] = Math.addExact(amounts[size - 1], amount);
     } else if (amount != 0) {
-      sparse.mergeLong(event, amount, Math::addExact);
-      expect(sparse.size());
+      append(event, amount);
     }
   }
 
-  /** Moves to the array if so many events are too many for the map. */
+  private void append(int event, long amount) {
+    isAscending &= size == 0 || events[size - 1] < event;
+    if (size == events.length) {
+      expect(2 * size);
+    }
+    events[size] = event;
+    amounts[size++] = amount;
+    if (!isAscending && size > run.events() / DENSE) {
+      moveToArray();
+    }
+  }
+
   private void expect(int count) {
-    if (dense == null && count > run.events() / DENSE) {
-      dense = new long[run.events()];
-      sparse.int2LongEntrySet().fastForEach(it -> dense[it.getIntKey()] = it.getLongValue());
+    events = IntArrays.ensureCapacity(events, count);
+    amounts = LongArrays.ensureCapacity(amounts, count);
+  }
+
+  private void moveToArray() {
+    dense = new long[run.events()];
+    for (int i = 0; i < size; i++) {
+      add(events[i], amounts[i]);
     }
   }
 
@@ -95,13 +128,15 @@ public final class EventWeightsBuilder {
     }
   }
 
-  /** The form of this sum plus something that lies between the two values. */
+  /** The form of this sum plus something that lies between the two values. It ends the building. */
   public LinearForm toForm(long low, long high) {
-    int[] events = dense != null ? changingInArray() : changingInMap();
-    long[] weights = new long[events.length];
-    for (int i = 0; i < events.length; i++) {
-      weights[i] = dense != null ? dense[events[i]] : sparse.get(events[i]);
+    if (dense != null) {
+      listArray();
+    } else {
+      sortLists();
     }
+    long[] weights = amounts;
+
     long unit = 0;
     for (int i = 0; i < events.length && unit != 1; i++) {
       unit = gcd(weights[i], unit);
@@ -117,23 +152,44 @@ public final class EventWeightsBuilder {
         Math.addExact(constant, high));
   }
 
-  private int[] changingInArray() {
+  private void listArray() {
     meter.charge(dense.length);
     int count = 0;
     for (long weight : dense) {
-      count += weight == 0 ? 0 : 1;
+      count += (int) ((weight | -weight) >>> 63);
     }
-    int[] events = new int[count];
+    events = new int[count];
+    amounts = new long[count];
     for (int event = 0, at = 0; at < count; event++) {
+      long weight = dense[event];
       events[at] = event;
-      at += dense[event] == 0 ? 0 : 1;
+      amounts[at] = weight;
+      at += (int) ((weight | -weight) >>> 63);
     }
-    return events;
   }
 
-  private int[] changingInMap() {
-    meter.charge(10L * sparse.size());
-    return sparse.keySet().intStream().filter(event -> sparse.get(event) != 0).sorted().toArray();
+  /** Leaves each event once, and only if its amounts do not cancel. */
+  private void sortLists() {
+    meter.charge(isAscending ? size : 10L * size);
+    if (!isAscending) {
+      long[] order = new long[size];
+      Arrays.setAll(order, i -> (long) events[i] << 32 | i);
+      LongArrays.radixSort(order);
+      long[] given = Arrays.copyOf(amounts, size);
+      size = 0;
+      isAscending = true;
+      for (long entry : order) {
+        add((int) (entry >> 32), given[(int) entry]);
+      }
+    }
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      events[count] = events[i];
+      amounts[count] = amounts[i];
+      count += amounts[i] == 0 ? 0 : 1;
+    }
+    events = IntArrays.trim(events, count);
+    amounts = LongArrays.trim(amounts, count);
   }
 
   private static long gcd(long a, long b) {

@@ -191,7 +191,9 @@ public final class WindowBounds {
     long[] changes = new long[size + 1];
     for (Part part : parts) {
       boolean greatest = above == part.factor() > 0;
-      if (part.term() instanceof Local local) {
+      if (part.term() instanceof Local local && isMonotone(local)) {
+        addMonotone(local, part.factor(), greatest, changes);
+      } else if (part.term() instanceof Local local) {
         add(local, part.factor(), greatest ? 0 : -1, changes);
       } else {
         add((Traffic) part.term(), part.factor(), greatest, changes);
@@ -201,6 +203,33 @@ public final class WindowBounds {
       changes[window] += changes[window - 1];
     }
     return changes;
+  }
+
+  private static boolean isMonotone(Local local) {
+    long[] values = local.values();
+    boolean rises = values[local.first()] == local.min();
+    for (int piece = local.first(); piece < local.last(); piece++) {
+      if (values[piece] < values[piece + 1] != rises) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A counter's best piece is the last that may have come, or else the last that must have. */
+  private void addMonotone(Local local, long factor, boolean greatest, long[] changes) {
+    meter.charge(3L * local.pieces());
+    long[] values = local.values();
+    boolean may = values[local.first()] == local.min() == greatest;
+    changes[0] += factor * values[local.first()];
+    for (int piece = local.first() + 1; piece <= local.last(); piece++) {
+      int state = local.states()[piece];
+      int window =
+          may
+              ? windows.mayReach(local.process(), state)
+              : windows.mustReach(local.process(), state);
+      changes[window] += factor * (values[piece] - values[piece - 1]);
+    }
   }
 
   /** Complementing the values, with a {@code flip} of -1, reverses their order. */
