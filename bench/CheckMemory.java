@@ -2,6 +2,7 @@ import module java.base;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
+import io.cutcheck.cluster.jobs.QuestionMemory;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.RunSource;
@@ -41,7 +42,8 @@ class CheckMemory {
           estimate >> 20,
           reading >> 20,
           peak - idle >> 20,
-          TraceLoader.memoryToCheck(trace.memoryBytes(), trace.events().count(), suite.questions().size()) >> 20);
+          TraceLoader.memoryToCheck(trace.memoryBytes(), trace.events().count(), suite.questions().size())
+              + QuestionMemory.ofRows(suite.questions(), trace.events().count()) >> 20);
     }
   }
 

@@ -5,6 +5,7 @@ import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Question;
+import java.util.List;
 
 /**
  * The heap that a question may take beyond what its run does. A query over the triples of a wide
@@ -17,7 +18,17 @@ public final class QuestionMemory {
   /** The index of a search of schedules, and as much for its units. */
   private static final long FRONTIER_BYTES = 2 * EngineLimits.FRONTIER_INDEX_BYTES;
 
+  /** Isolation levels have the most rows, and took 130. bench/CheckMemory.java measures it. */
+  private static final long ROW_BYTES_AN_EVENT = 200;
+
   private QuestionMemory() {}
+
+  /** For the edges or operations that any one of these lists, on a run with so many events. */
+  public static long ofRows(List<Question> questions, long events) {
+    return questions.stream().anyMatch(it -> it.query().predicate().hasTabularForm())
+        ? ROW_BYTES_AN_EVENT * events
+        : 0;
+  }
 
   public static long of(Question question, int processes) {
     // The default budget does not pay for a frontier of that size.

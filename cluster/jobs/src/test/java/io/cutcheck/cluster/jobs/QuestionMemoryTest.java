@@ -3,12 +3,21 @@ package io.cutcheck.cluster.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.query.Question;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class QuestionMemoryTest {
   private static final Question TRIPLES =
       Question.adHoc(
           "possibly sum(abs(p.x - q.x - r.x) for p, q in pairs(procs) for r in procs) == 7");
+
+  @Test
+  void aSuiteWithAGraphGetsRoomForItsRowsOnce() {
+    Question graph = Question.adHoc("possibly ended and cycle((src(m), dst(m)) for m in sent)");
+    assertThat(QuestionMemory.ofRows(List.of(TRIPLES), 2_000_000)).isZero();
+    assertThat(QuestionMemory.ofRows(List.of(TRIPLES, graph, graph), 2_000_000))
+        .isEqualTo(400_000_000);
+  }
 
   @Test
   void onlyAQuestionOverManyCasesNeedsMuch() {
