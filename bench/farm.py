@@ -87,7 +87,7 @@ class Night:
     def __init__(self, args: argparse.Namespace) -> None:
         self.folder: Path = args.folder / f"night-{args.runs}"
         self.templates: list[Path] = [args.folder / "templates" / str(number) for number in range(TEMPLATES)]
-        self.names = [f"seed-{number}" for number in range(args.runs)]
+        self.names = [f"seed-{number:07}" for number in range(args.runs)]
         with ThreadPoolExecutor(len(CORES)) as threads:
             list(threads.map(lambda path: path.exists() or subprocess.run(
                 [args.launcher, "generate", "--shape", "sharded", "--zstd", "--out", path, "--seed", str(random.getrandbits(30)),

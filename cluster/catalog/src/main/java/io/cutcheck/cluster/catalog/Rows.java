@@ -9,6 +9,11 @@ public interface Rows {
   /** Null if there is no such row. */
   byte[] get(Key key);
 
+  /** The same, decoded. It may be shared, and must not be changed. */
+  default <V> V get(Key key, Class<V> type) {
+    return get(key) instanceof byte[] json ? CatalogCodec.read(json, type) : null;
+  }
+
   /** The first rows from one key on, and before another. Fewer than the limit means all. */
   List<Row> scan(Key from, Key before, int limit);
 

@@ -42,7 +42,7 @@ public final class Table<V> {
   }
 
   public Optional<V> get(Rows rows, Object... key) {
-    return Optional.ofNullable(rows.get(key(key))).map(value -> CatalogCodec.read(value, type));
+    return Optional.ofNullable(rows.get(key(key), type));
   }
 
   public boolean has(Rows rows, Object... key) {
@@ -55,7 +55,7 @@ public final class Table<V> {
   }
 
   public void put(Transaction tx, V value, Object... key) {
-    tx.write(key(key), CatalogCodec.write(Objects.requireNonNull(value)));
+    tx.put(key(key), Objects.requireNonNull(value));
   }
 
   public void delete(Transaction tx, Object... key) {

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -10,11 +11,40 @@ import java.util.function.Function;
 
 /** The rows as the block that is being made will leave them, and the changes that it has so far. */
 public final class Transaction implements Rows {
+  private static final int MOST_REMEMBERED = 10_000;
+
+  /** A row's value, decoded or encoded when that is first needed. With neither, there is no row. */
+  private static final class Cell {
+    private byte[] json;
+    private Object value;
+
+    Cell(byte[] json, Object value) {
+      this.json = json;
+      this.value = value;
+    }
+
+    byte[] json() {
+      if (json == null && value != null) {
+        json = CatalogCodec.write(value);
+      }
+      return json;
+    }
+
+    <V> V value(Class<V> type) {
+      if (value == null && json != null) {
+        value = CatalogCodec.read(json, type);
+      }
+      return type.cast(value);
+    }
+  }
+
   private final Rows base;
   private final long position;
 
-  /** A null value deletes. */
-  private final NavigableMap<Key, byte[]> changes = new TreeMap<>();
+  private final NavigableMap<Key, Cell> changes = new TreeMap<>();
+
+  /** What was read of the base. Null in an inner transaction, since the outer one remembers. */
+  private final Map<Key, Cell> read;
 
   private long bytes;
 
@@ -23,6 +53,11 @@ public final class Transaction implements Rows {
    *     base
    */
   public Transaction(Rows base, long position) {
+    this(base, position, new HashMap<>());
+  }
+
+  private Transaction(Rows base, long position, Map<Key, Cell> read) {
+    this.read = read;
     this.base = base;
     this.position = position;
   }
@@ -33,17 +68,27 @@ public final class Transaction implements Rows {
 
   /** Does all of the work or, if it throws, none. */
   public <R> R atomically(Function<Transaction, R> work) {
-    var inner = new Transaction(this, position);
+    var inner = new Transaction(this, position, null);
     R result = work.apply(inner);
-    inner.changes.forEach(this::write);
+    inner.changes.forEach(this::change);
     return result;
   }
 
   /** A null value deletes the row. */
   public void write(Key key, byte[] value) {
-    boolean known = changes.containsKey(key);
-    byte[] old = changes.put(key, value);
-    bytes += (known ? -length(old) : key.bytes().length) + length(value);
+    change(key, new Cell(value, null));
+  }
+
+  /** The value must never change. A row that a command writes often is encoded only once. */
+  void put(Key key, Object value) {
+    change(key, new Cell(null, value));
+  }
+
+  private void change(Key key, Cell cell) {
+    Cell old = changes.put(key, cell);
+    if (read != null) {
+      bytes += (old != null ? -length(old.json()) : key.bytes().length) + length(cell.json());
+    }
   }
 
   private static int length(byte[] value) {
@@ -52,18 +97,37 @@ public final class Transaction implements Rows {
 
   /** In the keys' order. */
   public List<Row> changes() {
-    return changes.entrySet().stream().map(row -> new Row(row.getKey(), row.getValue())).toList();
+    return changes.entrySet().stream()
+        .map(row -> new Row(row.getKey(), row.getValue().json()))
+        .toList();
   }
 
-  /** What the keys and values of the changes take. */
+  /** What the keys and values of the changes take. Only the outermost transaction counts them. */
   public long bytes() {
     return bytes;
   }
 
   @Override
   public byte[] get(Key key) {
-    byte[] changed = changes.get(key);
-    return changed != null || changes.containsKey(key) ? changed : base.get(key);
+    return cell(key).json();
+  }
+
+  @Override
+  public <V> V get(Key key, Class<V> type) {
+    return cell(key).value(type);
+  }
+
+  private Cell cell(Key key) {
+    if (changes.get(key) instanceof Cell changed) {
+      return changed;
+    }
+    if (read == null && base instanceof Transaction outer) {
+      return outer.cell(key);
+    }
+    if (read.size() >= MOST_REMEMBERED) {
+      read.clear();
+    }
+    return read.computeIfAbsent(key, _ -> new Cell(base.get(key), null));
   }
 
   @Override
@@ -81,9 +145,9 @@ public final class Transaction implements Rows {
     return found;
   }
 
-  private static void merge(List<Row> old, Map<Key, byte[]> changed, List<Row> into, int limit) {
-    Iterator<Map.Entry<Key, byte[]>> news = changed.entrySet().iterator();
-    Map.Entry<Key, byte[]> change = news.hasNext() ? news.next() : null;
+  private static void merge(List<Row> old, Map<Key, Cell> changed, List<Row> into, int limit) {
+    Iterator<Map.Entry<Key, Cell>> news = changed.entrySet().iterator();
+    Map.Entry<Key, Cell> change = news.hasNext() ? news.next() : null;
     int at = 0;
     while (into.size() < limit && (change != null || at < old.size())) {
       int order =
@@ -93,8 +157,8 @@ public final class Transaction implements Rows {
         continue;
       }
       at += order == 0 ? 1 : 0;
-      if (change.getValue() != null) {
-        into.add(new Row(change.getKey(), change.getValue()));
+      if (change.getValue().json() != null) {
+        into.add(new Row(change.getKey(), change.getValue().json()));
       }
       change = news.hasNext() ? news.next() : null;
     }

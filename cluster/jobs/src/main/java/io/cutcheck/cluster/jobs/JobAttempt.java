@@ -46,6 +46,7 @@ final class JobAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(JobAttempt.class);
 
   private final QueuedJob job;
+  private final JobRecord record;
   private final RunRow run;
   private final Suite suite;
   private final Permit permit;
@@ -63,6 +64,7 @@ final class JobAttempt {
   private boolean wanted = true;
   private boolean takenAway;
   private String failure;
+  private volatile boolean endedItsJob;
   private volatile JobProgress progress = new JobProgress(-1, "loading the run");
 
   /** Leaves out the questions that are cancelled, or that an earlier attempt has ended. */
@@ -74,6 +76,7 @@ final class JobAttempt {
       Permit permit,
       Clock clock) {
     this.job = job;
+    this.record = record;
     this.run = record.run();
     this.suite = suite;
     this.permit = permit;
@@ -303,5 +306,18 @@ final class JobAttempt {
 
   RunRow runRow() {
     return run;
+  }
+
+  /** The job as it was before this attempt. */
+  JobRecord record() {
+    return record;
+  }
+
+  void endItsJob() {
+    endedItsJob = true;
+  }
+
+  boolean hasEndedItsJob() {
+    return endedItsJob;
   }
 }

@@ -65,6 +65,14 @@ public final class JobDispatcher {
               clock.nanoTime());
     }
 
+    /** The same, where the upload has counted the first attempt too. */
+    public void begun(JobRecord record, Trace trace) {
+      recorded(record.run(), record.id(), trace);
+      if (record.isJobOf(peers.self().id())) {
+        job.setBegun(record);
+      }
+    }
+
     @Override
     public void close() {
       if (job != null && queue.hold(job.id())) {
@@ -172,7 +180,9 @@ public final class JobDispatcher {
   private void review() throws Unavailable {
     List<JobAttempt> attempts = executor.attempts();
     List<QueuedJob> uploads =
-        queue.waitingUploads().stream().filter(job -> job.cost() > 0).toList();
+        queue.waitingUploads().stream()
+            .filter(job -> job.cost() > 0 && job.justBegun(clock).isEmpty())
+            .toList();
     List<CheckId> starting = queue.beingStarted();
     var ids = new ArrayList<>(starting);
     attempts.forEach(attempt -> ids.add(attempt.id()));
@@ -218,8 +228,11 @@ public final class JobDispatcher {
   private void dispatch(QueuedJob job, Line line, long changesSeen)
       throws IOException, InterruptedException {
     WorkClass workClass = line.workClass;
+    Optional<JobRecord> begun = job.justBegun(clock);
     JobRecord record =
-        JobRecord.recent(catalog, job.id()).filter(it -> it.check().hasJob()).orElse(null);
+        (begun.isPresent() ? begun : JobRecord.recent(catalog, job.id()))
+            .filter(it -> it.check().hasJob())
+            .orElse(null);
     job.setAssists(record != null && !record.isJobOf(peers.self().id()));
     if (record == null || job.assists() && !isWorthAssisting(job)) {
       release(job);
@@ -376,7 +389,11 @@ public final class JobDispatcher {
       endStage(job, Stage.PUBLISHING, beganAt);
     } finally {
       underWay.remove(job.id());
-      attempt.continuesAs().ifPresentOrElse(next -> queue.enqueue(job, next), () -> release(job));
+      if (attempt.hasEndedItsJob()) {
+        queue.release(job.id());
+      } else {
+        attempt.continuesAs().ifPresentOrElse(next -> queue.enqueue(job, next), () -> release(job));
+      }
     }
   }
 

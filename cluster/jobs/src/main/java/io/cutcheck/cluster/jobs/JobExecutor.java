@@ -135,7 +135,9 @@ public final class JobExecutor {
     var attempt =
         new JobAttempt(job, record, publisher.stored(record.check()), suite, permit, clock);
     var count = ChangeClaims.of(record.check(), RetryPolicy.started(record.claim()));
-    return job.assists() || !catalog.execute(count).isEmpty()
+    return job.takeCountedAttempt(record.claim())
+            || job.assists()
+            || !catalog.execute(count).isEmpty()
         ? Optional.of(attempt)
         : Optional.empty();
   }
@@ -292,7 +294,11 @@ public final class JobExecutor {
     long start = clock.nanoTime();
     while (true) {
       try {
-        publisher.publish(attempt.id(), report);
+        if (publisher.publishWhole(attempt.record(), report)) {
+          attempt.endItsJob();
+        } else {
+          publisher.publish(attempt.id(), report);
+        }
         return;
       } catch (IOException e) {
         if (clock.hasElapsed(KEEP_RESULT, start)) {

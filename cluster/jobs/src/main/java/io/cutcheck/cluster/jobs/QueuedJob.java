@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.trace.Trace;
@@ -26,6 +27,9 @@ final class QueuedJob {
    */
   private static final long SETBACK_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** For so long, a job that was cancelled or moved may be started all the same. */
+  private static final Duration TRUSTS_ITS_UPLOAD = Duration.ofSeconds(10);
+
   private final CheckId id;
   private final long queuedAtNanos;
   private final WorkClass usualClass;
@@ -42,6 +46,7 @@ final class QueuedJob {
 
   private SoftReference<Trace> trace;
   private long cost;
+  private volatile JobRecord begun;
 
   QueuedJob(CheckId id, JobOrigin origin, long nowNanos) {
     this(id, origin, nowNanos, origin == JobOrigin.UPLOAD ? nowNanos - HEAD_START_NANOS : nowNanos);
@@ -97,6 +102,23 @@ final class QueuedJob {
 
   void setAssists(boolean value) {
     assists = value;
+  }
+
+  /** Its upload has counted the first attempt, and has left the job so. */
+  void setBegun(JobRecord record) {
+    begun = record;
+  }
+
+  Optional<JobRecord> justBegun(Clock clock) {
+    return Optional.ofNullable(begun)
+        .filter(_ -> !clock.hasElapsed(TRUSTS_ITS_UPLOAD, queuedAtNanos));
+  }
+
+  /** True once, if this claim already counts the attempt that is about to start. */
+  boolean takeCountedAttempt(JobClaim claim) {
+    boolean counted = begun != null && begun.claim().equals(claim);
+    begun = null;
+    return counted;
   }
 
   long keptBytes() {

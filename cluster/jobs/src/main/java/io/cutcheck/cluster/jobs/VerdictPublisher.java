@@ -100,6 +100,19 @@ public final class VerdictPublisher {
     throw new Unavailable("other nodes keep changing the check " + id);
   }
 
+  /**
+   * Saves a read where one attempt has decided all of a small run's check, which then has most
+   * likely not changed. False if it has, or in any other case: the result is then yet to be
+   * published.
+   */
+  boolean publishWhole(JobRecord before, Report result) throws IOException, InterruptedException {
+    return before.hasSmallLogs()
+        && result.isFinal()
+        && before.check().report() == null
+        && !before.check().results().anyFinal()
+        && record(before, result);
+  }
+
   /** The check's next report. Empty if there is nothing to add. */
   private Optional<Report> withNews(CheckRow check, Report result) throws IOException {
     Optional<Report> stored = stored(check);

@@ -1,19 +1,23 @@
 package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunUpload;
+import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobDispatcher.Reservation;
+import io.cutcheck.cluster.jobs.JobRecord;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.Pack;
+import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.cluster.store.SideBySide;
 import io.cutcheck.cluster.upload.PackValidator.Accepted;
 import java.io.IOException;
@@ -21,7 +25,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /**
  * Validates small uploads together, stores them, and records them. The order is that of a large
@@ -41,8 +48,8 @@ public record PackPipeline(
    */
   List<PackReceipt> take(List<ArrivedUpload> uploads, boolean oneFile, Runnable queued)
       throws IOException, InterruptedException {
-    var receipts = new HashMap<ArrivedUpload, PackReceipt>();
-    var jobs = new ArrayList<Reservation>();
+    var receipts = new ConcurrentHashMap<ArrivedUpload, PackReceipt>();
+
     try (Permit permit = validator.request(uploads)) {
       queued.run();
       long requestedAt = stages.now();
@@ -51,14 +58,24 @@ public record PackPipeline(
       List<Accepted> valid = validator.validate(uploads, permit);
       long validatedAt = stages.end(Stage.VALIDATING, admittedAt);
       List<Accepted> runs = newOrConfirmed(valid);
-      runs.forEach(run -> jobs.add(dispatcher.reserve(run.upload().request().run())));
-      List<UploadOutcome> outcomes = runs.isEmpty() || !oneFile ? recordEach(runs) : record(runs);
+
+      List<List<Accepted>> files =
+          oneFile && !runs.isEmpty() ? List.of(runs) : runs.stream().map(List::of).toList();
+      SideBySide.forEach(
+          tasks,
+          files.size(),
+          files,
+          some -> {
+            try {
+              receipts.putAll(record(some));
+            } catch (IOException e) {
+              some.forEach(
+                  run ->
+                      receipts.put(
+                          run.upload(), new PackReceipt(null, String.valueOf(e.getMessage()))));
+            }
+          });
       stages.end(Stage.STORING, validatedAt);
-      for (int at = 0; at < runs.size(); at++) {
-        receipts.put(runs.get(at).upload(), receipt(runs.get(at), outcomes.get(at), jobs.get(at)));
-      }
-    } finally {
-      jobs.forEach(Reservation::close);
     }
     return uploads.stream().map(it -> receipts.getOrDefault(it, PackReceipt.LEFT_OUT)).toList();
   }
@@ -70,9 +87,7 @@ public record PackPipeline(
     for (Accepted run : runs) {
       if (run.upload().found() instanceof RunRow old && !sound.containsKey(old.logs().file())) {
         try {
-          recorder
-              .store()
-              .confirmTrace(old.logs(), new HashedFile(run.upload().tar().file(), run.blob()));
+          recorder.store().confirmTrace(old.logs(), run.file());
           sound.put(old.logs().file(), true);
         } catch (Unavailable e) {
           sound.put(old.logs().file(), false);
@@ -84,34 +99,49 @@ public record PackPipeline(
         .toList();
   }
 
-  private List<UploadOutcome> recordEach(List<Accepted> runs) throws Unavailable {
-    var outcomes = new UploadOutcome[runs.size()];
-    SideBySide.forEach(
-        tasks,
-        runs.size(),
-        IntStream.range(0, runs.size()).boxed().toList(),
-        at -> {
-          try {
-            outcomes[at] = record(List.of(runs.get(at))).getFirst();
-          } catch (IOException e) {
-            outcomes[at] = UploadOutcome.refused(String.valueOf(e.getMessage()));
-          }
-        });
-    return List.of(outcomes);
+  private Map<ArrivedUpload, PackReceipt> record(List<Accepted> runs)
+      throws IOException, InterruptedException {
+    List<Reservation> jobs =
+        runs.stream().map(run -> dispatcher.reserve(run.upload().request().run())).toList();
+    try {
+      var stored = new AtomicReference<StoredFile>();
+      List<UploadOutcome> outcomes = store(runs, stored::set);
+      var receipts = new HashMap<ArrivedUpload, PackReceipt>();
+      for (int at = 0; at < runs.size(); at++) {
+        receipts.put(
+            runs.get(at).upload(),
+            receipt(runs.get(at), outcomes.get(at), stored.get(), jobs.get(at)));
+      }
+      return receipts;
+    } finally {
+      jobs.forEach(Reservation::close);
+    }
   }
 
-  private List<UploadOutcome> record(List<Accepted> runs) throws IOException, InterruptedException {
+  private List<UploadOutcome> store(List<Accepted> runs, Consumer<StoredFile> stored)
+      throws IOException, InterruptedException {
+    String self = recorder.peers().self().id();
     List<Accepted> fresh = runs.stream().filter(run -> run.trace() != null).toList();
     if (fresh.isEmpty()) {
-      return recorder.commit(null, entries(runs, List.of()));
+      return recorder.commit(new Upload(null, self, entries(runs, List.of())));
     }
     CrashPoint.UPLOAD_VALIDATED.reach();
     var pack = new Pack();
     fresh.forEach(run -> pack.add(run.tar(), run.blob()));
-    String folder = pack.folder(fresh.getFirst().upload().request().run(), tasks.random());
-    try (HashedFile logs = recorder.store().scratch().write(pack::writeTo)) {
+    Accepted first = fresh.getFirst();
+    String folder = pack.folder(first.upload().request().run(), tasks.random());
+    ScratchFolder scratch = recorder.store().scratch();
+    try (HashedFile logs =
+        fresh.size() == 1 ? scratch.duplicate(first.file()) : scratch.write(pack::writeTo)) {
       List<UploadOutcome> outcomes =
-          recorder.store(folder, logs, null, file -> entries(runs, pack.slices(file)));
+          recorder.store(
+              folder,
+              logs,
+              null,
+              file -> {
+                stored.accept(file);
+                return new Upload(file, self, entries(runs, pack.slices(file)), true);
+              });
       CrashPoint.UPLOAD_RECORDED.reach();
       return outcomes;
     }
@@ -133,15 +163,17 @@ public record PackPipeline(
     return entries;
   }
 
-  private static PackReceipt receipt(Accepted run, UploadOutcome outcome, Reservation job)
-      throws Unavailable {
+  private static PackReceipt receipt(
+      Accepted run, UploadOutcome outcome, StoredFile file, Reservation job) throws Unavailable {
     if (!outcome.acknowledges()) {
       return new PackReceipt(null, outcome.why());
     }
     if (run.trace() == null) {
       UploadRecorder.logAcknowledgement(outcome, run.upload().found().logs());
     } else if (outcome.check() != null) {
-      job.recorded(outcome.run(), outcome.check().id(), run.trace());
+      job.begun(
+          new JobRecord(outcome.run(), file.row(), outcome.check(), outcome.suiteId()),
+          run.trace());
     }
     return new PackReceipt(UploadPipeline.acknowledge(outcome, List.of()), null);
   }

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -35,7 +36,11 @@ public record PackValidator(Scheduler scheduler, UploadValidator alone) {
    * @param trace null if it is the very tar that is stored under its name
    */
   record Accepted(
-      ArrivedUpload upload, byte[] tar, Blob blob, Map<String, String> manifestTags, Trace trace) {}
+      ArrivedUpload upload, byte[] tar, Blob blob, Map<String, String> manifestTags, Trace trace) {
+    HashedFile file() {
+      return new HashedFile(upload.tar().file(), blob);
+    }
+  }
 
   /** The memory for them all, which is needed until they are recorded. */
   Permit request(List<ArrivedUpload> uploads) {

@@ -59,10 +59,14 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
       throws RejectedRun, IOException, InterruptedException {
     RunFacts facts = facts(logs.stored().blob(), trace);
     var content = new Content(logs.receivedHash(), manifestTags(logs), logs.warnings());
-    Function<StoredFile, List<RunUpload>> entries =
-        file -> List.of(entry(upload, sameAs, file.whole(), facts, content));
+    Function<StoredFile, Upload> command =
+        file ->
+            new Upload(
+                file,
+                peers.self().id(),
+                List.of(entry(upload, sameAs, file.whole(), facts, content)));
     return answered(
-        upload, store(upload.run(), logs.stored(), upload.hasBytes(), entries).getFirst());
+        upload, store(upload.run(), logs.stored(), upload.hasBytes(), command).getFirst());
   }
 
   /**
@@ -71,16 +75,13 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
    * @param hasBytes a node that has the file already, or null
    */
   List<UploadOutcome> store(
-      String folder,
-      HashedFile logs,
-      String hasBytes,
-      Function<StoredFile, List<RunUpload>> entries)
+      String folder, HashedFile logs, String hasBytes, Function<StoredFile, Upload> command)
       throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       StoredFile file = store.storeTrace(folder, logs, Optional.ofNullable(hasBytes));
       CrashPoint.UPLOAD_REPLICATED.reach();
       try {
-        return commit(file, entries.apply(file));
+        return commit(command.apply(file));
       } catch (Unavailable e) {
         store.discard(file);
         if (attempt == ATTEMPTS || !Refusal.is(Refusal.Kind.STALE_FILE, e)) {
@@ -101,7 +102,10 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
     }
     var content = new Content(logs.receivedHash(), manifestTags(logs), logs.warnings());
     UploadOutcome outcome =
-        commit(null, List.of(entry(upload, run.id(), null, null, content))).getFirst();
+        commit(
+                new Upload(
+                    null, peers.self().id(), List.of(entry(upload, run.id(), null, null, content))))
+            .getFirst();
     logAcknowledgement(outcome, confirmed);
     return answered(upload, outcome);
   }
@@ -137,9 +141,9 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
         content.warnings);
   }
 
-  /** The file is null if all are repeats. */
-  List<UploadOutcome> commit(StoredFile file, List<RunUpload> uploads) throws Unavailable {
-    List<UploadOutcome> outcomes = catalog.execute(new Upload(file, peers.self().id(), uploads));
+  List<UploadOutcome> commit(Upload command) throws Unavailable {
+    List<RunUpload> uploads = command.runs();
+    List<UploadOutcome> outcomes = catalog.execute(command);
     for (int at = 0; at < uploads.size(); at++) {
       if (uploads.get(at).logs() != null) {
         logAcknowledgement(outcomes.get(at), uploads.get(at).logs());

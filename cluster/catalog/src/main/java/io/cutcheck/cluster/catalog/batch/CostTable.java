@@ -29,7 +29,11 @@ public final class CostTable {
   public static void add(Transaction tx, String batch, CheckId check, long... millis) {
     long id = BatchTable.require(tx, batch).id();
     if (ResultTable.RESULTS.has(tx, id, check.name(), check.run())) {
-      long[] sums = COSTS.get(tx, id, check.name()).orElseGet(() -> new long[millis.length]);
+      long[] sums =
+          COSTS
+              .get(tx, id, check.name())
+              .map(long[]::clone)
+              .orElseGet(() -> new long[millis.length]);
       for (int at = 0; at < millis.length; at++) {
         sums[at] += millis[at];
       }

@@ -29,10 +29,15 @@ import java.util.stream.Stream;
  *
  * @param file that which has their logs, or null if all are repeats
  * @param owner the node that has the traces in memory, and claims the new runs' jobs
+ * @param begins whether its first attempt at each counts from now, which saves a command
  */
-public record Upload(StoredFile file, String owner, List<RunUpload> runs)
+public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolean begins)
     implements Command<List<UploadOutcome>> {
   private static final int MOST_BATCHES_A_RUN = 100;
+
+  public Upload(StoredFile file, String owner, List<RunUpload> runs) {
+    this(file, owner, runs, false);
+  }
 
   @Override
   public List<UploadOutcome> apply(Transaction tx) {
@@ -90,7 +95,11 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
     CheckRow check = suite == null ? null : ask(tx, upload, run, suite, old == null);
     boolean made = run.nonce() == upload.nonce();
     return new UploadOutcome(
-        made ? UploadOutcome.Kind.CREATED : UploadOutcome.Kind.SAME, run, check, null);
+        made ? UploadOutcome.Kind.CREATED : UploadOutcome.Kind.SAME,
+        run,
+        check,
+        suite == null ? 0 : suite.id(),
+        null);
   }
 
   /** A member that had expired is asked again whatever its batch had asked of it. */
@@ -151,7 +160,7 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs)
     Supplier<JobClaim> claim =
         () ->
             isNew
-                ? JobClaim.of(owner, JobOrigin.UPLOAD)
+                ? JobClaim.of(owner, JobOrigin.UPLOAD).withAttempts(begins ? 1 : 0, null)
                 : JobClaim.of(new Owners(tx).leastBusy(run), JobOrigin.BACKGROUND);
     CheckRow check = CheckRow.of(tx, run, suite);
     Setting<Boolean> cancellation = check.cancellation();

@@ -8,9 +8,10 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
  *
  * @param run the one that has the name now, or null
  * @param check the one that the upload asked for, or null
+ * @param suiteId that of the check's version
  * @param why for {@link Kind#REFUSED}
  */
-public record UploadOutcome(Kind kind, RunRow run, CheckRow check, String why) {
+public record UploadOutcome(Kind kind, RunRow run, CheckRow check, long suiteId, String why) {
   /** Only the first two acknowledge the upload. */
   public enum Kind {
     CREATED,
@@ -29,10 +30,10 @@ public record UploadOutcome(Kind kind, RunRow run, CheckRow check, String why) {
   }
 
   static UploadOutcome of(Kind kind, RunRow run) {
-    return new UploadOutcome(kind, run, null, null);
+    return new UploadOutcome(kind, run, null, 0, null);
   }
 
   public static UploadOutcome refused(String why) {
-    return new UploadOutcome(Kind.REFUSED, null, null, why);
+    return new UploadOutcome(Kind.REFUSED, null, null, 0, why);
   }
 }
