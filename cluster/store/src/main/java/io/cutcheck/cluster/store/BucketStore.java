@@ -19,7 +19,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,8 @@ final class BucketStore implements RunStore {
   private final Fence fence;
   private final BucketFiles files;
   private final TraceCache cache;
+  private final Repacker packs;
+  private final Semaphore salvaging = new Semaphore(1);
   private final BucketMaintenance maintenance;
 
   BucketStore(
@@ -67,12 +71,13 @@ final class BucketStore implements RunStore {
     fence = new Fence(catalog, tasks);
     files = new BucketFiles(bucket);
     cache = new TraceCache(scratch);
+    packs = new Repacker(catalog, this, peers, tasks);
     maintenance =
         new BucketMaintenance(
             bucket,
             peers,
             new Collector(catalog, views, fence, FileTable.BUCKET, files, _ -> false, tasks),
-            new BucketSweeper(catalog, views, fence, files, tasks.clock()),
+            new BucketSweeper(catalog, views, fence, files, packs, tasks.clock()),
             settings,
             tasks);
   }
@@ -86,7 +91,7 @@ final class BucketStore implements RunStore {
   public void start() {
     terms.start();
     fence.start();
-    new Repacker(catalog, this, peers, tasks).start();
+    packs.start();
     maintenance.start(() -> !views.terms().storeId().isEmpty());
   }
 
@@ -179,7 +184,21 @@ final class BucketStore implements RunStore {
         && catalog.execute(new LoseFile(row))) {
       LOG.warn("no copy is left of {}; it is computed again", file);
     }
-    throw noSoundCopy(file);
+    throw missed(file);
+  }
+
+  @Override
+  public void searchBeside(FileName file, Predicate<byte[]> hasEnough) throws IOException {
+    for (Bucket.ObjectInfo other : bucket.list(FileName.RUNS + "/" + file.run() + "/")) {
+      if (other.bytes() <= Pack.MOST_BYTES
+          && !other.key().equals(file.toString())
+          && bucket
+              .get(other.key(), in -> in.readNBytes(Pack.MOST_BYTES))
+              .filter(hasEnough)
+              .isPresent()) {
+        return;
+      }
+    }
   }
 
   @Override
@@ -257,9 +276,25 @@ final class BucketStore implements RunStore {
     HashedFile copy =
         files
             .read(slice, Slices.toScratch(slice, scratch))
-            .orElseThrow(() -> noSoundCopy(FileName.parse(slice.file())));
+            .orElseThrow(() -> missed(FileName.parse(slice.file())));
     cache.add(copy);
     return copy;
+  }
+
+  /** The next sweep would try the same, but may be hours away. */
+  private Unavailable missed(FileName file) {
+    if (salvaging.tryAcquire()) {
+      tasks.once(
+          "salvaging a pack",
+          () -> {
+            try {
+              packs.salvage(viewOf(file).file());
+            } finally {
+              salvaging.release();
+            }
+          });
+    }
+    return noSoundCopy(file);
   }
 
   private static Unavailable replaced(FileName file) {

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.file.SetAside;
 import io.cutcheck.cluster.catalog.run.LoseFile;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,11 +37,19 @@ final class BucketSweeper {
   private final ViewReader views;
   private final Fence fence;
   private final BucketFiles files;
+  private final Repacker packs;
   private final Clock clock;
   private volatile Map<FileName, Long> missingSinceNanos = Map.of();
   private volatile int runsSetAside;
 
-  BucketSweeper(Catalog catalog, ViewReader views, Fence fence, BucketFiles files, Clock clock) {
+  BucketSweeper(
+      Catalog catalog,
+      ViewReader views,
+      Fence fence,
+      BucketFiles files,
+      Repacker packs,
+      Clock clock) {
+    this.packs = packs;
     this.catalog = catalog;
     this.views = views;
     this.fence = fence;
@@ -129,7 +138,8 @@ final class BucketSweeper {
       if (file.stamp() > startedAt
           || missing.size() == MOST_REPORTED
           || files.hasSound(row)
-          || views.current(row.name()).file() == null) {
+          || views.current(row.name()).file() == null
+          || isSalvaged(row)) {
         return;
       }
       long since = missingSinceNanos.getOrDefault(file, clock.nanoTime());
@@ -138,6 +148,15 @@ final class BucketSweeper {
         missing.put(file, since);
       } else if (catalog.execute(new LoseFile(row))) {
         LOG.warn("{} is lost. A report is computed again; logs must be uploaded again", file);
+      }
+    }
+
+    private boolean isSalvaged(FileRow row) throws IOException {
+      try {
+        return packs.salvage(row);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new Unavailable("the node is stopping", e);
       }
     }
 

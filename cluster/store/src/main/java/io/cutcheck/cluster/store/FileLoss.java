@@ -2,8 +2,6 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.file.FileRow;
-import io.cutcheck.cluster.catalog.file.SalvagePack;
-import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.LoseFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
@@ -22,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * has denied it for a while, or was drained while it was down, and no other member has a copy
  * either. For a report whose logs are in reach, a majority will do.
  */
-record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, BackgroundTasks tasks) {
+record FileLoss(
+    Catalog catalog, Holders holders, RepairQueue repairs, Repacker packs, BackgroundTasks tasks) {
   private static final Logger LOG = LoggerFactory.getLogger(FileLoss.class);
 
   /** A copy could slip between the answers of one round, or somebody may have moved a folder. */
@@ -42,7 +41,7 @@ record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, Backgroun
   /** A replica may yet turn up with it. */
   record Undecided() implements Outcome {}
 
-  /** The catalog has been told. */
+  /** The catalog has been told, or no longer needs it. */
   record Lost() implements Outcome {}
 
   /**
@@ -73,11 +72,8 @@ record FileLoss(Catalog catalog, Holders holders, RepairQueue repairs, Backgroun
         recomputable
             ? PATIENCE_IF_RECOMPUTABLE
             : probe.denying().isEmpty() ? PATIENCE_IF_GIVEN_UP : PATIENCE;
-    if (denied
-        && !recomputable
-        && file.run().startsWith(StoredFile.PACK)
-        && row.blob().bytes() <= Pack.MOST_BYTES) {
-      catalog.execute(new SalvagePack(row.name()));
+    if (denied && !recomputable && packs.salvage(row)) {
+      return new Lost();
     }
     Duration deniedFor = repairs.denied(file, denied);
     if (!denied || !replaced && deniedFor.compareTo(patience) < 0) {

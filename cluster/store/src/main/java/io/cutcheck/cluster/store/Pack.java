@@ -4,11 +4,13 @@ import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Small runs' logs, or their reports, laid end to end. They share a file, and so its syncs, copies
- * and repairs. It has no index: the catalog has each part's offset, length and hash.
+ * and repairs. The catalog has each part's offset, length and hash.
  */
 public final class Pack {
   /** What is larger has a file of its own, whose cost is then small beside that of its bytes. */
@@ -30,6 +32,9 @@ public final class Pack {
   public static final int ENOUGH_BYTES = 4 << 20;
 
   static final int MOST_BYTES = 2 * ENOUGH_BYTES;
+
+  /** Ends a pack that has taken the place of another: "successr". */
+  private static final long SUCCESSOR = 0x7375636365737372L;
 
   private static final int READ_AT_ONCE = 16;
 
@@ -54,6 +59,35 @@ public final class Pack {
     out.write(bytes());
   }
 
+  /**
+   * Adds the parts' lengths. A catalog that is restored may name only the pack that this one
+   * replaces, and its parts must then be found without it.
+   */
+  void writeAsSuccessor(OutputStream out) throws IOException {
+    var index = ByteBuffer.allocate(Integer.BYTES * (parts.size() + 1) + Long.BYTES);
+    parts.forEach(part -> index.putInt(part.length));
+    writeTo(out);
+    out.write(index.putInt(parts.size()).putLong(SUCCESSOR).array());
+  }
+
+  /** The parts of a successor, by their content. Any other file has none. */
+  static Map<Blob, byte[]> partsOfSuccessor(byte[] file) {
+    var parts = new HashMap<Blob, byte[]>();
+    ByteBuffer all = ByteBuffer.wrap(file);
+    int end = file.length - Long.BYTES - Integer.BYTES;
+    if (end < 0 || all.getLong(end + Integer.BYTES) != SUCCESSOR) {
+      return parts;
+    }
+    int from = 0;
+    for (int left = Math.clamp(all.getInt(end), 0, end / Integer.BYTES); left > 0; left--) {
+      int length = Math.clamp(all.getInt(end - Integer.BYTES * left), 0, end - from);
+      byte[] part = Arrays.copyOfRange(file, from, from + length);
+      parts.put(Sha256.of(part), part);
+      from += length;
+    }
+    return parts;
+  }
+
   public byte[] bytes() {
     var all = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
     parts.forEach(all::put);
@@ -71,9 +105,13 @@ public final class Pack {
     return slices;
   }
 
-  /** The bytes of those of these small slices that can be read now. */
+  /**
+   * The bytes of those of these small slices that can be read now. It gives up after so many that
+   * can't.
+   */
   public static Map<FileSlice, byte[]> read(
-      RunStore store, List<FileSlice> slices, BackgroundTasks tasks) throws Unavailable {
+      RunStore store, List<FileSlice> slices, int mostFailures, BackgroundTasks tasks)
+      throws Unavailable {
     var read = new ConcurrentHashMap<FileSlice, byte[]>();
     var failures = new AtomicInteger();
     SideBySide.forEach(
@@ -82,7 +120,7 @@ public final class Pack {
         slices,
         slice -> {
           try {
-            if (failures.get() < READ_AT_ONCE) {
+            if (failures.get() < mostFailures) {
               read.put(slice, store.bytes(slice));
             }
           } catch (IOException e) {

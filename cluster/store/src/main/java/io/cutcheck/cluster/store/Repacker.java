@@ -12,13 +12,14 @@ import io.cutcheck.cluster.catalog.run.Repack;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,30 +95,48 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     }
   }
 
-  private void repack(FileRow old) throws IOException, InterruptedException {
-    List<FileSlice> used = catalog.readRecent(new Repack.UsedSlices(old.name()));
-    // A part that can't be read stays behind.
+  /**
+   * Saves what can be saved of a file that has no sound copy, if it is a pack: its undamaged parts,
+   * and those that a successor has. True if nothing needs the file any more.
+   */
+  boolean salvage(FileRow file) throws IOException, InterruptedException {
+    if (StoredFile.folderOf(file.name()).startsWith(StoredFile.PACK)
+        && file.blob().bytes() <= Pack.MOST_BYTES) {
+      repack(file);
+      return catalog.readRecent(new Repack.UsedSlices(file.name())).isEmpty();
+    }
+    return false;
+  }
 
-    Map<FileSlice, byte[]> parts = Pack.read(store, used, tasks);
-    if (parts.isEmpty()) {
-      return;
+  /** A part that is nowhere to be found stays behind. */
+  private void repack(FileRow old) throws IOException, InterruptedException {
+    List<FileSlice> used =
+        catalog.readRecent(new Repack.UsedSlices(old.name())).stream()
+            .filter(slice -> !Slices.isWhole(slice))
+            .toList();
+    var parts = new HashMap<Blob, byte[]>();
+    Pack.read(store, used, used.size(), tasks)
+        .forEach((slice, part) -> parts.put(slice.blob(), part));
+    List<Blob> wanted = used.stream().map(FileSlice::blob).distinct().toList();
+    if (parts.size() < wanted.size()) {
+      store.searchBeside(
+          FileName.parse(old.name()),
+          file -> {
+            parts.putAll(Pack.partsOfSuccessor(file));
+            parts.keySet().retainAll(wanted);
+            return parts.size() == wanted.size();
+          });
     }
-    var pack = new Pack();
-    var packed = new HashSet<Blob>();
-    for (FileSlice slice : used) {
-      if (parts.containsKey(slice) && packed.add(slice.blob())) {
-        pack.add(parts.get(slice), slice.blob());
-      }
-    }
-    try (HashedFile spool = store.scratch().write(pack::writeTo)) {
-      StoredFile file = store.storeTrace(Pack.newFolder(tasks.random()), spool, Optional.empty());
-      move(catalog, store, new Repack(old.name(), file, pack.slices(file)));
+    if (!parts.isEmpty()) {
+      var pack = new Pack();
+      wanted.stream().filter(parts::containsKey).forEach(blob -> pack.add(parts.get(blob), blob));
+      succeed(catalog, store, old.name(), pack);
     }
   }
 
   /**
-   * Gives a run whose pack is damaged or out of reach a file of its own. Empty unless it is in a
-   * pack, and a repeated upload has brought its very bytes.
+   * Moves a run out of a pack that is damaged or out of reach. Empty unless it is in a pack, and a
+   * repeated upload has brought its very bytes.
    */
   public static Optional<FileSlice> rescue(
       Catalog catalog, RunStore store, RunRow run, HashedFile uploaded)
@@ -125,17 +144,27 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     if (Slices.isWhole(run.logs()) || !run.logs().blob().equals(uploaded.blob())) {
       return Optional.empty();
     }
-    StoredFile file = store.storeTrace(run.name(), uploaded, Optional.empty());
-    move(catalog, store, new Repack(run.logs().file(), file, List.of(file.whole())));
-    return Optional.of(file.whole());
+    byte[] logs = Files.readAllBytes(uploaded.file());
+    if (!Sha256.of(logs).equals(uploaded.blob())) {
+      return Optional.empty();
+    }
+    var pack = new Pack();
+    pack.add(logs, uploaded.blob());
+    return Optional.of(succeed(catalog, store, run.logs().file(), pack).getFirst());
   }
 
-  private static void move(Catalog catalog, RunStore store, Repack repack) throws Unavailable {
-    try {
-      catalog.execute(repack);
-    } catch (Unavailable e) {
-      store.discard(repack.file());
-      throw e;
+  /** The new pack lies in the old one's folder, where a restored catalog looks for it. */
+  private static List<FileSlice> succeed(Catalog catalog, RunStore store, String old, Pack pack)
+      throws IOException, InterruptedException {
+    try (HashedFile spool = store.scratch().write(pack::writeAsSuccessor)) {
+      StoredFile file = store.storeTrace(StoredFile.folderOf(old), spool, Optional.empty());
+      try {
+        catalog.execute(new Repack(old, file, pack.slices(file)));
+        return pack.slices(file);
+      } catch (Unavailable e) {
+        store.discard(file);
+        throw e;
+      }
     }
   }
 }

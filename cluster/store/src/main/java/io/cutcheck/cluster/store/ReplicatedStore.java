@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * The store on the nodes' own disks. Each file lives on its replicas, three nodes by default, and a
@@ -65,7 +66,8 @@ final class ReplicatedStore implements RunStore {
     writer = new ReplicaWriter(disk, replicator, fence);
     reader = new ReplicaReader(self, disk, scratch, fetcher, views, repairs);
     survey = new Survey(catalog, peers, disk, terms, repairs, settings, clock);
-    var loss = new FileLoss(catalog, holders, repairs, tasks);
+    var loss =
+        new FileLoss(catalog, holders, repairs, new Repacker(catalog, this, peers, tasks), tasks);
     var repair = new ReplicaRepair(catalog, holders, terms, loss, settings.repairAfter());
     maintenance = new StoreMaintenance(views, survey, repair, tasks);
     sweeper = new DiskSweeper(catalog, views, fence, self, disk, tasks);
@@ -163,6 +165,11 @@ final class ReplicatedStore implements RunStore {
   @Override
   public byte[] bytes(FileSlice slice) throws IOException {
     return reader.bytes(slice);
+  }
+
+  @Override
+  public void searchBeside(FileName file, Predicate<byte[]> hasEnough) {
+    new SiblingFiles(peers, disk).search(file, hasEnough);
   }
 
   @Override

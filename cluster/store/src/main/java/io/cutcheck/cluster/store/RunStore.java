@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Where the runs' files live: traces, reports and checkpoints. Files are immutable, and every read
@@ -76,6 +77,12 @@ public interface RunStore {
 
   /** The bytes of a small slice. Needs no room on the disk. */
   byte[] bytes(FileSlice slice) throws IOException;
+
+  /**
+   * Shows the reader the bytes of other small files in this one's folder, named or set aside, until
+   * it says that it has enough. They are not checked.
+   */
+  void searchBeside(FileName file, Predicate<byte[]> hasEnough) throws IOException;
 
   /** The nodes on which jobs that read the file should run, the best first. Some may be down. */
   List<String> nodesFor(FileRow logs);

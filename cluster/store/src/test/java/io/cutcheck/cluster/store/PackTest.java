@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.Repack;
 import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.Recount;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -26,12 +28,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Runs that share a file are deleted, damaged and mended one by one. */
 @Isolated
 class PackTest {
+  /** Besides the index of a pack that was written again. */
   static void assertOnlyUsedBytesAreKept(SimulatedStores stores) throws Unavailable {
     for (FileRow file : stores.files()) {
       List<FileSlice> used = stores.catalog().read(new Repack.UsedSlices(file.name()));
       assertThat(used.stream().distinct().mapToLong(slice -> slice.blob().bytes()).sum())
           .as("bytes in use of " + file)
-          .isEqualTo(file.blob().bytes());
+          .isBetween(file.blob().bytes() - Integer.BYTES * (used.size() + 3L), file.blob().bytes());
     }
   }
 
@@ -52,7 +55,9 @@ class PackTest {
           stores.sleep(60);
 
           assertOnlyUsedBytesAreKept(stores);
-          assertThat(runs.get(1).logsFile().blob().bytes()).isEqualTo(2 * RunClient.BYTES);
+          assertThat(runs.get(1).logsFile().blob().bytes())
+              .as("two parts and their index")
+              .isEqualTo(2 * RunClient.BYTES + 20);
           stores.assertTidy(3);
           runs.get(1).assertReadable();
           runs.get(3).assertReadable();
@@ -130,6 +135,46 @@ class PackTest {
           assertThat(runs.get(1).row().orElseThrow().isLost()).isTrue();
           runs.get(0).assertReadable();
           runs.get(2).assertReadable();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCatalogThatGoesBackFindsItsRunsInThePacksSuccessor(Medium medium) {
+    SimulatedStores.play(
+        3,
+        medium,
+        5,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 4, file -> file);
+          FileRow first = runs.getFirst().logsFile();
+          List<RunClient> kept = runs.subList(2, 4);
+          List<RunRow> backup = kept.stream().map(run -> run.row().orElseThrow()).toList();
+          for (RunClient gone : runs.subList(0, 2)) {
+            gone.delete();
+            stores.sleep(60);
+          }
+          stores.assertTidy(3);
+          assertThat(stores.files()).hasSize(1).doesNotContain(first);
+
+          stores
+              .catalog()
+              .commit(
+                  tx -> {
+                    FileTable.put(tx, first);
+                    backup.forEach(
+                        old ->
+                            RunTable.put(tx, RunTable.RUNS.get(tx, old.name()).orElseThrow(), old));
+                    FileTable.REMOVALS.scan(tx).toList().forEach(row -> tx.write(row.key(), null));
+                    return null;
+                  });
+          assertThatThrownBy(kept.getFirst()::assertReadable).isInstanceOf(Unavailable.class);
+          cluster.clock().sleep(Duration.ofMinutes(10));
+
+          for (RunClient run : kept) {
+            run.assertReadable();
+          }
         });
   }
 
