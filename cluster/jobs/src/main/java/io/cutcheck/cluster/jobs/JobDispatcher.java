@@ -180,9 +180,7 @@ public final class JobDispatcher {
   private void review() throws Unavailable {
     List<JobAttempt> attempts = executor.attempts();
     List<QueuedJob> uploads =
-        queue.waitingUploads().stream()
-            .filter(job -> job.cost() > 0 && job.justBegun(clock).isEmpty())
-            .toList();
+        queue.waitingUploads().stream().filter(job -> job.cost() > 0).toList();
     List<CheckId> starting = queue.beingStarted();
     var ids = new ArrayList<>(starting);
     attempts.forEach(attempt -> ids.add(attempt.id()));

@@ -4,8 +4,8 @@ import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.run.RunFacts;
-import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.trace.Trace;
@@ -28,7 +28,7 @@ final class QueuedJob {
   private static final long SETBACK_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** For so long, a job that was cancelled or moved may be started all the same. */
-  private static final Duration TRUSTS_ITS_UPLOAD = Duration.ofSeconds(10);
+  private static final Duration TRUSTS_ITS_UPLOAD = Duration.ofSeconds(60);
 
   private final CheckId id;
   private final long queuedAtNanos;

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
@@ -21,6 +22,7 @@ import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.cluster.store.SideBySide;
 import io.cutcheck.cluster.upload.PackValidator.Accepted;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -40,6 +42,10 @@ public record PackPipeline(
     JobDispatcher dispatcher,
     StageTimes stages,
     BackgroundTasks tasks) {
+  private static final int MOST_WAITING_A_CORE = Pack.MOST_PARTS;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
   /**
    * A receipt for each, in their order.
    *
@@ -48,6 +54,9 @@ public record PackPipeline(
    */
   List<PackReceipt> take(List<ArrivedUpload> uploads, boolean oneFile, Runnable queued)
       throws IOException, InterruptedException {
+    if (oneFile) {
+      awaitShortLine();
+    }
     var receipts = new ConcurrentHashMap<ArrivedUpload, PackReceipt>();
 
     try (Permit permit = validator.request(uploads)) {
@@ -78,6 +87,18 @@ public record PackPipeline(
       stages.end(Stage.STORING, validatedAt);
     }
     return uploads.stream().map(it -> receipts.getOrDefault(it, PackReceipt.LEFT_OUT)).toList();
+  }
+
+  /**
+   * Packs come faster than they are checked. A long line only ages its traces, and delays others.
+   */
+  private void awaitShortLine() throws InterruptedException {
+    Clock clock = tasks.clock();
+    long most = (long) MOST_WAITING_A_CORE * validator.scheduler().cores();
+    for (long start = clock.nanoTime();
+        dispatcher.waitingSmallCost() > most && !clock.hasElapsed(LONGEST_WAIT, start); ) {
+      clock.sleep(LOOK_EVERY);
+    }
   }
 
   /** Repeats mostly come with their old neighbours, so each stored file is confirmed once. */
