@@ -28,7 +28,7 @@ from api import Api, Transport
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
-EVERY_KIND = sorted({*decks.DECKS["all"], *ceph.DECKS["all"], *ceph.RECOVERY})
+EVERY_KIND = sorted({*decks.DECKS["all"], *decks.BURSTS, *ceph.DECKS["all"], *ceph.RECOVERY})
 
 
 def _history(folder):

@@ -9,6 +9,7 @@ import time
 import urllib.parse
 from pathlib import Path
 
+import stored
 from corpus import ad_hoc_key, digest_of_verdicts
 from record import now, without_stats
 
@@ -94,7 +95,7 @@ class Api:
         entry.update((key, headers[key]) for key in ("Content-Type", "Retry-After", "Location") if key in headers)
         try:
             if op == "logs" and status == 200:
-                entry["tar"] = _digest(content)
+                entry.update(tar=_digest(content), logs=stored.digest_of_logs(stored.logs_in(content))[:16])
             elif op == "get_suite" and status == 200:
                 entry["text"] = content.decode()
             elif op == "proofs" and status == 200:
@@ -178,7 +179,7 @@ class Api:
         return self.call("check_batch", url, "PUT", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
 
     def summary(self, url, batch, suite):
-        return self.call("summary", url, "GET", f"/v1/batches/{batch}/checks/{suite}", batch=batch, suite=suite)
+        return self.call("summary", url, "GET", f"/v1/batches/{batch}/checks/{suite}?limit=1000", batch=batch, suite=suite)
 
     def get_suite(self, url, suite):
         return self.call("get_suite", url, "GET", f"/v1/suites/{suite}", suite=suite)

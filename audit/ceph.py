@@ -22,7 +22,7 @@ KINDS = "kill_osd pause_osd kill_gateway pause_gateway kill_ceph most_nodes_dest
 FIRST, THIRD = decks.FIRST + KINDS, decks.THIRD + ["second_cluster"]
 # The rest of the second deck is about replicas.
 SECOND = [kind for kind in decks.SECOND if kind not in ("broken_links", "unread_damage", "lost_reports")] + ["flood_and_loss"]
-DECKS = {"first": FIRST, "second": SECOND, "third": THIRD, "all": FIRST + THIRD}
+DECKS = {"first": FIRST, "second": SECOND, "third": THIRD, "all": FIRST + THIRD, "bursts": decks.BURSTS}
 RECOVERY = decks.RECOVERY + ["bucket_taken"]
 
 CONFIGURATION = """[global]

@@ -67,8 +67,10 @@ def logs_are_as_uploaded(history):
             samples = [sample["name"] for sample in history.candidates(call["run"])]
             uploads = [upload for upload in history.attempts.get(call["run"], ()) if upload["whole"] and upload["sample"] in samples]
             created = [upload for upload in uploads if upload["status"] == 201]
-            if call.get("tar") not in [upload["tar"] for upload in created or uploads]:
+            if not any(upload["tar"] == call.get("logs" if "among" in upload else "tar") for upload in created or uploads):
                 yield "these are not the bytes of the whole, valid upload that created this run", call
+            elif any(not upload.get("reply", {}).get("sha256", "").startswith(call["tar"]) for upload in created if "among" in upload):
+                yield "this is not the tar whose hash came with the run's 201", call
 
 
 @promise
@@ -189,7 +191,7 @@ def broken_logs_are_rejected(history):
             problems = upload.get("reply", {}).get("rejected", [])
             if sample["truth"]["rejected"] not in [problem.get("code") for problem in problems]:
                 yield "the planted problem is not among the reasons", upload
-            elif problems != sample["reports"][upload["suite"]]["rejected"]:
+            elif any(problems != report["rejected"] for report in sample["reports"].values()):
                 yield "the reasons are not those of a local check", upload
 
 
@@ -253,8 +255,11 @@ def peaks_are_exact(history):
 
 @promise
 def sometimes_fails_only_a_whole_batch(history):
+    """A rejected run leaves it undecided."""
+    mixed = {upload["batch"] for upload in history.calls("upload") if "among" in upload and upload["status"] not in ACKNOWLEDGED}
     for call, query in history.summarised_queries():
         missed = query.get("expect") == "sometimes" and query["counts"].get("never_held", 0) == call["reply"]["runs"] > 0
+        missed = missed and not (call["batch"] in mixed and call["reply"].get("rejected"))
         if query.get("unreached", False) != missed:
             yield f"{query['name']} is {'not ' * missed}marked as unreached", call
 
@@ -465,6 +470,9 @@ def replies_follow_the_contract(history):
             yield "the contract has no such answer to this call", call
         elif "unreadable" in call:
             yield "the body can't be read", call
+        elif call.get("item"):  # One run of many has no headers of its own.
+            if call["status"] >= 400 and not call["reply"].get("problem"):
+                yield "a run was refused without a reason", call
         elif call["status"] >= 400 and not call.get("Content-Type", "").startswith("application/problem+json"):
             yield "an error that is not a problem document", call
         elif call["status"] == 503 and "Retry-After" not in call:

@@ -7,7 +7,9 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import many_runs
 import nights
+import stored
 from corpus import ENDLESS_BUDGET, ENDLESS_QUERY
 from record import now
 
@@ -23,6 +25,7 @@ class Clients:
         self.api, self.urls, self.seed, self.cutcheck, self.pace = api, urls, seed, cutcheck, pace
         self.corpus, self._strict = api.corpus, strict
         self.acknowledged, self._deleted, self._versions = [], [], []
+        self._packed = []  # Apart from the others, so that a burst does not crowd those out of the clients' choices.
         self._tars = collections.defaultdict(dict)
         self._numbers = itertools.count()
         self._stopping = threading.Event()
@@ -46,6 +49,7 @@ class Clients:
         workloads += [(6, self.delete_batch), (4, self.edit_suite)]
         workloads += [(3, self.measure), (30, self.submit_with_include), (8, self.cancel_during_upload), (6, self.delete_during_upload)]
         workloads += [(8, self._nights.share_a_name), (3, self._nights.use_an_old_name), (10, self._nights.find_issues), (2, self._nights.triage)]
+        workloads += [(5, self.upload_many), (10, self.thin_out), (1, self.read_packed)]
         pool = ThreadPoolExecutor(len(workloads))
         self._workloads = [pool.submit(self._repeat, *workload, random.Random(f"{self.seed} {n}")) for n, workload in enumerate(workloads)]
 
@@ -56,7 +60,7 @@ class Clients:
 
     def tars(self):
         """For each acknowledged run, the SHA-256 and size of each tar that was sent under its name."""
-        return {upload["run"]: dict(self._tars[upload["run"]]) for upload in list(self.acknowledged)}
+        return {upload["run"]: dict(self._tars[upload["run"]]) for upload in self.acknowledged + self._packed}
 
     def _repeat(self, pause_seconds, workload, rng):
         while not self._stopping.wait(rng.uniform(0.5, 1.5) * pause_seconds * self.pace):
@@ -110,6 +114,58 @@ class Clients:
     def upload_new(self, url, rng, api, kind="small"):
         """For a fault or an attack, which may call from another address than the clients do."""
         return self._upload(url, api, **self._fresh(rng, kind))
+
+    def _upload_many(self, url, rng, runs, suite, batch, share_sent=1):
+        """Repeats the runs that got no answer, and a few of the others, at other nodes. Returns those that are acknowledged."""
+        done = {}
+        for _ in range(3):
+            for run, sample in runs.items():
+                if self.corpus.samples[sample]["kind"] != "broken" and run not in self._tars:
+                    self._tars[run][stored.digest_of_logs(self.corpus.own_logs(sample, run))] = None
+            entries = many_runs.upload(self.api, url, runs, suite, batch, share_sent)
+            new = {entry["run"]: entry for entry in entries if entry["status"] in ACKNOWLEDGED and entry["run"] not in done}
+            kept = [entry for run, entry in new.items() if run.startswith("run-")]
+            self._packed += kept[1:]
+            self.acknowledged += kept[:1]
+            done |= new
+            if all(entry["status"] not in (0, 503) for entry in entries):
+                break
+            runs = {entry["run"]: entry["sample"] for entry in entries if entry["status"] in (0, 503) or rng.random() < 0.1}
+            url, share_sent = self._any(rng), 1
+            self._stopping.wait(0.3)
+        return done
+
+    def _fresh_runs(self, rng, count, kind, prefix="run"):
+        return {f"{prefix}-{self.seed}-{next(self._numbers)}": self.corpus.pick(rng, kind) for _ in range(count)}
+
+    def upload_many(self, rng, url=None, most=12):
+        """Tiny runs in one call, at times with a broken one, or cut off. Then some of them again, with the same logs or others."""
+        runs = self._fresh_runs(rng, rng.randint(1, most), "peaks")
+        suite, batch = self._suites(next(iter(runs.values())))[0], f"of-{next(iter(runs))}"
+        mixed = [*runs.items(), *self._fresh_runs(rng, rng.randrange(2), "broken", "broken").items()]
+        rng.shuffle(mixed)
+        done = self._upload_many(url or self._any(rng), rng, dict(mixed), suite, batch, rng.choice([1] * 7 + [rng.random()]))
+        if done and rng.random() < 0.3:
+            again = {run: self.corpus.pick(rng, "peaks") for run in rng.sample(sorted(done), min(len(done), 4))}
+            self._upload_many(self._any(rng), rng, again | self._fresh_runs(rng, 2, "peaks"), suite, batch)
+
+    def thin_out(self, rng):
+        """Deletes some of the runs that were sent in one call, or all but one. The others must stay."""
+        doomed = self._fresh_runs(rng, rng.randint(1, 2), "peaks", "doomed")
+        mixed = [*doomed.items(), *self._fresh_runs(rng, rng.choice([1, 2, 4]), "peaks").items()]
+        rng.shuffle(mixed)
+        for run, entry in self._upload_many(self._any(rng), rng, dict(mixed), self._suites(mixed[0][1])[0], f"of-{mixed[0][0]}").items():
+            if run in doomed:
+                self._retry(lambda url, run=run: self.api.delete(url, run), rng)
+                self._deleted.append(entry)
+
+    def read_packed(self, rng):
+        if self._packed:
+            old = rng.choice(self._packed[-200:] if rng.random() < 0.6 else self._packed)
+            self.api.logs(self._any(rng), old["run"])
+            self.api.report(self._any(rng), old["run"], old["suite"], wait=rng.choice([0, 1]))
+            some = self._packed[-5:] + rng.choices(self._packed, k=5)
+            many_runs.read_reports(self.api, self._any(rng), sorted({upload["run"] for upload in some}), old["suite"])
 
     def upload_sharded(self, rng):
         self._upload(self._any(rng), **self._fresh(rng, "sharded"), way=rng.randrange(2))
