@@ -66,7 +66,13 @@ public final class Main {
                   DeleteCommand.class)),
           new CommandGroup(
               "Operate a cluster",
-              List.of(NodeCommand.class, ClusterCommand.class, LoadTestCommand.class)),
+              List.of(
+                  NodeCommand.class,
+                  ClusterCommand.class,
+                  TokenCommand.class,
+                  HookCommand.class,
+                  TrailCommand.class,
+                  LoadTestCommand.class)),
           new CommandGroup("Set up the shell", List.of(Completion.class)));
 
   @Option(

@@ -6,7 +6,6 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.TarOfRuns;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,8 +43,8 @@ final class RunSender implements AutoCloseable {
     senders = Executors.newFixedThreadPool(parallel, Thread.ofVirtual().factory());
   }
 
-  void add(Path run) {
-    runs.add(Delivery.of(RunSource.of(run).name(), run));
+  void add(String name, Path run) {
+    runs.add(Delivery.of(name, run));
   }
 
   void add(S3Location run) {

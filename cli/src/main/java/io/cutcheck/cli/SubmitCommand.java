@@ -20,6 +20,7 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.view.SavedPage;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +53,9 @@ import picocli.CommandLine.Spec;
     })
 final class SubmitCommand implements Callable<Integer> {
   private static final int MOST_UPLOADS = 64;
+
+  /** A token with prefixes is not shown the cluster's size. */
+  private static final int UPLOADS_OF_A_TEAM = 16;
 
   @Spec private CommandSpec spec;
 
@@ -87,6 +91,12 @@ final class SubmitCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "How many runs the batch will have in all. Until it has, it can't pass a gate.")
   private Integer declaredRuns;
+
+  @Option(
+      names = "--run-prefix",
+      paramLabel = "TEXT",
+      description = "Put this before each run's name, as a token with a prefix needs.")
+  private String runPrefix = "";
 
   @Mixin private TagOption tags;
 
@@ -186,7 +196,7 @@ final class SubmitCommand implements Callable<Integer> {
         if (S3Location.isOne(argument)) {
           BucketRuns.expand(argument, cluster).forEach(sender::add);
         } else {
-          localRuns.get(argument).forEach(sender::add);
+          localRuns.get(argument).forEach(run -> sender.add(nameOf(run), run));
         }
       }
       failureLimit.watch(cluster, batch, suite, sender::stop);
@@ -229,6 +239,9 @@ final class SubmitCommand implements Callable<Integer> {
     if (batch == null && (declaredRuns != null || gateOptions.namesALine())) {
       throw new UsageError("cutcheck: --runs, --line and --base need --batch");
     }
+    if (!runPrefix.isEmpty() && runs.stream().anyMatch(S3Location::isOne)) {
+      throw new UsageError("cutcheck: --run-prefix is only for runs on this machine");
+    }
     if (declaredRuns != null && declaredRuns < 1) {
       throw new UsageError("cutcheck: --runs must be 1 or more");
     }
@@ -251,10 +264,7 @@ final class SubmitCommand implements Callable<Integer> {
       }
     }
     List<String> names =
-        localRuns.values().stream()
-            .flatMap(List::stream)
-            .map(run -> RunSource.of(run).name())
-            .toList();
+        localRuns.values().stream().flatMap(List::stream).map(this::nameOf).toList();
     // In a batch, a run with an illegal name is rejected like any other, so that it is missed.
     for (String name : batch == null ? names : List.of(batch)) {
       if (!NameRule.isValid(name)) {
@@ -263,9 +273,20 @@ final class SubmitCommand implements Callable<Integer> {
     }
   }
 
+  private String nameOf(Path run) {
+    return runPrefix + RunSource.of(run).name();
+  }
+
   private int usualParallel() throws IOException, InterruptedException {
-    var nodes = cluster.get("/v1/cluster").path("nodes").valueStream();
-    return Math.clamp(2L * nodes.mapToInt(n -> n.path("cores").asInt()).sum(), 4, MOST_UPLOADS);
+    try {
+      var nodes = cluster.get("/v1/cluster").path("nodes").valueStream();
+      return Math.clamp(2L * nodes.mapToInt(n -> n.path("cores").asInt()).sum(), 4, MOST_UPLOADS);
+    } catch (ClusterException e) {
+      if (e.status() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+      return UPLOADS_OF_A_TEAM;
+    }
   }
 
   /** In the order given, as check does. Lets go of each report, since a night has many. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.TarOfRuns;
@@ -29,6 +30,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -334,6 +336,12 @@ class LateCallsTest {
     cases.addAll(suites(prefix));
     cases.addAll(issues(prefix));
     cases.addAll(gate(prefix));
+    cases.addAll(madeAndRemoved("token", prefix, "{\"role\": \"read\", \"sha256\": \"%s\"}"));
+    cases.addAll(
+        madeAndRemoved(
+            "hook",
+            prefix,
+            "{\"url\": \"" + cluster.url(0) + "\", \"line\": \"none\", \"secret\": \"whsec_%s\"}"));
     String node = cluster.api(PAUSED).persist("/v1/cluster").json().at("/nodes/3/id").asText();
     Call drain = put(DRAIN, "{\"nodes\": [\"%s\"]}".formatted(node));
     cases.add(new Case("PUT " + DRAIN, drain, delete(DRAIN), DRAIN));
@@ -585,6 +593,18 @@ class LateCallsTest {
               : answer.text().replaceAll("\"holders\":\\[.*?]|,\"owner\":\".*?\"", ""));
     }
     return seen;
+  }
+
+  /** The body has a place for a secret. */
+  private static List<Case> madeAndRemoved(String kind, String prefix, String body) {
+    String all = "/v1/" + kind + "s";
+    Function<String, Call> make =
+        path -> put(path, body.formatted(Sha256.of(path.getBytes(UTF_8)).hash()));
+    String gone = all + "/" + prefix + "gone";
+    String kept = all + "/" + prefix + "kept";
+    return List.of(
+        new Case("PUT %s/{%s}".formatted(all, kind), make.apply(gone), delete(gone), all),
+        new Case("DELETE %s/{%s}".formatted(all, kind), delete(kept), make.apply(kept), all));
   }
 
   private static TreeSet<String> writingRoutes() {

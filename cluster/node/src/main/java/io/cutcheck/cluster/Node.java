@@ -5,6 +5,7 @@ import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.hooks.HookDispatcher;
 import io.cutcheck.cluster.http.ArrivalClock;
 import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.DrainRoutes;
@@ -15,6 +16,7 @@ import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.RecoveryRoutes;
 import io.cutcheck.cluster.http.Routes;
+import io.cutcheck.cluster.http.TeamRoutes;
 import io.cutcheck.cluster.http.WorkRoutes;
 import io.cutcheck.cluster.keeper.CatalogService;
 import io.cutcheck.cluster.migration.Migration;
@@ -141,6 +143,7 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, migration.endpoints());
     PeerRoutes.add(routes, store.endpoints());
     PeerRoutes.add(routes, services.endpoints());
+    TeamRoutes.addTo(routes, catalog, tasks.clock(), settings.place().credentials().isPresent());
     new DrainRoutes(new Drains(catalog, peers), log, store::copies).addTo(routes);
     new RecoveryRoutes(log, store.scratch(), this::obstacle).addTo(routes);
     new ClusterRoutes(
@@ -172,6 +175,7 @@ public final class Node implements AutoCloseable {
     persist(store::catchUp);
     persist(() -> services.jobs().warmUp().start(tasks));
     readiness.open();
+    HookDispatcher.start(catalog, () -> log.status().leading(), settings.place().url(), tasks);
     tasks.repeat("rejoin", POLL, this::rejoinIfNeeded);
     LOG.info("{} is ready at {}", peers.self().id(), peers.self().url());
   }

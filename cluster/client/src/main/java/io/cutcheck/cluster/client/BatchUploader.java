@@ -136,17 +136,19 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
    */
   private NamedResult send(String run, BodyPublisher tar, S3Location from)
       throws IOException, InterruptedException {
+    String message = "on a cluster, a name must match " + NameRule.RULE;
     try {
       NamedResult result = cluster.put(run, tar, from, options, true);
       if (NameRule.isValid(run)) {
         return result;
       }
     } catch (ClusterException e) {
-      if (NameRule.isValid(run) || e.status() != 400) {
+      if (e.status() == 403 && from == null) {
+        message = e.getMessage();
+      } else if (NameRule.isValid(run) || e.status() != 400) {
         throw e;
       }
     }
-    String message = "on a cluster, a name must match " + NameRule.RULE;
     var problem = new Problem(Problem.Code.MALFORMED, message, null, 0);
     return new NamedResult(run, UploadResult.rejected(run, new RejectedRun(List.of(problem))));
   }

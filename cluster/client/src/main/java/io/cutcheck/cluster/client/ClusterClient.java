@@ -338,6 +338,10 @@ public final class ClusterClient implements AutoCloseable {
     return json(servers.send("GET", path, noBody()));
   }
 
+  void remove(String path) throws IOException, InterruptedException {
+    json(servers.send("DELETE", path, noBody()));
+  }
+
   JsonNode put(String path, JsonNode body) throws IOException, InterruptedException {
     return json(servers.send("PUT", path, ofString(body.toString())));
   }

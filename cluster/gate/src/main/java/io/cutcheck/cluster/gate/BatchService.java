@@ -11,6 +11,7 @@ import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordNight;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.Shortfall;
@@ -81,13 +82,13 @@ public final class BatchService {
   }
 
   /** The newest first. Either time may be null. */
-  public List<Listed> list(String prefix, Instant since, Instant before, int limit)
+  public List<Listed> list(Prefixes prefixes, Instant since, Instant before, int limit)
       throws Unavailable {
     var all = new ArrayList<Listed>();
     for (long below = Long.MAX_VALUE; ; ) {
       List<BatchHead> page =
           catalog
-              .read(new ListBatches(prefix, null, since, before, below, limit - all.size()))
+              .read(new ListBatches(prefixes, null, since, before, below, limit - all.size()))
               .batches();
       page.forEach(head -> all.add(listed(head)));
       if (page.size() < ListBatches.LARGEST_PAGE) {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.NightComparison.Marks;
 import io.cutcheck.view.digest.NightVersions;
@@ -80,7 +81,8 @@ final class IssueLister {
     List<BatchHead> heads =
         catalog
             .readRecent(
-                new ListBatches("", suite, null, null, Long.MAX_VALUE, ReadRecords.MOST_NIGHTS))
+                new ListBatches(
+                    Prefixes.ANY, suite, null, null, Long.MAX_VALUE, ReadRecords.MOST_NIGHTS))
             .batches()
             .reversed();
     if (heads.isEmpty()) {

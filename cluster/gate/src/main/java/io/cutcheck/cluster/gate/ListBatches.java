@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import io.cutcheck.cluster.common.Prefixes;
 import java.time.Instant;
 import java.util.List;
 
@@ -17,7 +18,7 @@ import java.util.List;
  * @param belowId the id of the last batch of the page before
  */
 public record ListBatches(
-    String prefix, String suite, Instant since, Instant before, long belowId, int limit)
+    Prefixes prefixes, String suite, Instant since, Instant before, long belowId, int limit)
     implements Query<ListBatches.Page> {
   static final int LARGEST_PAGE = 1000;
 
@@ -30,7 +31,7 @@ public record ListBatches(
         BatchTable.BY_ID
             .between(rows, BatchTable.BY_ID.key(), BatchTable.BY_ID.key(belowId))
             .map(entry -> entry.value())
-            .filter(name -> name.startsWith(prefix))
+            .filter(prefixes::cover)
             .toList();
     return new Page(
         names.reversed().stream()

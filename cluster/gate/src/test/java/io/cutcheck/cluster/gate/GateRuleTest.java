@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.DigestService.Asker;
 import io.cutcheck.view.digest.BatchDigest;
@@ -90,7 +91,9 @@ class GateRuleTest {
     assertThat(played.add("wed", 17, "nn").gate("wed", MAIN)).isEqualTo(3);
     assertThat(played.add("pull", 17, "nn").gate("pull", BASE)).isEqualTo(3);
     assertThat(played.batches.summary("pull", "s", 0).shortfall().expected()).isEqualTo(20);
-    assertThat(played.batches.list("pull", null, null, 1).getFirst().shortfall()).isNotNull();
+    assertThat(
+            played.batches.list(Prefixes.ANY.within("pull"), null, null, 1).getFirst().shortfall())
+        .isNotNull();
 
     played.batches.declare(played.now(), "pull", Baseline.NONE, 17);
     assertThat(played.gate("pull", BASE)).isZero();

@@ -25,7 +25,8 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** A backup is a snapshot without tokens and hooks, which are secrets and must not come back. */
 public final class BackupFile {
-  private static final List<String> SECRET_TABLES = List.of("token", "hook", "outbox");
+  private static final List<String> SECRET_TABLES =
+      List.of("token", "token-set", "hook", "hook-set", "outbox", "outbox-state");
 
   /** That of a blank cluster's backup. Zero would mean none. */
   private static final long NO_CLUSTER = 1;

@@ -4,6 +4,7 @@ import static io.cutcheck.cluster.http.GateRoutes.answering;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
 import java.io.IOException;
@@ -37,7 +38,7 @@ record BatchRoutes(BatchService batches) {
   }
 
   private void list(HttpCall call) throws IOException {
-    String prefix = call.parameter("prefix").orElse("");
+    Prefixes prefix = call.listedPrefixes();
     int limit = call.limit(Integer.MAX_VALUE);
     call.reply(
         200,

@@ -38,6 +38,7 @@ record BulkReportRoutes(Catalog catalog, ReportReader reports) {
       throw new HttpProblem(
           400, "the body must be like {\"runs\": [\"r1\"]}, with at most " + MOST_RUNS + " names");
     }
+    runs.forEach(call.caller()::requireOwn);
     var found = new ArrayList<CheckByName.Found>();
     long bytes = 0;
     for (CheckByName.Found check : catalog.read(new CheckByName.OfRuns(runs, suite))) {

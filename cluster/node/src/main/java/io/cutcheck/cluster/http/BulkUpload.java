@@ -120,6 +120,11 @@ final class BulkUpload {
       refusals.misnamed(sent, batch, run, tars.get(run));
       throw new HttpProblem(400, "the name of a run must match " + NameRule.RULE);
     }
+    if (!call.caller().prefixes().cover(run)) {
+      HttpProblem foreign = call.caller().foreign(run);
+      refusals.rejected(sent, batch, run, UploadCall.refused(run, foreign));
+      throw foreign;
+    }
     if (tooLarge || !tar.isFolder(run)) {
       UploadReceipt receipt =
           tooLarge

@@ -3,15 +3,18 @@ package io.cutcheck.cluster.http;
 import static io.cutcheck.cluster.http.GateRoutes.answering;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
 import io.cutcheck.cluster.gate.DigestService.Asker;
+import io.cutcheck.cluster.gate.GateReport;
+import io.cutcheck.cluster.hooks.HookEvents;
 import io.cutcheck.view.digest.BatchDigest;
 import java.io.IOException;
 
 /** A batch's failures in groups and in issues, its counts, and the gate's two calls. */
-record DigestRoutes(BatchService batches, String site) {
+record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   private static final String CHECK = "/v1/batches/{batch}/checks/{suite}";
   private static final int USUAL_NAMES = 10;
   private static final int MOST_NAMES = 500;
@@ -56,8 +59,7 @@ record DigestRoutes(BatchService batches, String site) {
   }
 
   private void gate(HttpCall call) throws IOException, InterruptedException {
-    call.reply(
-        200,
+    GateReport report =
         batches
             .digests()
             .gate(
@@ -66,7 +68,9 @@ record DigestRoutes(BatchService batches, String site) {
                 call.name("suite"),
                 baseline(call),
                 names(call),
-                site));
+                site);
+    HookEvents.announce(catalog, report.digest(), site);
+    call.reply(200, report);
   }
 
   private void record(HttpCall call) throws IOException {

@@ -15,7 +15,7 @@ public final class GateRoutes {
       Routes routes, Catalog catalog, SuiteCache suites, Clock clock, URI self) {
     var batches = new BatchService(catalog, version -> suites.suite(version).orElseThrow(), clock);
     new BatchRoutes(batches).addTo(routes);
-    new DigestRoutes(batches, self.toString().replaceFirst("/$", "")).addTo(routes);
+    new DigestRoutes(batches, catalog, self.toString().replaceFirst("/$", "")).addTo(routes);
     new IssueRoutes(batches.issues()).addTo(routes);
   }
 

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.PeerEndpoint;
@@ -59,6 +61,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private Optional<Call> arrival = Optional.empty();
   private Runnable onReplyMade = () -> {};
   private boolean guarded;
+  private Caller caller;
 
   HttpCall(Request request, Response response) {
     this.request = request;
@@ -252,7 +255,7 @@ public final class HttpCall implements PeerEndpoint.Request {
     }
     requireClient();
     guarded = true;
-    return arrival.orElseThrow();
+    return arrival.orElseThrow().by(caller.name(), Clock.SYSTEM.now());
   }
 
   void requireClient() throws Unavailable {
@@ -299,6 +302,19 @@ public final class HttpCall implements PeerEndpoint.Request {
     OutputStream out = Content.Sink.asOutputStream(response);
     writer.write(out);
     out.close();
+  }
+
+  void madeBy(Caller known) {
+    caller = known;
+  }
+
+  Caller caller() {
+    return caller;
+  }
+
+  /** The names that a listing may show: those with the {@code prefix} that are the caller's. */
+  Prefixes listedPrefixes() {
+    return caller.prefixes().within(parameter("prefix").orElse(""));
   }
 
   void bind(Map<String, String> values) {

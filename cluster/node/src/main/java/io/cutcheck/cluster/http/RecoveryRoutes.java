@@ -3,6 +3,7 @@ package io.cutcheck.cluster.http;
 import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.keeper.BackupFile;
 import io.cutcheck.cluster.keeper.CatalogService;
 import io.cutcheck.cluster.keeper.RebuildOptions;
@@ -87,7 +88,10 @@ public record RecoveryRoutes(
   private RebuildResult accept(HttpCall call, String prefix) throws IOException {
     long position = log.catalog().barrier();
     call.requireClient();
-    log.catalog().execute(new Doubt.Accept(Call.at(position), prefix));
+    log.catalog()
+        .execute(
+            new Doubt.Accept(
+                Call.at(position).by(call.caller().name(), Clock.SYSTEM.now()), prefix));
     return new RebuildResult(
         true,
         log.catalog().position(),

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.common.NamedToken;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.http.Routes.Route;
@@ -35,6 +37,7 @@ final class RequestDispatcher extends Handler.Abstract {
 
   private final Router router;
   private final Optional<Credentials> credentials;
+  private final Optional<NamedTokens> namedTokens;
   private final HostGuard hosts;
   private final Readiness readiness;
   private final MeterProvider<Timer> requests;
@@ -56,6 +59,7 @@ final class RequestDispatcher extends Handler.Abstract {
       MeterRegistry metrics) {
     this.router = new Router(routes);
     this.credentials = credentials;
+    this.namedTokens = routes.namedTokens();
     this.hosts = hosts;
     this.readiness = readiness;
     this.requests =
@@ -104,7 +108,10 @@ final class RequestDispatcher extends Handler.Abstract {
       route.handler().handle(call);
       return;
     }
-    Role role = authorize(route, call);
+    Caller caller = identify(route, call);
+    caller.requireAllowed(route, call);
+    call.madeBy(caller);
+    Role role = caller.role();
     if (role == Role.PEER) {
       GuardedConnector.trust(request);
     }
@@ -131,22 +138,25 @@ final class RequestDispatcher extends Handler.Abstract {
     };
   }
 
-  /** The caller's role. Without credentials, it is whatever the route takes. */
-  private Role authorize(Route route, HttpCall call) {
+  /** Without credentials, the caller has whatever role the route takes. */
+  private Caller identify(Route route, HttpCall call) throws Unavailable, InterruptedException {
     if (credentials.isEmpty()) {
-      return route.role();
+      return new Caller("", route.role(), Prefixes.ANY);
     }
     String[] words = call.requestHeader("Authorization").orElse("").split(" +", 2);
-    Role role =
-        Optional.of(words)
-            .filter(_ -> words.length == 2 && words[0].equalsIgnoreCase("Bearer"))
-            .flatMap(_ -> credentials.get().roleOf(words[1].strip()))
-            .orElseThrow(() -> new HttpProblem(401, "send a token: Authorization: Bearer TOKEN"));
-    if (!role.includes(route.role())) {
-      throw new HttpProblem(
-          403, "this token does not allow that; it takes " + Credentials.tokenName(route.role()));
+    String token = words.length == 2 && words[0].equalsIgnoreCase("Bearer") ? words[1].strip() : "";
+    if (credentials.get().roleOf(token).orElse(null) instanceof Role role) {
+      return new Caller(Credentials.tokenName(role), role, Prefixes.ANY);
     }
-    return role;
+    Optional<Caller> named =
+        namedTokens.isEmpty() ? Optional.empty() : namedTokens.get().find(token);
+    return named.orElseThrow(
+        () ->
+            new HttpProblem(
+                401,
+                token.startsWith(NamedToken.PREFIX)
+                    ? "this token has been revoked, or is another cluster's"
+                    : "send a token: Authorization: Bearer TOKEN"));
   }
 
   private static boolean isClientCall(Route route) {

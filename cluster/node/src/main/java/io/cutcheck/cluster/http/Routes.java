@@ -5,6 +5,7 @@ import io.cutcheck.cluster.security.Role;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +31,16 @@ public final class Routes {
   private final Semaphore dumps = new Semaphore(4, true);
   private final List<Route> routes = new ArrayList<>();
   private Handler peerGuard = _ -> {};
+  private Optional<NamedTokens> namedTokens = Optional.empty();
+
+  /** Lets these tokens in, besides those of the credentials. */
+  void admit(NamedTokens tokens) {
+    namedTokens = Optional.of(tokens);
+  }
+
+  Optional<NamedTokens> namedTokens() {
+    return namedTokens;
+  }
 
   /** The guard sees every call between nodes first, and may refuse it. */
   public void guardPeers(Handler guard) {
@@ -112,6 +123,7 @@ public final class Routes {
   /** These routes as they are served: each call that writes is first given its arrival. */
   public Routes timedBy(ArrivalClock arrivals) {
     var timed = new Routes();
+    timed.namedTokens = namedTokens;
     for (Route route : routes) {
       timed.routes.add(
           new Route(

@@ -41,7 +41,7 @@ public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store) 
     var filter =
         new RunFilter(
             call.nameParameter("batch").orElse(null),
-            call.parameter("prefix").orElse(""),
+            call.listedPrefixes(),
             call.tags(),
             call.parameter("pinned").map(_ -> call.flag("pinned")).orElse(null));
     int limit = call.limit(PAGE);

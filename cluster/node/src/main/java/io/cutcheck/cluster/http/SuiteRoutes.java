@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** {@code /v1/suites}, with their versions. */
@@ -32,7 +33,10 @@ public record SuiteRoutes(Catalog catalog, ResourceLookup lookup, long spaceByte
   }
 
   private void list(HttpCall call) throws IOException {
-    var versions = catalog.read(new ListSuites(call.parameter("prefix").orElse("")));
+    var versions = new TreeMap<String, Integer>();
+    for (String prefix : call.listedPrefixes().all()) {
+      versions.putAll(catalog.read(new ListSuites(prefix)));
+    }
     call.reply(200, Map.of("suites", versions.keySet(), "versions", versions));
   }
 

@@ -32,6 +32,7 @@ record UploadCall(
     boolean qualify) {
   /** Fails if a parameter is wrong. The batch may be null. */
   static UploadCall of(HttpCall call, String batch, ResourceLookup lookup, UploadIntake intake) {
+    call.parameter("suite").ifPresent(call.caller()::requireOwn);
     SuiteChoice suite =
         call.nameParameter("suite").map(name -> ResourceLookup.choice(call, name)).orElse(null);
     return new UploadCall(lookup, intake, batch, suite, call.tags(), call.flag("qualify"));

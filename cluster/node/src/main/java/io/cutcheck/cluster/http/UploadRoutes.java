@@ -80,6 +80,7 @@ public final class UploadRoutes {
   private void upload(HttpCall call, String run, String batch)
       throws IOException, InterruptedException {
     long arrivedAt = stages.now();
+    call.caller().requireOwn(run);
     UploadCall upload = UploadCall.of(call, batch, lookup, intake);
     UploadTargets.Targets targets = upload.targets(List.of(run));
     if (call.length() > mostTarBytes) {
@@ -136,6 +137,7 @@ public final class UploadRoutes {
     if (from.isEmpty()) {
       return store.scratch().upload(call.body(), mostTarBytes);
     }
+    call.caller().requireWholeCluster(); // The nodes read every team's logs with the same rights.
     if (call.length() > 0) {
       throw new HttpProblem(400, "give a body or \"from\", not both");
     }

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import io.cutcheck.cluster.catalog.team.Announce;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -80,6 +81,7 @@ public final class BatchTable {
     BINDINGS.scan(tx, batch.id()).toList().forEach(entry -> tx.write(entry.key(), null));
     BY_ID.delete(tx, batch.id());
     GateTable.remove(tx, batch.id());
+    Announce.forget(tx, batch.id());
     CostTable.remove(tx, batch.id());
     BATCHES.delete(tx, batch.name());
   }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog.batch;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.team.BatchEnds;
 import java.util.Objects;
 
 /**
@@ -38,6 +39,7 @@ public record DeclareBatch(
             base == null ? said.base() : base,
             runs == null ? said.runs() : said.runs().set(tx, call, runs, "the size of " + batch),
             said.stopped());
+    BatchEnds.await(tx, row.with(declared), false);
     return new Declared(BatchTable.put(tx, row.with(declared)), old == null, false);
   }
 }

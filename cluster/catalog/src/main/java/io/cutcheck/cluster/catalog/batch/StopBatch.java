@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog.batch;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.team.BatchEnds;
 
 /**
  * Says that a batch's sender has given up on it, so it is never whole. Answers whether it exists.
@@ -16,7 +17,9 @@ public record StopBatch(Call call, String batch) implements Command<Boolean> {
     }
     BatchRow.Declaration said = old.declared();
     var stopped = new BatchRow.Declaration(said.line(), said.base(), said.runs(), true);
-    BatchTable.put(tx, BatchTable.open(tx, call, batch, old.created()).with(stopped));
+    BatchRow row =
+        BatchTable.put(tx, BatchTable.open(tx, call, batch, old.created()).with(stopped));
+    BatchEnds.await(tx, row, false);
     return true;
   }
 }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog.call;
 
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Transaction;
+import java.time.Instant;
 
 /**
  * A client's writing call. It may not change what a client has set after its position.
@@ -10,14 +11,20 @@ import io.cutcheck.cluster.catalog.Transaction;
  *     it may have known
  * @param sentBy the latest that it may have known. That is higher only if a node has had to guess
  * @param actor the name of its token, or empty
+ * @param epochSeconds the time of day, for people only
  */
-public record Call(long sentAt, long sentBy, String actor) {
+public record Call(long sentAt, long sentBy, String actor, long epochSeconds) {
   public static Call at(long sentAt) {
     return between(sentAt, sentAt);
   }
 
   public static Call between(long sentAt, long sentBy) {
-    return new Call(sentAt, sentBy, "");
+    return new Call(sentAt, sentBy, "", 0);
+  }
+
+  /** With what the audit trail says of it. */
+  public Call by(String name, Instant time) {
+    return new Call(sentAt, sentBy, name, time.getEpochSecond());
   }
 
   /**

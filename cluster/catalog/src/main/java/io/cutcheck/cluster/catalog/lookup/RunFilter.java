@@ -11,6 +11,7 @@ import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.run.TagIndex;
 import io.cutcheck.cluster.catalog.run.Tags;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.Prefixes;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,12 @@ import java.util.stream.Stream;
  * @param batch or null. Within a batch, the tags are those that it was sent
  * @param pinned or null for either
  */
-public record RunFilter(String batch, String prefix, Map<String, String> tags, Boolean pinned) {
+public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tags, Boolean pinned) {
   long count(Rows rows) {
-    if (batch != null || !prefix.isEmpty() || !tags.isEmpty() || Boolean.TRUE.equals(pinned)) {
+    if (batch != null
+        || !prefixes.equals(Prefixes.ANY)
+        || !tags.isEmpty()
+        || Boolean.TRUE.equals(pinned)) {
       return names(rows, "").count();
     }
     return RunTable.count(rows) - (pinned == null ? 0 : RunTable.PINNED.scan(rows).count());
@@ -34,7 +38,8 @@ public record RunFilter(String batch, String prefix, Map<String, String> tags, B
 
   /** In order, from the first that sorts after the given text. */
   Stream<String> names(Rows rows, String after) {
-    return candidates(rows, after)
+    return prefixes.all().stream()
+        .flatMap(prefix -> candidates(rows, prefix, after))
         .filter(run -> pinned == null || RunTable.PINNED.has(rows, run) == pinned);
   }
 
@@ -47,29 +52,29 @@ public record RunFilter(String batch, String prefix, Map<String, String> tags, B
             .tags();
   }
 
-  private Stream<String> candidates(Rows rows, String after) {
+  private Stream<String> candidates(Rows rows, String prefix, String after) {
     if (batch != null) {
-      return batchId(rows).stream().flatMap(id -> members(rows, id, after));
+      return batchId(rows).stream().flatMap(id -> members(rows, id, prefix, after));
     }
     if (!tags.isEmpty()) {
-      return tagged(rows, after);
+      return tagged(rows, prefix, after);
     }
     Table<?> table = Boolean.TRUE.equals(pinned) ? RunTable.PINNED : RunTable.RUNS;
-    return rows.stream(from(table.key(), after), table.key(prefix + NameRule.BEYOND))
+    return rows.stream(from(table.key(), prefix, after), table.key(prefix + NameRule.BEYOND))
         .map(row -> (String) row.key().parts().getLast());
   }
 
-  private Stream<String> members(Rows rows, long id, String after) {
+  private Stream<String> members(Rows rows, long id, String prefix, String after) {
     Key all = MemberTable.MEMBERS.key(id);
     return MemberTable.MEMBERS
-        .between(rows, from(all, after), all.with(prefix + NameRule.BEYOND))
+        .between(rows, from(all, prefix, after), all.with(prefix + NameRule.BEYOND))
         .map(Table.Entry::value)
         .filter(member -> !member.expired())
         .filter(member -> member.tags().values().entrySet().containsAll(tags.entrySet()))
         .map(MemberRow::run);
   }
 
-  private Stream<String> tagged(Rows rows, String after) {
+  private Stream<String> tagged(Rows rows, String prefix, String after) {
     Map.Entry<String, String> first = new TreeMap<>(tags).firstEntry();
     return TagIndex.runs(rows, first.getKey(), first.getValue(), after)
         .filter(run -> run.startsWith(prefix))
@@ -79,7 +84,7 @@ public record RunFilter(String batch, String prefix, Map<String, String> tags, B
                     .allMatch(tag -> TagIndex.has(rows, run, tag.getKey(), tag.getValue())));
   }
 
-  private Key from(Key all, String after) {
+  private Key from(Key all, String prefix, String after) {
     return Collections.max(List.of(all.with(prefix), all.with(after).end()));
   }
 

@@ -1,5 +1,2 @@
-/**
- * The rows of named tokens and of webhooks. They are part of the first format level, so that the
- * commands which write them can come without raising it. No backup has them.
- */
+/** Named tokens, and webhooks with the events that they have yet to get. No backup has them. */
 package io.cutcheck.cluster.catalog.team;

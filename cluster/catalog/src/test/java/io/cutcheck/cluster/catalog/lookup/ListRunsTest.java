@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog.lookup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +13,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ListRunsTest {
-  private static final List<String> PREFIXES = List.of("", "a", "a-", "a-1", "b", "c", "é");
+  private static final List<String> PREFIXES =
+      List.of("", "a", "a-", "a-1", "b", "c", "é", "b,a-1", "a,a-,c");
   private static final List<String> CURSORS = List.of("", "a", "a-1", "a-10", "b-3", "z");
   private static final List<Map<String, String>> TAGS =
       List.of(Map.of(), Map.of("k", "1"), Map.of("j", "2"), Map.of("k", "1", "j", "2"));
@@ -40,7 +42,9 @@ class ListRunsTest {
       for (Boolean pinned : Arrays.asList(null, true, false)) {
         for (Map<String, String> tags : TAGS) {
           for (String prefix : PREFIXES) {
-            assertListed(new RunFilter(batch, prefix, tags, pinned), List.copyOf(all.values()));
+            assertListed(
+                new RunFilter(batch, new Prefixes(List.of(prefix.split(","))), tags, pinned),
+                List.copyOf(all.values()));
           }
         }
       }
@@ -54,7 +58,7 @@ class ListRunsTest {
             .filter(run -> filter.pinned() == null || filter.pinned() == run.pinned())
             .filter(run -> run.tags().entrySet().containsAll(filter.tags().entrySet()))
             .map(Stored::name)
-            .filter(name -> name.startsWith(filter.prefix()))
+            .filter(name -> filter.prefixes().all().stream().anyMatch(name::startsWith))
             .toList();
     for (String after : CURSORS) {
       ListRuns.Page page = stock.catalog().read(new ListRuns(filter, after, 7, true, true));
@@ -72,7 +76,7 @@ class ListRunsTest {
     stock.upload("run", "monday", Map.of("commit", "1"));
     stock.upload("run", "tuesday", Map.of("commit", "2"));
 
-    var monday = new RunFilter("monday", "", Map.of("commit", "1"), null);
+    var monday = new RunFilter("monday", Prefixes.ANY, Map.of("commit", "1"), null);
     assertThat(stock.catalog().read(new ListRuns(monday, "", 1, true, true)).outlines())
         .singleElement()
         .satisfies(run -> assertThat(run.tags()).isEqualTo(Map.of("commit", "1")));
@@ -85,7 +89,7 @@ class ListRunsTest {
     for (int i = 10; i < 40; i++) {
       stock.upload("run" + i, null, Map.of("long", "x".repeat(100_000)));
     }
-    var any = new RunFilter(null, "", Map.of(), null);
+    var any = new RunFilter(null, Prefixes.ANY, Map.of(), null);
 
     ListRuns.Page first = stock.catalog().read(new ListRuns(any, "", 1000, true, true));
     ListRuns.Page rest =

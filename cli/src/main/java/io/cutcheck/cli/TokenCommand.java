@@ -1,0 +1,121 @@
+package io.cutcheck.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.TeamClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "token",
+    description = "Create, list and revoke a cluster's named tokens.",
+    subcommands = {
+      TokenCommand.Create.class,
+      TokenCommand.Listing.class,
+      TokenCommand.Revoke.class
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  cutcheck token create pay-ci --role write --prefix pay- --server URL")
+final class TokenCommand {
+  @Command(
+      name = "create",
+      description = "Print a new token. It can't be shown again.",
+      sortOptions = false,
+      footerHeading = "%nExample:%n",
+      footer = "  cutcheck token create pay-ci --role write --prefix pay- --server URL")
+  static final class Create extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "Whose it is, for the audit trail.")
+    private String name;
+
+    @Option(
+        names = "--role",
+        required = true,
+        paramLabel = "ROLE",
+        description = "read, write or admin.")
+    private String role;
+
+    @Option(
+        names = "--prefix",
+        paramLabel = "TEXT",
+        description =
+            "Allow only runs, batches and suites whose names begin so. Repeat it for more. Default:"
+                + " all names.")
+    private List<String> prefixes;
+
+    @Override
+    void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
+      var team = new TeamClient(cluster);
+      if (!team.tokens().path("enforced").asBoolean()) {
+        throw new UsageError(
+            "cutcheck: this cluster asks nobody for a token; start it with credentials first"
+                + " (\"cluster up --secure\")");
+      }
+      out.println(team.createToken(name, role, prefixes));
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List the tokens, with their roles and prefixes.",
+      sortOptions = false,
+      footerHeading = "%nExample:%n",
+      footer = "  cutcheck token list --server URL --token-file admin.token")
+  static final class Listing extends ClientCommand {
+    @Option(names = "--json", description = "Print one JSON object a line.")
+    private boolean json;
+
+    @Override
+    void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
+      for (JsonNode token : new TeamClient(cluster).tokens().path("tokens")) {
+        out.println(
+            json
+                ? token
+                : "%-24s %-6s %s"
+                    .formatted(
+                        token.get("name").asText(), token.get("role").asText(), names(token)));
+      }
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "End a token. Once this returns, no node takes it.",
+      sortOptions = false,
+      footerHeading = "%nExample:%n",
+      footer = "  cutcheck token revoke pay-ci --server URL --token-file admin.token")
+  static final class Revoke extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The token's name.")
+    private String name;
+
+    @Override
+    void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
+      var team = new TeamClient(cluster);
+      JsonNode before = team.tokens().path("tokens");
+      team.revokeToken(name);
+      requireAmong(before, "token", name);
+      out.println(name + ": revoked");
+    }
+  }
+
+  /** A misspelt name must not seem to have been removed. */
+  static void requireAmong(JsonNode listed, String kind, String name) {
+    if (!listed.findValuesAsText("name").contains(name)) {
+      throw new UsageError(
+          "cutcheck: there is no %s %s; \"cutcheck %1$s list\" shows them".formatted(kind, name));
+    }
+  }
+
+  /** A token's or a hook's prefixes, as globs. */
+  static String names(JsonNode listed) {
+    return listed
+        .path("prefixes")
+        .valueStream()
+        .map(JsonNode::asText)
+        .collect(Collectors.joining("* ", "", "*"));
+  }
+}

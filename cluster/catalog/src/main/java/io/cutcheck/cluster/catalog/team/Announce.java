@@ -1,0 +1,48 @@
+package io.cutcheck.cluster.catalog.team;
+
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import java.util.List;
+
+/**
+ * Gives a batch's events to the hooks that want them. However often its gate is repeated, each
+ * event is announced once.
+ *
+ * @param gated whether they come from a gate, after which the batch is not expected to grow
+ */
+public record Announce(String batch, long batchId, List<HookEvent> events, boolean gated)
+    implements Command<Void> {
+  /** In one command. */
+  public static final int MOST_EVENTS = 16;
+
+  /** By the batch's id, and the event's type and subject. */
+  static final Table<Boolean> ANNOUNCED = new Table<>("announced", Boolean.class);
+
+  @Override
+  public Void apply(Transaction tx) {
+    BatchRow row = BatchTable.BATCHES.get(tx, batch).orElse(null);
+    if (row == null || row.id() != batchId) {
+      return null;
+    }
+    List<HookRow> hooks = HookRow.ROWS.all(tx);
+    for (HookEvent event : events) {
+      if (!ANNOUNCED.has(tx, batchId, event.type(), event.subject())) {
+        ANNOUNCED.put(tx, true, batchId, event.type(), event.subject());
+        hooks.stream()
+            .filter(hook -> hook.wants(event.type(), row))
+            .forEach(hook -> Outbox.add(tx, hook.name(), event));
+      }
+    }
+    BatchEnds.await(tx, row, gated);
+    return null;
+  }
+
+  /** For a batch that goes. */
+  public static void forget(Transaction tx, long batchId) {
+    ANNOUNCED.scan(tx, batchId).toList().forEach(entry -> tx.write(entry.key(), null));
+    BatchEnds.AWAITED.delete(tx, batchId);
+  }
+}

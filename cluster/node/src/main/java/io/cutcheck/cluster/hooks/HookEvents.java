@@ -1,0 +1,141 @@
+package io.cutcheck.cluster.hooks;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.Totals;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import io.cutcheck.cluster.catalog.team.Announce;
+import io.cutcheck.cluster.catalog.team.BatchEnds;
+import io.cutcheck.cluster.catalog.team.HookEvent;
+import io.cutcheck.cluster.catalog.team.Outbox;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.BatchHead;
+import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.issues.Issue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Makes the events that docs/teams.md lists. Each has a sentence for people, and a link. */
+public final class HookEvents {
+  private static final int MOST_SYMPTOMS = 10;
+
+  private HookEvents() {}
+
+  /** Stores what a gate is about to report, so that hooks hear of it whatever happens next. */
+  public static void announce(Catalog catalog, BatchDigest digest, String site) throws Unavailable {
+    if (catalog.readRecent(new Outbox.Queues()).isEmpty()
+        || !(catalog.readRecent(new BatchHead.Find(digest.batch(), null)).head()
+            instanceof BatchHead head)) {
+      return;
+    }
+    BatchRow batch = head.row();
+    var events = new ArrayList<HookEvent>();
+    for (Issue issue : digest.issues()) {
+      if (issue.alarming()) {
+        events.add(about(HookEvent.ISSUE_REPORTED, issue, batch, digest, site));
+      } else if ("gone".equals(issue.state()) && batch.declared().line() != null) {
+        events.add(about(HookEvent.ISSUE_GONE, issue, batch, digest, site));
+      }
+    }
+    int from = 0;
+    do {
+      int to = Math.min(from + Announce.MOST_EVENTS, events.size());
+      catalog.execute(new Announce(batch.name(), batch.id(), events.subList(from, to), true));
+      from = to;
+    } while (from < events.size());
+  }
+
+  private static HookEvent about(
+      String type, Issue issue, BatchRow batch, BatchDigest digest, String site) {
+    String suite = SuiteVersion.bareName(digest.suite());
+    List<String> questions =
+        issue.symptoms().stream().map(Issue.Symptom::question).distinct().toList();
+    List<String> owners =
+        digest.queries().stream()
+            .filter(row -> questions.contains(row.name()))
+            .map(BatchDigest.Row::owner)
+            .filter(owner -> owner != null && !owner.isEmpty())
+            .distinct()
+            .toList();
+    String state = issue.escalating() ? "escalating" : issue.state();
+    String text =
+        "%s: issue %s of %s is %s%s: %s%s"
+            .formatted(
+                batch.name(),
+                issue.id(),
+                suite,
+                state,
+                issue.runs() == 0
+                    ? ""
+                    : ", in %d of %d runs".formatted(issue.runs(), digest.runs()),
+                String.join(", ", questions),
+                owners.isEmpty() ? "" : " (owner: " + String.join(", ", owners) + ")");
+    ObjectNode data = heading(batch, text, Issue.link(site, suite, issue.id()));
+    data.put("suite", suite).put("issue", issue.id()).put("state", state);
+    data.put("failed", issue.runs()).put("runs", digest.runs());
+    owners.forEach(data.putArray("owners")::add);
+    digest.tags().stream().map(BatchDigest.TagCount::tag).forEach(data.putArray("tags")::add);
+    data.set(
+        "symptoms",
+        HttpJson.MAPPER.valueToTree(issue.symptoms().stream().limit(MOST_SYMPTOMS).toList()));
+    return new HookEvent(type, suite + "/" + issue.id(), data);
+  }
+
+  static HookEvent ended(BatchEnds.Ended ended, String site) {
+    BatchRow batch = ended.batch();
+    int rejected = batch.counts().rejected();
+    int runs = batch.counts().stored() + batch.counts().expired() + rejected;
+    var text =
+        new StringBuilder(
+            "%s has %s with %d runs, %d rejected"
+                .formatted(
+                    batch.name(),
+                    batch.declared().stopped() ? "been stopped" : "ended",
+                    runs,
+                    rejected));
+    ArrayNode suites = HttpJson.MAPPER.createArrayNode();
+    for (Totals totals : ended.totals()) {
+      String suite = SuiteVersion.bareName(totals.version());
+      int undecided = undecided(totals);
+      suites
+          .addObject()
+          .put("suite", suite)
+          .put("version", totals.version())
+          .put("runs", totals.runs())
+          .put("failed", totals.failed())
+          .put("undecided", undecided);
+      text.append(
+          "; %s: %d runs failed, %d verdicts undecided"
+              .formatted(suite, totals.failed(), undecided));
+    }
+    ObjectNode data = heading(batch, text.toString(), site + "/#/batches/" + batch.name());
+    data.put("runs", runs)
+        .put("declared_runs", batch.declared().runs().value())
+        .put("rejected", rejected);
+    data.put("stopped", batch.declared().stopped()).set("suites", suites);
+    return new HookEvent(HookEvent.BATCH_ENDED, "", data);
+  }
+
+  /** All but held, never_held, avoidable and measured. */
+  private static int undecided(Totals totals) {
+    return totals.statuses().stream()
+        .flatMap(letters -> letters.entrySet().stream())
+        .filter(count -> "hnam".indexOf(Character.toLowerCase(count.getKey())) < 0)
+        .mapToInt(Map.Entry::getValue)
+        .sum();
+  }
+
+  private static ObjectNode heading(BatchRow batch, String text, String link) {
+    return HttpJson.MAPPER
+        .createObjectNode()
+        .put("text", text)
+        .put("link", link)
+        .put("batch", batch.name())
+        .put("line", batch.declared().line())
+        .put("base", batch.declared().base());
+  }
+}
