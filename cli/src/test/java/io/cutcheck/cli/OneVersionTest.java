@@ -18,6 +18,8 @@ class OneVersionTest {
     "python/build_backend.py, VERSION = \"%s\"",
     "cluster/node/src/main/resources/io/cutcheck/cluster/http/openapi.json, \"version\":"
         + " \"%s\"",
+    "deploy/helm/cutcheck/Chart.yaml, appVersion: \"%s\"",
+    "deploy/helm/cutcheck/Chart.yaml, version: %s.",
     "README.md, cutcheck-junit:%s",
     "CHANGELOG.md, ## %s"
   })
