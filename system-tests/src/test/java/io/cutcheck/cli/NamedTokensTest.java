@@ -4,9 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.cutcheck.cluster.archive.SnapshotFile;
 import io.cutcheck.cluster.common.NamedToken;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.security.Tls;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.TarOfRuns;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -16,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -110,7 +117,9 @@ class NamedTokensTest {
               .isEqualTo(403);
         }
       }
-      for (String parameter : List.of("batch", "suite")) {
+      // A tar of runs is answered run by run.
+      for (String parameter :
+          route.path.endsWith("}/runs") ? List.of("batch") : List.of("batch", "suite")) {
         assertThat(
                 new Route(route.method, route.path + "?" + parameter + "=shop-1")
                     .status(token, "{none}"))
@@ -125,6 +134,26 @@ class NamedTokensTest {
   }
 
   @Test
+  void aTarOfRunsIsNotCheckedAgainstAForeignSuite() throws Exception {
+    String token = create("own-tar", "--role=write", "--prefix=own");
+    var tar = new ByteArrayOutputStream();
+    TarOfRuns.write(List.of(RunSource.ofLogs("own-1", Map.of("a.jsonl", "{}"))), tar);
+    send(
+            0,
+            "PUT",
+            "/v1/suites/theirs",
+            cluster.credentials().token(Role.WRITE),
+            "[q]\nquery = 'possibly true'")
+        .is(201);
+    JsonNode answer =
+        send(0, "POST", "/v1/batches/own/runs?suite=theirs", token, tar.toString(ISO_8859_1))
+            .is(200)
+            .json();
+    assertThat(answer.at("/runs/0/status").asInt()).isEqualTo(403);
+    send(0, "GET", "/v1/runs/own-1", token, "").is(404);
+  }
+
+  @Test
   void aTeamSeesItsOwnAndTheTrailSaysWho() throws Exception {
     var teams = new ArrayList<Team>();
     for (String name : List.of("blue", "green", "red")) {
@@ -135,7 +164,7 @@ class NamedTokensTest {
       assertThat(teams.getLast().command("issues", name, "--mute", Team.issueOf(night)).exit())
           .isZero();
     }
-    assertThat(teams.getFirst().command("delete", "--batch", "red-1").err())
+    assertThat(teams.getFirst().command("delete", "batch", "red-1").err())
         .contains("begin with blue");
 
     String reader = create("two-teams", "--role=read", "--prefix=red", "--prefix=blue");
@@ -152,7 +181,7 @@ class NamedTokensTest {
         .contains("blue-ci", "red-ci")
         .doesNotContain("green-ci");
 
-    assertThat(teams.getLast().command("delete", "--batch", "red-1").exit()).isZero();
+    assertThat(teams.getLast().command("delete", "batch", "red-1").exit()).isZero();
     assertThat(admin.command("trail", "--prefix=red").out())
         .containsPattern(
             "\\d{4}-.*Z +admin.token +create token red-ci\n"
@@ -197,7 +226,11 @@ class NamedTokensTest {
     assertThat(admin.command("token", "create", "brief", "--role=write").exit()).isEqualTo(2);
     assertThat(admin.command("token", "list").out()).containsPattern("brief +read +\\*");
     byte[] backup = send(0, "GET", "/v1/cluster/backup", token, "").is(200).bytes();
-    assertThat(new String(backup, ISO_8859_1))
+    var rows = new ByteArrayOutputStream();
+    SnapshotFile.read(
+        new ByteArrayInputStream(backup),
+        (_, in) -> new ZstdInputStreamNoFinalizer(in).transferTo(rows));
+    assertThat(rows.toString(ISO_8859_1))
         .contains("create token")
         .doesNotContain(NamedToken.sha256(token));
 
