@@ -4,7 +4,8 @@ import subprocess
 import sys
 import time
 import tomllib
-from dataclasses import dataclass
+from collections.abc import Collection
+from dataclasses import dataclass, field
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -20,23 +21,23 @@ class Part:
     seconds: int
     cores: float
     processors: int = 0
-    process: subprocess.Popen = None
+    process: subprocess.Popen[bytes] = field(init=False, compare=False)
     started: float = 0
     failed: bool = False
 
     @staticmethod
-    def named(name):
+    def named(name: str) -> "Part":
         return Part(name, **(COSTS.get(name) or COSTS.get(name.split()[0]) or COSTS["unknown"]))
 
     @property
-    def log(self):
+    def log(self) -> Path:
         return LOGS / (self.name.replace(" ", "-").replace("/", "-") + ".log")
 
     @property
-    def needs_build(self):
+    def needs_build(self) -> bool:
         return not {"module", "slice", "upgrade"}.isdisjoint(self.name.split())
 
-    def start(self):
+    def start(self) -> None:
         processors = min(self.processors, CORES) or ""
         with self.log.open("w") as log:
             self.process = subprocess.Popen(["bash", HERE / "run", "part", *self.name.split()],
@@ -45,7 +46,7 @@ class Part:
         self.started = time.monotonic()
 
 
-def startable(waiting, running):
+def startable(waiting: list[Part], running: Collection[Part]) -> Part | None:
     """The next part to start, if any. None overtakes a longer one that lacks cores, which could then wait for ever."""
     building = any(part.name == BUILD for part in running)
     part = next((part for part in waiting if not (building and part.needs_build)), None)
@@ -53,12 +54,13 @@ def startable(waiting, running):
     return part if fits else None
 
 
-def run(parts):
+def run(parts: list[Part]) -> list[Part]:
     """Returns those that ran, in the order in which they ended."""
     waiting = sorted(parts, key=lambda part: -part.seconds)
     if any(part.needs_build for part in parts):
         waiting.insert(0, Part.named(BUILD))
-    running, ended, began = {}, [], time.monotonic()
+    running: dict[int, Part] = {}
+    ended, began = [], time.monotonic()
     while waiting or running:
         while part := startable(waiting, running.values()):
             waiting.remove(part)
@@ -76,7 +78,7 @@ def run(parts):
     return ended
 
 
-def main():
+def main() -> None:
     LOGS.mkdir(parents=True, exist_ok=True)
     print(f"Each part's output is in {LOGS}, and is shown at the end, failures last.", flush=True)
     ended = run([Part.named(name) for name in sys.stdin.read().splitlines()])

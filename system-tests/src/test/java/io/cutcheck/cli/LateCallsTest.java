@@ -560,7 +560,8 @@ class LateCallsTest {
   private static List<Case> gate(String prefix) {
     String line = prefix + "-line";
     put("/v1/suites/" + line, ONE).make();
-    for (String batch : List.of(line + "-gone", line + "-next")) {
+    for (String batch :
+        List.of(line + "-gone", line + "-next", line + "-gated", line + "-stopped")) {
       put("/v1/batches/" + batch, "{\"line\": \"%s\", \"runs\": 1}".formatted(line)).make();
       stored(batch, "suite=%s&batch=%s".formatted(line, batch));
       get(at(batch) + "/checks/" + line + "?wait=100").make();
@@ -570,7 +571,15 @@ class LateCallsTest {
     String size = "/v1/batches/" + prefix + "-size";
     String declared = "/v1/batches/" + prefix + "-declared";
     String route = "PUT /v1/batches/{batch}";
+    String stopped = "/v1/batches/" + line + "-stopped";
+    String gated = "/v1/batches/" + line + "-gated";
     return List.of(
+        new Case(route + "/stop", put(stopped + "/stop", ""), delete(stopped), stopped),
+        new Case(
+            route + "/checks/{suite}/gate",
+            put(gated + "/checks/" + line + "/gate", ""),
+            delete(gated),
+            gated),
         new Case(route, put(size, "{\"runs\": 1}"), put(size, "{\"runs\": 2}"), size),
         new Case(route, put(declared, "{\"runs\": 1}"), delete(declared), declared),
         new Case(
