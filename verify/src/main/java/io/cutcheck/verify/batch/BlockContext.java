@@ -54,6 +54,11 @@ public final class BlockContext {
     private static final int BATCH_ROWS = 512;
     private static final int MOST_ZONE_PARTS = 8;
     public static final Sizes USUAL = new Sizes(BATCH_ROWS, MOST_ZONE_PARTS);
+
+    /** A small run would spend more on making each operator's arrays than on filling them. */
+    public static Sizes of(Run run) {
+      return new Sizes(Math.min(BATCH_ROWS, 64 + run.events() / 256 * 2), MOST_ZONE_PARTS);
+    }
   }
 
   /**

@@ -16,7 +16,9 @@ import java.util.Arrays;
  */
 public final class CaseCuts {
   private static final int STEPS_PER_RANGE = 3;
-  private static final int FEW_RECEIPTS = 8;
+
+  /** Receipts pay if they narrow one row in so many. If not, they rest for so many batches. */
+  private static final int PATIENCE = 8;
 
   /** By row, the last position of a chain that its ranges put in all of its cuts. */
   final int[] floors;
@@ -34,6 +36,7 @@ public final class CaseCuts {
   private int[] lower;
   private int[] upper;
   private boolean ordered;
+  private int batchesOfRest;
 
   // By range and row. A range that sets no upper limit has null for its ends.
   private int[][] processes;
@@ -178,15 +181,14 @@ public final class CaseCuts {
       count += isLoose[row] && least[row] <= greatest[row] ? 1 : 0;
     }
     if (count > 0) {
-      for (int range = 0; range < from.length; range++) {
-        if (from[range] != least) {
-          raiseByReceipts(range, count, process, least, greatest);
-        }
-      }
       for (ChainLabels chain : order.finestChains()) {
         narrowBy(chain, count, process, least, greatest);
       }
+      if (--batchesOfRest < 0) {
+        batchesOfRest = raiseByReceipts(count, process, least) * PATIENCE < count ? PATIENCE : 0;
+      }
     }
+
     count = 0;
     for (int row = 0; row < batch.size; row++) {
       kept[count] = row;
@@ -223,28 +225,18 @@ public final class CaseCuts {
     }
   }
 
-  /**
-   * A chain knows least of the recent past, where the reason for an invariant mostly lies. So the
-   * last few messages that the range's process has received are looked at too.
-   */
-  private void raiseByReceipts(int range, int count, int[] process, int[] least, int[] greatest) {
-    int[] first = context.first;
-    int[] firstReceipts = context.run.firstReceipts();
-    int[] sends = context.run.sendsReceived();
-    for (int i = 0; i < count; i++) {
-      floors[i] = firstReceipts[first[processes[range][kept[i]]] + from[range][kept[i]]];
-    }
-    for (int i = 0; i < count; i++) {
-      int row = kept[i];
-      int start = Math.max(floors[i] - FEW_RECEIPTS, firstReceipts[first[processes[range][row]]]);
-      int beyond = first[process[row] + 1];
-      int last = -1;
-      for (int slot = floors[i] - 1; slot >= start; slot--) {
-        // A later process's send becomes -1, and an earlier one's gives no state.
-        last = Math.max(last, sends[slot] | beyond - 1 - sends[slot] >> 31);
+  /** Returns how often that has raised a least state. */
+  private int raiseByReceipts(int count, int[] process, int[] least) {
+    int raised = 0;
+    for (int range = 0; range < from.length; range++) {
+      for (int i = 0; i < count && from[range] != least; i++) {
+        int row = kept[i];
+        int heard = order.lastHeardOf(processes[range][row], from[range][row], process[row]);
+        raised += least[row] - heard >>> 31;
+        least[row] = Math.max(least[row], heard);
       }
-      least[row] = Math.max(least[row], Math.min(greatest[row], last - first[process[row]]) + 1);
     }
+    return raised;
   }
 
   /** A range that becomes empty ends just before it starts. */

@@ -136,10 +136,10 @@ public final class ReadEvaluator extends Evaluator {
   }
 
   private void widenLongRanges(int count) {
-    boolean[] falls = table.falls();
+
     for (int i = 0; i < count; i++) {
       int row = changing[i];
-      if (falls[table.index == null ? (int) key.low[row] : state.processes[row]]) {
+      if (table.falls(firstStep[row] + 1, lastStep[row])) {
         RangeExtremes extremes = table.extremes();
         include(
             row,

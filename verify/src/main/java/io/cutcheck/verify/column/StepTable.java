@@ -1,5 +1,6 @@
 package io.cutcheck.verify.column;
 
+import io.cutcheck.verify.run.RankedBits;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -44,7 +45,7 @@ public final class StepTable {
   public final StepIndex index;
 
   private RangeExtremes extremes;
-  private volatile boolean[] falls;
+  private RankedBits falls;
 
   StepTable(
       StepIndex index,
@@ -91,27 +92,17 @@ public final class StepTable {
     return known;
   }
 
-  /** By process for a variable, and by key for a map: whether a series' value ever falls. */
-  public boolean[] falls() {
-    if (falls == null) {
-      boolean[] found = new boolean[index == null ? keys() : processes.length];
-      for (int key = 0; key < keys(); key++) {
-        for (int series = firstSeries[key]; series < firstSeries[key + 1]; series++) {
-          found[index == null ? key : series] |= falls(series);
-        }
+  /** Whether some step after the first of these, up to the last, is below the one before it. */
+  public boolean falls(int first, int last) {
+    RankedBits known = falls;
+    if (known == null) {
+      int[] bits = new int[steps() / Integer.SIZE + 1];
+      for (int step = 1, end = steps(); step < end; step++) {
+        bits[step >> 5] |= Long.compare(values[step], values[step - 1]) >>> 31 << step;
       }
-      falls = found;
+      falls = known = new RankedBits(bits);
     }
-    return falls;
-  }
-
-  private boolean falls(int series) {
-    for (int step = firstStep[series] + 1; step < firstStep[series + 1]; step++) {
-      if (values[step] < values[step - 1]) {
-        return true;
-      }
-    }
-    return false;
+    return known.countUpTo(first) != known.countUpTo(last);
   }
 
   /** Whether this is a variable that never changes on these processes. */

@@ -50,7 +50,7 @@ public final class Grounding {
   private Grounding(HappenedBefore order, RunColumns columns, Meter meter) {
     this.columns = columns;
     this.meter = meter;
-    this.terms = new TermBuilder(meter);
+    this.terms = new TermBuilder(columns.run(), meter);
     this.states = new StateReader(order, this);
   }
 

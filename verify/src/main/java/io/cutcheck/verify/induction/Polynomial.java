@@ -42,7 +42,7 @@ final class Polynomial {
     meter.charge(40);
     products.merge(
         new IntArrayList(events), factor, (a, b) -> Math.addExact(a, b) == 0 ? null : a + b);
-    if (products.size() > CheckerLimits.MOST_PRODUCTS) {
+    if (products.size() > CheckerLimits.scaled(CheckerLimits.MOST_PRODUCTS, run)) {
       throw new CheckerLimitReached("a sum has too many products");
     }
   }

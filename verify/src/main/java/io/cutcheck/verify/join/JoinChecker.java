@@ -37,7 +37,7 @@ import java.util.function.Function;
  */
 public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Sizes sizes) {
   public JoinChecker(Run run) {
-    this(new RunColumns(run), new RunClocks(run), BlockContext.Sizes.USUAL);
+    this(new RunColumns(run), new RunClocks(run), BlockContext.Sizes.of(run));
   }
 
   /**

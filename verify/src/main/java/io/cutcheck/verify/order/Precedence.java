@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  */
 public final class Precedence {
   private static final int STEPS_PER_EVENT = 4;
+  private static final int FEW_RECEIPTS = 8;
 
   public final HappenedBefore order;
   public final GroupClocks groups;
@@ -107,8 +108,27 @@ public final class Precedence {
     }
     return groups.areGrouped(process, other)
             && groups.leastBeside(process, state, other) >= otherState
+        || lastHeardOf(process, state, other) >= otherState
         || chainsShow(process, state, other, otherState)
         || walk(order.first(other) + otherState - 1, order.first(process) + state - 1);
+  }
+
+  /**
+   * The other process's last state among the senders of the last few messages that this state has
+   * received; or else 0 or less. A chain knows least of that recent past, where the reason for an
+   * invariant mostly lies.
+   */
+  public int lastHeardOf(int process, int state, int other) {
+    int[] sends = run.sendsReceived();
+    int end = run.firstReceipts()[order.first(process) + state];
+    int slot = Math.max(end - FEW_RECEIPTS, run.firstReceipts()[order.first(process)]);
+    int lastEvent = order.first(other + 1) - 1;
+    int last = -1;
+    while (slot != end) {
+      // The send of a later process becomes -1.
+      last = Math.max(last, sends[slot] | lastEvent - sends[slot++] >> 31);
+    }
+    return last - order.first(other) + 1;
   }
 
   /** The language's {@code before}, for a state of each of two processes. */

@@ -1,43 +1,34 @@
 package io.cutcheck.verify.run;
 
 import io.cutcheck.trace.Field;
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
 /**
  * One field's value in each message, or 0 where it is unset. A value's place in the plain column is
- * the number of earlier messages that carry the field (Jacobson 1989).
+ * the number of earlier messages that carry the field.
  */
 public final class FieldValues implements IntToLongFunction {
   private final Field field;
   private final boolean isOnAll;
 
-  /** Each has the bits of 32 messages in its low half, and the carriers before them in the high. */
-  private final long[] words;
+  private final RankedBits carriers;
 
   FieldValues(Field field, int messages) {
     this.field = field;
-    this.words = new long[messages / Integer.SIZE + 1];
-    int[] carriers = field.carriers();
-    int count = 0;
-    for (int word = 0; word < carriers.length; word++) {
-      words[word] = (long) count << 32 | Integer.toUnsignedLong(carriers[word]);
-      count += Integer.bitCount(carriers[word]);
-    }
-    this.isOnAll = count == messages;
-    IndexAudit.require(count == field.size(), field.name());
+    this.isOnAll = field.size() == messages;
+    this.carriers = new RankedBits(Arrays.copyOf(field.carriers(), messages / Integer.SIZE + 1));
+    IndexAudit.require(carriers.countUpTo(messages - 1) == field.size(), field.name());
   }
 
   boolean isOn(int message) {
-    return (int) words[message >> 5] << ~message < 0;
+    return carriers.mask(message) != 0;
   }
 
   @Override
   public long applyAsLong(int message) {
-    long word = words[message >> 5];
-    // The message's own bit becomes the sign, and then a mask, so that no branch is needed.
-    int upTo = (int) word << ~message;
-    int isOn = upTo >> 31;
-    return field.value((int) (word >> 32) + Integer.bitCount(upTo) - 1 & isOn) & isOn;
+    int isOn = carriers.mask(message);
+    return field.value(carriers.countUpTo(message) - 1 & isOn) & isOn;
   }
 
   /** Gives the values of the first so many of some messages. */

@@ -131,6 +131,6 @@ public final class SumBoundCheck {
       GroundTerm total = multiple.weights().total(cuts.run(), meter);
       parts.add(new Part(multiple.factor(), Restriction.of(total, cuts, meter)));
     }
-    return new TermBuilder(meter).sum(0, parts);
+    return new TermBuilder(cuts.run(), meter).sum(0, parts);
   }
 }

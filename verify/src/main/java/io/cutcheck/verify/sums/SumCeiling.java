@@ -41,7 +41,7 @@ final class SumCeiling {
 
   /** A bound on the sum. Flows are moved only where it is above {@code enough} without them. */
   long over(ChainWindows windows, List<SumBound.Window> flows, long enough, Run run) {
-    long[] ceilings = new WindowBounds(run, windows, meter).bound(guarded(), true);
+    long[] ceilings = new WindowBounds(run, windows, meter).bound(guarded(run), true);
     BitSet occupied = windows.occupied();
     for (SumBound.Window window : flows) {
       int first = occupied.nextSetBit(Math.max(0, window.firstTick()));
@@ -54,15 +54,20 @@ final class SumCeiling {
       }
     }
     long most = occupied.isEmpty() ? enough : Long.MIN_VALUE;
-    for (int window = 0; window < windows.size(); window++) {
-      most = occupied.get(window) ? Math.max(most, ceilings[window]) : most;
+    for (int start = occupied.nextSetBit(0); start >= 0; ) {
+      int end = occupied.nextClearBit(start);
+      for (int window = start; window < end; window++) {
+        most = Math.max(most, ceilings[window]);
+      }
+      start = occupied.nextSetBit(end);
     }
+
     return most;
   }
 
   /** The same sum, but each process is at its worst in the states that the slice forbids. */
-  private GroundTerm guarded() {
-    TermBuilder terms = new TermBuilder(meter);
+  private GroundTerm guarded(Run run) {
+    TermBuilder terms = new TermBuilder(run, meter);
     List<Part> parts = new ArrayList<>();
     for (Part part : Inequality.partsOf(sum)) {
       Local local = (Local) part.term();

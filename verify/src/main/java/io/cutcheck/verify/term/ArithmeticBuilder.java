@@ -2,7 +2,6 @@ package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
-import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.term.GroundTerm.Binary;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Extreme;
@@ -48,20 +47,23 @@ public class ArithmeticBuilder {
   private final StepFunctions scratch = new StepFunctions();
   private final Map<Combination, GroundTerm> combined = new HashMap<>();
   private final Map<Local, int[]> turningPoints = new IdentityHashMap<>(2);
-  private long size;
+
+  /** The size that it may still build. */
+  private long room;
 
   /** Two locals are equal if they are the same pieces of the same arrays. */
   private record Combination(Operation operation, GroundTerm a, GroundTerm b) {}
 
-  ArithmeticBuilder(Meter meter) {
+  ArithmeticBuilder(Meter meter, long room) {
+    this.room = room;
     this.meter = meter;
   }
 
   /** Accounts for a new term with so many operands or entries. */
   public final void made(int entries) {
     meter.charge(TERM_STEPS + entries);
-    size += TERM_SIZE + entries;
-    if (size > CheckerLimits.MAX_SIZE) {
+    room -= TERM_SIZE + entries;
+    if (room < 0) {
       throw new CheckerLimitReached("the query is too large for the checker once it is expanded");
     }
   }

@@ -2,6 +2,7 @@ package io.cutcheck.verify.term;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm.Binary;
 import io.cutcheck.verify.term.GroundTerm.Choice;
 import io.cutcheck.verify.term.GroundTerm.Constant;
@@ -27,7 +28,12 @@ public final class TermBuilder extends ArithmeticBuilder {
   private final Map<GroundTerm, GroundTerm> negations = new IdentityHashMap<>(2);
 
   public TermBuilder(Meter meter) {
-    super(meter);
+    super(meter, CheckerLimits.MAX_SIZE);
+  }
+
+  /** For a pass whose terms grow with the run. */
+  public TermBuilder(Run run, Meter meter) {
+    super(meter, CheckerLimits.scaled(CheckerLimits.MAX_SIZE, run));
   }
 
   public GroundTerm and(GroundTerm a, GroundTerm b) {
