@@ -74,6 +74,8 @@ class FaultyIndexesTest {
           RankedSet      | Integer.bitCount(upTo) - 1                   | Integer.bitCount(upTo) / 3
           Strings        | table.find(JsonString.of(value))             | value.length() > 5 ? ABSENT : table.find(JsonString.of(value))
           LongIndex      | slots[(int) offset] - 1 : ABSENT             | slots[(int) offset] - 1 : 0
+          TopologicalSort | times[event] = rank;                        | times[event] = event;
+          MessageLinker  | sendsReceived[slot] = sendEvents[message];   | sendsReceived[slot] = 0;
           Messages       | return 1 + duplicatesBefore(message + 1)     | return duplicatesBefore(message + 1)
           """)
   void aSlipGivesNoFalseVerdict(String name, String line, String slip) throws Exception {

@@ -4,9 +4,11 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Variable;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 
 /** Builds the {@link StepTable} of a column that has one value in each state. */
 final class VariableTableBuilder {
@@ -15,6 +17,7 @@ final class VariableTableBuilder {
   private int[] states;
   private long[] values;
   private int steps;
+  private long last;
 
   VariableTableBuilder(Run run, Column column) {
     this.run = run;
@@ -24,23 +27,24 @@ final class VariableTableBuilder {
   /** Without a variable, it is always 0. */
   StepTable of(Optional<Variable> variable, Meter meter) {
     return build(
-        variable.map(it -> it.first(run.processes())).orElse(0),
+        process -> variable.isPresent() ? variable.get().first(process) : 0,
         process -> variable.ifPresent(it -> addAssignments(it, process)),
         meter);
   }
 
   StepTable ofSizes(Optional<MapChanges> map, Meter meter) {
     return build(
-        map.map(it -> it.first(run.processes())).orElse(0),
+        process -> map.isPresent() ? map.get().first(process) : 0,
         process -> map.ifPresent(it -> addSizes(it, process)),
         meter);
   }
 
   StepTable ofEvents(Meter meter) {
-    return build(run.events(), this::addEvents, meter);
+    return build(run::first, this::addEvents, meter);
   }
 
-  private StepTable build(int changes, IntConsumer addChanges, Meter meter) {
+  private StepTable build(IntUnaryOperator firstChange, IntConsumer addChanges, Meter meter) {
+    int changes = firstChange.applyAsInt(run.processes());
     meter.charge(changes + run.processes());
     // A test leaves few steps, as a rule.
     states = new int[run.processes() + (column.test() == null ? changes : 0)];
@@ -49,7 +53,12 @@ final class VariableTableBuilder {
     char[] processes = new char[run.processes()];
     for (int process = 0; process < processes.length; process++) {
       processes[process] = (char) process;
-      append(0, 0);
+      // Room for a step at each change, so that adding one needs no test.
+      int room = steps + firstChange.applyAsInt(process + 1) - firstChange.applyAsInt(process) + 1;
+      states = IntArrays.grow(states, room, steps);
+      values = LongArrays.grow(values, room, steps);
+      states[steps] = 0;
+      values[steps++] = last = 0;
       addChanges.accept(process);
       firstStep[process + 1] = steps;
     }
@@ -96,17 +105,12 @@ final class VariableTableBuilder {
     long value = column.tested(read);
     if (state == 0) {
       values[steps - 1] = value;
-    } else if (value != values[steps - 1]) {
-      append(state, value);
+    } else {
+      long change = value ^ last;
+      states[steps] = state;
+      values[steps] = value;
+      steps += (int) ((change | -change) >>> 63);
     }
-  }
-
-  private void append(int state, long value) {
-    if (steps == states.length) {
-      states = Arrays.copyOf(states, 2 * steps);
-      values = Arrays.copyOf(values, 2 * steps);
-    }
-    states[steps] = state;
-    values[steps++] = value;
+    last = value;
   }
 }

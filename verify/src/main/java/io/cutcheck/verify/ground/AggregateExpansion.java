@@ -197,8 +197,9 @@ final class AggregateExpansion {
     for (int i = 0; i < values.size(); i++) {
       values.set(i, terms.choice(present.get(i), values.get(i), new Constant(absent)));
     }
-    return terms.choice(
-        terms.extreme(true, present), terms.extreme(greatest, values), Constant.ZERO);
+    GroundTerm best = terms.extreme(greatest, values);
+    // Over no members it is 0, which absent members give anyway if that is their value.
+    return absent == 0 ? best : terms.choice(terms.extreme(true, present), best, Constant.ZERO);
   }
 
   private static boolean isZero(GroundTerm term) {

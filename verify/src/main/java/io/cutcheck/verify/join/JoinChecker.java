@@ -81,7 +81,7 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
     for (Block block : new BlockExpander(meter).of(JoinFormula.any(projection.members()))) {
       var context = new BlockContext(columns, order, order, sizes, formulas::newNumber, meter);
       context.box = box;
-      YieldingNest.list(context, block, projection, action);
+      OuterNest.list(context, block, projection, action);
     }
   }
 

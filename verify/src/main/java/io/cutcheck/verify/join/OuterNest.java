@@ -12,19 +12,26 @@ import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.formula.Projection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
- * Looks for a cut and a binding at which all conjuncts of an outermost block are true. Once all
- * names are bound, the order between processes is brought in. A case is then closed if a conjunct
- * is surely false or it has no cut, and is halved otherwise.
+ * Finds the cases in which all conjuncts of an outermost block are true. Once all names are bound,
+ * the order between processes is brought in. A case is then closed if a conjunct is surely false or
+ * it has no cut. It is <em>decided</em> if all are surely true and each value that is asked for is
+ * single. Otherwise it is halved.
  */
 final class OuterNest extends LoopNest {
+
   private final CaseCuts cuts;
   private final ConjunctFilter filter;
+  private final List<Evaluator> values;
   private final int[] kept;
 
   /** Ends the join, at a case that has a cut and in which all conjuncts are surely true. */
@@ -37,8 +44,14 @@ final class OuterNest extends LoopNest {
     }
   }
 
-  private OuterNest(BlockContext context, JoinPlan plan, Block block) {
+  private OuterNest(BlockContext context, JoinPlan plan, Block block, List<JoinFormula> asked) {
     super(context, plan, block);
+    Set<Name> names =
+        new LinkedHashSet<>(
+            BindingOrder.withNamedProcesses(this.block, BindingOrder.of(this.block, plan)));
+    asked.forEach(value -> names.addAll(value.names()));
+    context.outerNames = List.copyOf(names);
+    this.values = asked.stream().map(compiler::compile).toList();
     this.cuts = new CaseCuts(context);
     this.filter = newFilter(conjuncts);
     this.kept = new int[context.sizes.batch()];
@@ -49,12 +62,15 @@ final class OuterNest extends LoopNest {
     if (block.conjuncts().stream().anyMatch(it -> ValueCombinations.refute(context, it))) {
       return Optional.empty();
     }
-    var nest = new OuterNest(context, plan, block);
-    context.outerNames =
-        BindingOrder.withNamedProcesses(nest.block, BindingOrder.of(nest.block, plan));
+    var nest = new OuterNest(context, plan, block, List.of());
     try {
-      nest.pipeline(context.outerNames, Constant.TRUE, new Bisection(context, nest::examine))
-          .push(nest.start(context.unit()));
+      nest.run(
+          (_, row) -> {
+            if (nest.cuts.mayHaveCut(row, true)) {
+              throw new Found(nest.cuts.leastStates(row));
+            }
+          });
+
       return Optional.empty();
     } catch (Found found) {
       return Optional.of(
@@ -64,6 +80,27 @@ final class OuterNest extends LoopNest {
               .orElseThrow()
               .lower());
     }
+  }
+
+  /** Lists what a projection yields for one of the blocks whose bindings are together its own. */
+  static void list(
+      BlockContext context, Block block, Projection projection, Consumer<YieldedRow> action) {
+    var nest = new OuterNest(context, JoinPlan.AS_WRITTEN, block, projection.values());
+    var yielded = new YieldedRow(projection.areText());
+    nest.run(
+        (batch, row) -> {
+          yielded.become(batch, row, nest.values, context);
+          action.accept(yielded);
+        });
+  }
+
+  /** A decided case may have no cut. */
+  private void run(ObjIntConsumer<RowBatch> decided) {
+    pipeline(
+            context.outerNames,
+            Constant.TRUE,
+            new Bisection(context, batch -> examine(batch, decided)))
+        .push(start(context.unit()));
   }
 
   @Override
@@ -77,10 +114,35 @@ final class OuterNest extends LoopNest {
         filter(tests, next));
   }
 
-  private long[] examine(RowBatch batch) {
+  /** The exact order is dear, so it waits while halving can still tell a name's values apart. */
+  private long[] examine(RowBatch batch, ObjIntConsumer<RowBatch> decided) {
     narrow(batch);
     filter.accept(batch);
-    dropExactly(batch, filter.hints);
+    values.forEach(value -> value.evaluate(batch));
+    cuts.load(batch);
+    int[] open = batch.members(slot);
+    int count = 0;
+    for (int row = 0; row < batch.size; row++) {
+      long hint = filter.hints[row];
+      boolean isDecided = open[row] == 0;
+      for (int i = 0; i < values.size(); i++) {
+        Evaluator value = values.get(i);
+        if (value.low[row] != value.high[row]) {
+          isDecided = false;
+          hint = Math.max(hint, value.hints[row]);
+        }
+      }
+      if (isDecided) {
+        decided.accept(batch, row);
+      } else if (SplitHint.isOwnValue(hint) || cuts.mayHaveCut(row, true)) {
+        if (hint == SplitHint.NONE) {
+          throw new ArithmeticException("a value varies, but nothing that it reads does");
+        }
+        filter.hints[count] = hint;
+        kept[count++] = row;
+      }
+    }
+    batch.keep(kept, count);
     return filter.hints;
   }
 
@@ -103,26 +165,6 @@ final class OuterNest extends LoopNest {
       }
       batch.keep(kept, count);
     }
-  }
-
-  /** The exact order is dear, so it waits while halving can still tell a name's values apart. */
-  private void dropExactly(RowBatch batch, long[] hints) {
-    cuts.load(batch);
-    int[] open = batch.members(slot);
-    int count = 0;
-    for (int row = 0; row < batch.size; row++) {
-      if (SplitHint.isOwnValue(hints[row]) || cuts.mayHaveCut(row, true)) {
-        if (open[row] == 0) {
-          throw new Found(cuts.leastStates(row));
-        }
-        if (hints[row] == SplitHint.NONE) {
-          throw new ArithmeticException("a value varies, but nothing that it reads does");
-        }
-        hints[count] = hints[row];
-        kept[count++] = row;
-      }
-    }
-    batch.keep(kept, count);
   }
 
   @Override

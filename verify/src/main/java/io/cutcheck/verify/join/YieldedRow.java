@@ -1,5 +1,9 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.verify.batch.BlockContext;
+import io.cutcheck.verify.batch.Evaluator;
+import io.cutcheck.verify.batch.RangeSlot;
+import io.cutcheck.verify.batch.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
@@ -18,6 +22,25 @@ public final class YieldedRow {
     areText = new boolean[values.length];
     for (int column = 0; column < values.length; column++) {
       areText[column] = types.get(column);
+    }
+  }
+
+  void become(RowBatch batch, int row, List<Evaluator> columns, BlockContext context) {
+    for (int column = 0; column < values.length; column++) {
+      values[column] = columns.get(column).low[row];
+    }
+    needed.clear();
+    excluded.clear();
+    for (RangeSlot range : batch.ranges) {
+      int process = batch.members(range.slot())[row];
+      int from = batch.from(range.slot())[row];
+      int to = batch.to(range.slot())[row];
+      if (from > context.box.lower()[process]) {
+        needed.add(context.first[process] + from - 1);
+      }
+      if (range.kind() != RangeSlot.Kind.PAST && to < context.box.upper()[process]) {
+        excluded.add(context.first[process] + to);
+      }
     }
   }
 }

@@ -29,6 +29,9 @@ public final class CausalClosure {
   /** By process, how far a chain's labels have moved it. The links up to there need no look. */
   private final int[] implied;
 
+  /** By process, the ticks up to which they imply no more; going down, that number negated. */
+  private final int[] quietUntil;
+
   private final boolean[] queued;
   private final int[] queue;
   private int head;
@@ -61,6 +64,8 @@ public final class CausalClosure {
       limit[process] = first + (up ? cuts.upper() : cuts.lower())[process];
     }
     implied = frontier.clone();
+    quietUntil = new int[processes];
+    Arrays.fill(quietUntil, Integer.MIN_VALUE);
     moved.set(0, processes);
     meter.charge(20 + processes / 2);
     if (neverInFlight != null) {
@@ -101,7 +106,8 @@ public final class CausalClosure {
   /** Going up, drops an event that nothing else in the cut needs. */
   void retract(int event) {
     int process = order.processOf(event);
-    frontier[process] = followed[process] = event;
+    frontier[process] = followed[process] = implied[process] = event;
+    quietUntil[process] = Integer.MIN_VALUE;
   }
 
   boolean has(int event) {
@@ -142,8 +148,8 @@ public final class CausalClosure {
         label(labels.base[process] + state, Math.abs(now - before));
       }
       if (process == order.tickProcess()) {
-        followChain(order.ticks, now - order.first(process));
-      } else if (before != now) {
+        followTicks(now - order.first(process));
+      } else if (unknownFrom(process, before, now) != now) {
         follow(process, before, now);
       }
     }
@@ -166,7 +172,11 @@ public final class CausalClosure {
         && neverInFlight == null
         && members.length == frontier.length) {
       ChainLabels chain = order.clocks.longestChain(meter).labels();
-      followChain(chain, up ? chain.past().labels[now - 1] : chain.future().labels[now] - 1);
+      int position = up ? chain.past().labels[now - 1] : chain.future().labels[now] - 1;
+      for (int other = 0; other < order.tickProcess(); other++) {
+        followChain(chain, position, other);
+      }
+      meter.charge(8L * members.length);
     }
     if (up) {
       followUp(unknownFrom(process, before, now), now);
@@ -235,31 +245,38 @@ public final class CausalClosure {
     }
   }
 
-  /**
-   * Takes in the whole past of a chain's position, or drops the whole future of the next one. That
-   * is closed under messages already.
-   */
-  private void followChain(ChainLabels chain, int position) {
-    int[] all = (up ? chain.future() : chain.past()).labels;
+  private void followTicks(int ticks) {
     for (int process : members) {
-      int end = up ? order.first(process + 1) : order.first(process);
-      if (process != order.tickProcess()) {
-        int event = implied[process];
-        // Leaps double while they succeed, and then halve.
-        for (int leap = 1; leap > 0; ) {
-          boolean passes =
-              leap <= Math.abs(end - event)
-                  && (up ? all[event + leap - 1] <= position : all[event - leap] > position);
-          event += passes ? up ? leap : -leap : 0;
-          leap = passes ? 2 * leap : leap / 2;
-        }
-        if (event != implied[process]) {
-          implied[process] = event;
-          reach(process, event);
-        }
+      if ((up ? ticks : -ticks) > quietUntil[process] && process != order.tickProcess()) {
+        followChain(order.ticks, ticks, process);
+        int state = implied[process] - order.first(process);
+        quietUntil[process] =
+            up
+                ? order.ticks.future().at(process, state + 1) - 1
+                : -order.ticks.past().at(process, state);
       }
     }
     meter.charge(members.length);
+  }
+
+  /**
+   * Takes in the process's part of the past of a chain's position, or drops its part of the future
+   * of the next one. All those parts together are closed under messages already.
+   */
+  private void followChain(ChainLabels chain, int position, int process) {
+    int[] all = (up ? chain.future() : chain.past()).labels;
+    int end = order.first(up ? process + 1 : process);
+    int event = implied[process];
+    // Leaps double while they succeed, and then halve.
+    for (int leap = 1; leap > 0; ) {
+      boolean passes =
+          leap <= Math.abs(end - event)
+              && (up ? all[event + leap - 1] <= position : all[event - leap] > position);
+      event += passes ? up ? leap : -leap : 0;
+      leap = passes ? 2 * leap : leap / 2;
+    }
+    implied[process] = event;
+    reach(process, event);
   }
 
   private void reach(int process, int event) {
