@@ -8,11 +8,12 @@ import java.util.function.ToLongFunction;
 /**
  * Keeps the results that were last used, for later questions about the same run. Each use is
  * charged what the result first cost, so no finding depends on what was asked before it. Only for
- * work in proportion to the run's size, since it is charged after it is done. Safe to share between
- * threads: two that miss at once both do the work, and neither waits.
+ * work in proportion to the run's size, since it is charged after it is done. The collector may
+ * drop a result when the heap runs short. Safe to share between threads: two that miss at once both
+ * do the work, and neither waits.
  */
 public final class MeteredCache<K, V> {
-  private record Entry<V>(V value, long steps) {}
+  private record Entry<V>(SoftReference<V> value, long size, long steps) {}
 
   private final long capacity;
   private final ToLongFunction<V> size;
@@ -32,13 +33,15 @@ public final class MeteredCache<K, V> {
 
   public V get(K key, Meter meter, Function<Meter, V> compute) {
     Entry<V> entry = find(key);
-    if (entry == null) {
+    V value = entry == null ? null : entry.value().get();
+    if (value == null) {
       Meter own = meter.forOtherThread(Long.MAX_VALUE);
-      entry = new Entry<>(compute.apply(own), own.used());
+      value = compute.apply(own);
+      entry = new Entry<>(new SoftReference<>(value), size.applyAsLong(value), own.used());
       keep(key, entry);
     }
     meter.charge(entry.steps());
-    return entry.value();
+    return value;
   }
 
   private synchronized Entry<V> find(K key) {
@@ -46,11 +49,11 @@ public final class MeteredCache<K, V> {
   }
 
   private synchronized void keep(K key, Entry<V> entry) {
-    if (entries.putIfAbsent(key, entry) == null) {
-      used += size.applyAsLong(entry.value());
+    if (entries.put(key, entry) == null) {
+      used += entry.size();
     }
     while (used > capacity) {
-      used -= size.applyAsLong(entries.pollFirstEntry().getValue().value());
+      used -= entries.pollFirstEntry().getValue().size();
     }
   }
 }
