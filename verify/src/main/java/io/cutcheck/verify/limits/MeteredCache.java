@@ -1,6 +1,7 @@
 package io.cutcheck.verify.limits;
 
 import io.cutcheck.query.meter.Meter;
+import java.lang.ref.SoftReference;
 import java.util.LinkedHashMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
