@@ -33,7 +33,7 @@ final class PeakMeasurement implements PeakSearch.Engine {
   private static final int FREE_QUESTIONS = 3;
 
   /** A value is cheap if the checker's free steps would pay for so many. */
-  private static final int CHEAP_SHARE = 16;
+  private static final int CHEAP_SHARE = 48;
 
   private final Checker checker;
   private final SkewAwareDetector detector;

@@ -1,6 +1,7 @@
 package io.cutcheck.check;
 
 import io.cutcheck.check.WitnessMinimizer.Witness;
+import io.cutcheck.detect.normal.NormalForm;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
@@ -86,8 +87,9 @@ public record WitnessExplainer(
    * The evaluator compiles all that it is given, so it gets one part at a time.
    */
   private Witness minimal(int[] cut) {
-    List<Expr> parts =
-        query.predicate() instanceof Expr.And and ? and.operands() : List.of(query.predicate());
+    Expr predicate =
+        query.predicate().hasTabularForm() ? query.predicate() : NormalForm.of(query.predicate());
+    List<Expr> parts = predicate instanceof Expr.And and ? and.operands() : List.of(predicate);
     return query.modality() == Modality.POSSIBLY
         ? minimize(cut, at -> parts.stream().allMatch(at::isTrue))
         : new Witness(cut, List.of());

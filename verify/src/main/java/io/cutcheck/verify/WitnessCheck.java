@@ -22,6 +22,9 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
   private static final long FIRST_STEPS = 2_000_000;
   private static final long FIRST_STEPS_AN_EVENT = 40;
 
+  /** Hints that the evaluator can follow leave it little to look for. */
+  private static final long HINTED_STEPS_AN_EVENT = 10;
+
   /** Why the cut is no witness, if it is none. */
   Optional<String> fault(Expr predicate, int[] cut) {
     if (predicate.hasTabularForm()) {
@@ -31,7 +34,10 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
       return evaluated(
           predicate,
           cut,
-          meter.share(FIRST_STEPS + FIRST_STEPS_AN_EVENT * joins.clocks().run().events()));
+          meter.share(
+              FIRST_STEPS
+                  + (hints.isEmpty() ? FIRST_STEPS_AN_EVENT : HINTED_STEPS_AN_EVENT)
+                      * joins.clocks().run().events()));
     } catch (OutOfSteps _) {
       return evaluated(new Expr.BooleanLiteral(true, predicate.span()), cut, meter)
           .or(() -> joinsAt(predicate, cut) ? Optional.empty() : evaluated(predicate, cut, meter));

@@ -177,6 +177,12 @@ public final class JoinQuery {
   private static boolean isWindow(Scalar.Reduce reduce) {
     return reduce.conditions().stream()
         .filter(it -> !ConjunctiveQuery.isLink(it))
+        .filter(
+            it ->
+                reduce.names().stream().noneMatch(BoundName::isKey)
+                    || reduce.names().size() == 1
+                        && !Scalars.hasAggregate(it)
+                        && Scalars.parts(it).anyMatch(Scalar.OfState.class::isInstance))
         .map(Scalars::freeNames)
         .anyMatch(
             read ->
@@ -187,6 +193,7 @@ public final class JoinQuery {
   private static boolean readsWholeMap(Scalar part) {
     return part instanceof Scalar.Reduce reduce
         && reduce.names().stream().anyMatch(BoundName::isKey)
+        && !isWindow(reduce)
         && reduce.conditions().stream()
             .filter(ConjunctiveQuery::isLink)
             .flatMap(link -> link.operands().stream())

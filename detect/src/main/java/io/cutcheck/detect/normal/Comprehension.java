@@ -130,14 +130,20 @@ record Comprehension(List<Domain> domains, List<Expr> conditions, Span span) {
   Comprehension narrowed() {
     for (Expr condition : conditions) {
       Domain domain = domains.get(Math.max(0, lastReadBy(condition)));
-      if (domain instanceof Domain.AllKeys(String name, String map, Span place)
-          && condition instanceof Expr.HasKey(Expr.MapRef in, Expr.KeyName key, boolean negated, _)
-          && !negated
-          && key.name().equals(name)
-          && in.map().equals(map)) {
-        return without(condition)
-            .replacing(domain, new Domain.PresentKeys(name, in, place))
-            .narrowed();
+      for (Domain keys : domains) {
+        if (keys instanceof Domain.AllKeys(String name, String map, Span place)
+            && condition
+                instanceof Expr.HasKey(Expr.MapRef in, Expr.KeyName key, boolean negated, _)
+            && !negated
+            && key.name().equals(name)
+            && in.map().equals(map)) {
+          Domain present = new Domain.PresentKeys(name, in, place);
+          Comprehension rest = without(condition);
+          return (keys.equals(domain)
+                  ? rest.replacing(keys, present)
+                  : rest.replacing(keys).replacing(domain, domain, present))
+              .narrowed();
+        }
       }
       if (domain instanceof Domain.MessageSet(String name, MessageStage stage, Span place)
           && stage == MessageStage.SENT

@@ -72,7 +72,9 @@ final class Connectives {
   }
 
   static Expr choice(Expr test, Expr then, Expr otherwise, Span span) {
-    if (otherwise instanceof Expr.BooleanLiteral it) {
+    if (test instanceof Expr.BooleanLiteral it) {
+      return it.value() ? then : otherwise;
+    } else if (otherwise instanceof Expr.BooleanLiteral it) {
       return it.value() ? or(List.of(not(test), then), span) : and(List.of(test, then), span);
     }
     return then instanceof Expr.BooleanLiteral

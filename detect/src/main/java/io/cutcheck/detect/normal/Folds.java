@@ -24,8 +24,16 @@ final class Folds {
       case Expr.Conditional it when is(it.then(), 0) ->
           sum(members.where(Connectives.not(it.condition())), it.otherwise());
       case Aggregate it when isTotal(it) -> sum(members.around(Comprehension.of(it)), addendOf(it));
-      default -> is(body, 1) ? count(members) : members.folded(Fold.SUM, body);
+      default -> is(body, 1) ? members.counted(Fold.COUNT) : members.folded(Fold.SUM, body);
     };
+  }
+
+  /** Counts whole maps by their sizes. This comes last, since a size merges with nothing. */
+  static Expr withSizes(Expr normal) {
+    Expr inside = normal.mapChildren(Folds::withSizes);
+    return inside instanceof Aggregate it && it.fold() == Fold.COUNT
+        ? count(Comprehension.of(it))
+        : inside;
   }
 
   private static Expr count(Comprehension members) {

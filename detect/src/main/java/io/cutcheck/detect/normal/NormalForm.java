@@ -25,7 +25,7 @@ public final class NormalForm {
       return predicate;
     }
     try {
-      return rebuilt(Renaming.distinct(predicate));
+      return Folds.withSizes(rebuilt(Renaming.distinct(predicate)));
     } catch (ArithmeticException _) {
       // Its literals overflow by themselves, as they may beside a factor that is always 0.
       return predicate;

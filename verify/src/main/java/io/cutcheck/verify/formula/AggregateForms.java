@@ -6,6 +6,7 @@ import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
 import io.cutcheck.verify.formula.JoinFormula.Operation;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.JoinFormula.Read;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Makes aggregates in the form that is cheapest to join or write out. Each keeps its value. */
-final class AggregateForms {
+public final class AggregateForms {
   private AggregateForms() {}
 
   /** The conjuncts that ignore its names stand outside. A single inner {@code any} is merged in. */
@@ -68,6 +69,28 @@ final class AggregateForms {
       }
     }
     return tidied(fold, members, body);
+  }
+
+  /** Aggregates that add up to this one. Each map in a sum has holders of its own. */
+  public static List<Aggregate> byMap(Aggregate whole) {
+    List<JoinFormula> parts =
+        whole
+            .value()
+            .flattened()
+            .filter(it -> it instanceof Operation || it instanceof Read)
+            .toList();
+    return whole.fold() == Fold.SUM
+            && whole.value() instanceof Operation sum
+            && parts.stream()
+                .allMatch(
+                    it ->
+                        it instanceof Read read
+                            ? read.isEntry()
+                            : ((Operation) it).operator() == Operator.ADD)
+        ? sum.operands().stream()
+            .flatMap(it -> byMap(new Aggregate(Fold.SUM, whole.members(), it)).stream())
+            .toList()
+        : List.of(whole);
   }
 
   static JoinFormula negative(JoinFormula value) {

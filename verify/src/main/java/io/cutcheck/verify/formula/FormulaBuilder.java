@@ -136,6 +136,9 @@ public final class FormulaBuilder {
   }
 
   private static JoinFormula conditional(Expr.Conditional it, List<JoinFormula> parts) {
+    if (parts.getFirst() instanceof Constant(long test)) {
+      return parts.get(test == 0 ? 2 : 1);
+    }
     return it.then() instanceof Expr.BooleanLiteral || it.otherwise() instanceof Expr.BooleanLiteral
         ? ConditionForms.choice(parts.getFirst(), parts.get(1), parts.getLast())
         : new Operation(Operator.CHOICE, parts);

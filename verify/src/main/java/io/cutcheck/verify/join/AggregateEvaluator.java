@@ -5,6 +5,7 @@ import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.Evaluator;
 import io.cutcheck.verify.batch.RowBatch;
 import io.cutcheck.verify.batch.SplitHint;
+import io.cutcheck.verify.formula.AggregateForms;
 import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.BlockExpander;
 import io.cutcheck.verify.formula.JoinFormula;
@@ -33,7 +34,12 @@ final class AggregateEvaluator extends Evaluator {
             && members.conjuncts().stream().noneMatch(JoinFormula::hasAggregate);
     this.nests =
         (expands ? new BlockExpander(context.meter).of(members) : List.of(members))
-            .stream().map(block -> new InnerNest(context, plan, aggregate, block, totals)).toList();
+            .stream()
+                .flatMap(
+                    block ->
+                        AggregateForms.byMap(aggregate).stream()
+                            .map(part -> new InnerNest(context, plan, part, block, totals)))
+                .toList();
   }
 
   @Override

@@ -38,6 +38,10 @@ final class InnerNest extends LoopNest {
   private final int presence;
 
   private final ConjunctFilter filter;
+
+  /** Tests the others first, where a member counts only once. Otherwise null. */
+  private final ConjunctFilter beforePresence;
+
   private final Evaluator values;
   private final RowBatch cases;
   private final int[] kept;
@@ -45,7 +49,7 @@ final class InnerNest extends LoopNest {
 
   InnerNest(
       BlockContext context, JoinPlan plan, Aggregate aggregate, Block members, Totals totals) {
-    super(context, plan, withPresence(context, members));
+    super(context, plan, withPresence(context, Presence.ofHistories(members, aggregate.value())));
     this.fold = aggregate.fold();
     this.value = aggregate.value();
     this.totals = totals;
@@ -61,6 +65,14 @@ final class InnerNest extends LoopNest {
                         it.formula() instanceof Reached
                             || it.formula().negated() instanceof Reached)
                 .toList());
+    boolean takesFirst = fold == Fold.ANY && presence != 0 && !pastNames.isEmpty();
+    this.beforePresence =
+        takesFirst
+            ? newFilter(
+                conjuncts.stream()
+                    .filter(it -> (it.bit() & presence) == 0 && !it.formula().hasAggregate())
+                    .toList())
+            : null;
     this.filter = newFilter(conjuncts);
     this.values = compiler.compile(value);
     this.cases = context.newBatch();
@@ -118,7 +130,23 @@ final class InnerNest extends LoopNest {
     return batch.column(slot, 1);
   }
 
+  /** If all states of a range would do, a cut has one of them exactly if it has the first. */
+  private void keepFirstStates(RowBatch batch) {
+    beforePresence.accept(batch);
+    int[] open = batch.members(slot);
+    for (Name name : pastNames) {
+      int[] from = batch.from(name.number());
+      int[] to = batch.to(name.number());
+      for (int row = 0; row < batch.size; row++) {
+        to[row] = (open[row] & ~presence) == 0 ? from[row] : to[row];
+      }
+    }
+  }
+
   private long[] examine(RowBatch batch) {
+    if (beforePresence != null) {
+      keepFirstStates(batch);
+    }
     filter.accept(batch);
     values.evaluate(batch);
     long[] hints = filter.hints;

@@ -2,11 +2,18 @@ package io.cutcheck.verify.join;
 
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.RangeSlot;
+import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.JoinFormula.Axis;
+import io.cutcheck.verify.formula.JoinFormula.Operation;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Reached;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.formula.StatePath;
 import io.cutcheck.verify.run.Run;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** When a cut has what a name is bound to. */
@@ -39,6 +46,38 @@ final class Presence {
         };
       }
     };
+  }
+
+  /**
+   * The same members, with each state in the history of one of the block's own processes asked for
+   * as one that the cut has reached. A process that nothing else reads is then left out.
+   */
+  static Block ofHistories(Block block, JoinFormula value) {
+    List<Name> names = new ArrayList<>(block.names());
+    List<JoinFormula> conjuncts = new ArrayList<>(block.conjuncts());
+    for (JoinFormula conjunct : block.conjuncts()) {
+      if (conjunct instanceof Operation(Operator operator, List<JoinFormula> sides)
+          && operator == Operator.EQUAL
+          && sides.getFirst() instanceof Position(StatePath(Name.States past, _, _), _)
+          && past.tense() == Name.Tense.HISTORY
+          && sides.getLast() instanceof Position(StatePath(Name.States now, _, _), _)
+          && now.isCurrent()
+          && names.containsAll(List.of(past, now))
+          && Arrays.equals(past.processes(), now.processes())
+          && conjunct.equals(
+              JoinFormula.compare(operator, Axis.PROCESS, StatePath.of(past), StatePath.of(now)))
+          && conjuncts.remove(
+              JoinFormula.compare(
+                  Operator.AT_MOST, Axis.STATE, StatePath.of(past), StatePath.of(now)))) {
+        conjuncts.add(new Reached(StatePath.of(past)));
+        if (!value.names().contains(now)
+            && conjuncts.stream().filter(it -> it.names().contains(now)).count() == 1) {
+          conjuncts.remove(conjunct);
+          names.remove(now);
+        }
+      }
+    }
+    return new Block(names, conjuncts);
   }
 
   /** The operator that keeps each case to those cuts, by giving it ranges. */

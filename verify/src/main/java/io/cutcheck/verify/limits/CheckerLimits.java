@@ -88,7 +88,7 @@ public final class CheckerLimits {
    */
   public static final long FREE_STEPS = 20_000_000;
 
-  public static final long FREE_STEPS_AN_EVENT = 150;
+  public static final long FREE_STEPS_AN_EVENT = 600;
 
   /** The entries of the vector clocks that one sweep holds at a time, at four bytes each. */
   public static final long SWEPT_CLOCK_ENTRIES = 64_000_000;

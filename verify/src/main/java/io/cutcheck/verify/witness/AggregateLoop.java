@@ -1,6 +1,7 @@
 package io.cutcheck.verify.witness;
 
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Renaming;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.verify.witness.CompiledExpr.NameRead;
@@ -47,7 +48,7 @@ final class AggregateLoop {
     this.meter = compiler.meter();
     for (Binding hint : compiler.hints()) {
       if (fold == Fold.ANY
-          && hint.name().equals(name.text)
+          && hint.name().equals(Renaming.asWritten(name.text))
           && hint.domain().equals(name.domain.span())) {
         untriedHints.add(name.memberFor(hint.member(), hint.state(), compiler.cut()));
       }

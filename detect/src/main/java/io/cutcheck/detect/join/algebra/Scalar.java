@@ -2,6 +2,7 @@ package io.cutcheck.detect.join.algebra;
 
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -89,6 +90,35 @@ public sealed interface Scalar {
     @Override
     public List<Scalar> operands() {
       return Stream.concat(conditions.stream(), Stream.of(body)).toList();
+    }
+
+    /**
+     * Without the names of processes that only lead to their histories. Each state has just one.
+     */
+    public Reduce withoutIdleProcesses() {
+      for (BoundName name : names) {
+        List<Scalar> uses =
+            operands().stream().filter(it -> Scalars.freeNames(it).contains(name)).toList();
+        for (BoundName past : names) {
+          Scalar link =
+              Scalars.apply(
+                  ScalarOperator.EQUAL,
+                  Scalars.nameOf(StateTerm.of(past)),
+                  Scalars.nameOf(StateTerm.of(name)));
+          if (name.sort() == BoundName.Sort.CURRENT_STATE
+              && past.sort() == BoundName.Sort.PAST_STATE
+              && Arrays.equals(name.processes(), past.processes())
+              && uses.equals(List.of(link))) {
+            return new Reduce(
+                    reduction,
+                    names.stream().filter(it -> it != name).toList(),
+                    conditions.stream().filter(it -> !it.equals(link)).toList(),
+                    body)
+                .withoutIdleProcesses();
+          }
+        }
+      }
+      return this;
     }
   }
 

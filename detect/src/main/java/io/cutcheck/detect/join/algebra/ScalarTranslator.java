@@ -209,10 +209,33 @@ public final class ScalarTranslator {
     return switch (fold) {
       case ANY, ALL -> negatedIf(fold == Expr.Fold.ALL, Scalars.exists(names, conditions));
       case COUNT -> Scalars.reduce(Scalar.Reduction.SUM, names, conditions, Scalar.Literal.TRUE);
-      case SUM -> Scalars.reduce(Scalar.Reduction.SUM, names, conditions, body);
+      case SUM -> sum(names, conditions, body);
       case MIN -> Scalars.reduce(Scalar.Reduction.MIN, names, conditions, body);
       case MAX -> Scalars.reduce(Scalar.Reduction.MAX, names, conditions, body);
     };
+  }
+
+  /**
+   * A sum of several maps' entries is taken apart, since each part needs only its key's holders.
+   */
+  private static Scalar sum(List<BoundName> names, List<Scalar> conditions, Scalar body) {
+    return names.size() == 1
+            && names.getFirst().isState()
+            && body instanceof Scalar.Apply it
+            && Scalars.requiredEntries(body).isEmpty()
+            && addsEntries(body)
+            && conditions.stream().noneMatch(Scalars::hasAggregate)
+        ? Scalars.apply(
+            it.operator(),
+            it.operands().stream().map(part -> sum(names, conditions, part)).toList())
+        : Scalars.reduce(Scalar.Reduction.SUM, names, conditions, body);
+  }
+
+  private static boolean addsEntries(Scalar body) {
+    return body instanceof Scalar.OfEntry
+        || body instanceof Scalar.Apply(ScalarOperator operator, List<Scalar> parts)
+            && (operator == ScalarOperator.ADD || operator == ScalarOperator.SUBTRACT)
+            && parts.stream().allMatch(ScalarTranslator::addsEntries);
   }
 
   /** The domain's names, or none if it is a map without keys. Adds the conditions it implies. */

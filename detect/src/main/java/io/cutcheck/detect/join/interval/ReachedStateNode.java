@@ -13,23 +13,32 @@ public final class ReachedStateNode extends Node {
   private final StateRange state;
   private final CutBounds bounds;
 
+  /** Unless its states are counted, a range is a member as soon as its first state is. */
+  private final boolean counted;
+
   /** By row, the states that the state's process may be in. */
   private final int[] least = new int[Batch.CAPACITY];
 
   private final int[] greatest = new int[Batch.CAPACITY];
 
   public ReachedStateNode(
-      NameSlot name, StateRange state, CutBounds bounds, Optional<Reachability> reachability) {
+      NameSlot name,
+      StateRange state,
+      boolean counted,
+      CutBounds bounds,
+      Optional<Reachability> reachability) {
     super(false);
     this.reachability = reachability;
     this.name = name;
     this.state = state;
+    this.counted = counted;
     this.bounds = bounds;
   }
 
   @Override
   public void evaluate(Batch batch) {
     state.load(batch);
+    state.to = counted ? state.to : state.from;
     bounds.statesAtCut(batch, state.process, least, greatest);
     for (int row = 0; row < batch.size(); row++) {
       low[row] = state.to[row] <= least[row] ? 1 : 0;

@@ -54,7 +54,9 @@ final class ReduceNode extends Node implements Nest {
         reduction == Scalar.Reduction.SUM ? reduce.operands() : reduce.conditions();
     Pipeline loops = new Pipeline(scope, reduce.names(), reduce.conditions(), needed);
     List<Node> membership =
-        reduce.names().stream().flatMap(name -> scope.membership(name).stream()).toList();
+        reduce.names().stream()
+            .flatMap(name -> scope.membership(name, reduction == Scalar.Reduction.SUM).stream())
+            .toList();
     this.conditions = new Filter(scope, loops.remainingConditions(), membership);
     this.body = scope.compile(reduce.body());
     this.halving =
@@ -79,7 +81,8 @@ final class ReduceNode extends Node implements Nest {
   static Node of(Scalar.Reduce reduce, Scope outer) {
     Map<Scalar, Long> constants = outer.context.constants;
     if (!constants.containsKey(reduce)) {
-      ReduceNode node = new ReduceNode(reduce, outer.inner(reduce.names()));
+      Scalar.Reduce needed = reduce.withoutIdleProcesses();
+      ReduceNode node = new ReduceNode(needed, outer.inner(needed.names()));
       if (!Scalars.freeNames(reduce).isEmpty()) {
         return node.hasManyMembers && outer.context.bounds.isSingleCut()
             ? new AggregateCache(node, reduce, outer)

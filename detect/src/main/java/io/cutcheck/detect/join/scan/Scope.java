@@ -125,14 +125,21 @@ final class Scope {
   }
 
   /** The conditions under which a member of the name's table is in its domain at the cut. */
-  List<Node> membership(BoundName name) {
+  List<Node> membership(BoundName name, boolean counted) {
     if (context.bounds.isSingleCut()) {
       return List.of();
     }
     return switch (name.sort()) {
       case KEY -> List.of();
       case CURRENT_STATE -> List.of(new WithinRowNode(slots.get(name)));
-      case PAST_STATE -> List.of(inCut(name, StateTerm.Anchor.ITSELF));
+      case PAST_STATE ->
+          List.of(
+              new ReachedStateNode(
+                  slots.get(name),
+                  range(StateTerm.of(name)),
+                  counted,
+                  context.bounds,
+                  Optional.of(context.reachability)));
       case SENT_MESSAGE -> List.of(inCut(name, StateTerm.Anchor.SENDER));
       case RECEIVED_MESSAGE -> List.of(inCut(name, StateTerm.Anchor.RECEIVER));
       case IN_FLIGHT_MESSAGE -> {
@@ -174,6 +181,7 @@ final class Scope {
     return new ReachedStateNode(
         slots.get(name),
         range(new StateTerm(name, anchor, 0)),
+        true,
         context.bounds,
         Optional.of(context.reachability)
             .filter(_ -> name.sort() != BoundName.Sort.IN_FLIGHT_MESSAGE));
