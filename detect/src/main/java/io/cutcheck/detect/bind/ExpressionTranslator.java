@@ -5,6 +5,7 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.normal.Connectives;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Renaming;
@@ -150,7 +151,13 @@ final class ExpressionTranslator {
 
   private Supplier<Formula> quantifier(Expr.Aggregate aggregate) {
     if (aggregate.fold() == Expr.Fold.ALL) {
-      Supplier<Formula> broken = quantifier((Expr.Aggregate) Conjuncts.negation(aggregate));
+      Supplier<Formula> broken =
+          quantifier(
+              new Expr.Aggregate(
+                  Expr.Fold.ANY,
+                  Connectives.not(aggregate.body()),
+                  aggregate.clauses(),
+                  aggregate.span()));
       return () -> formulas.not(broken.get());
     }
     if (RunningExtremes.rewritten(aggregate, scope).orElse(null) instanceof Expr simpler) {

@@ -129,8 +129,7 @@ final class KeyHolders {
     }
     return switch (required) {
       case Expr.And _, Expr.Or _ -> required.mapChildren(this::weakened);
-      case Expr.Not(Expr inner, _) when inner instanceof Expr.And || inner instanceof Expr.Or ->
-          weakened(Conjuncts.negation(inner));
+
       default -> new Expr.BooleanLiteral(true, required.span());
     };
   }

@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Optional;
 
 /** Builds conditions with negations pushed in, and with {@code and} and {@code or} flat. */
-final class Connectives {
+public final class Connectives {
+  /** Only so many conjuncts are candidates for merging with a later one. */
+  private static final int MOST_COMPARED = 16;
+
   private Connectives() {}
 
-  static Expr not(Expr condition) {
+  public static Expr not(Expr condition) {
     Span span = condition.span();
     return switch (condition) {
       case Expr.BooleanLiteral it -> new Expr.BooleanLiteral(!it.value(), span);
@@ -51,7 +54,7 @@ final class Connectives {
   }
 
   private static void add(Expr operand, List<Expr> kept) {
-    for (int at = 0; at < kept.size(); at++) {
+    for (int at = 0; at < Math.min(kept.size(), MOST_COMPARED); at++) {
       Expr earlier = kept.get(at);
       Optional<Expr> both =
           Comparisons.equalityOf(earlier, operand).or(() -> Quantifiers.neither(earlier, operand));

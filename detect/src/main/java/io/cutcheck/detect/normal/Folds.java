@@ -31,7 +31,9 @@ final class Folds {
   /** Counts whole maps by their sizes. This comes last, since a size merges with nothing. */
   static Expr withSizes(Expr normal) {
     Expr inside = normal.mapChildren(Folds::withSizes);
-    return inside instanceof Aggregate it && it.fold() == Fold.COUNT
+    return inside instanceof Aggregate it
+            && it.fold() == Fold.COUNT
+            && it.clauses().getLast().domain() instanceof Domain.PresentKeys
         ? count(Comprehension.of(it))
         : inside;
   }

@@ -14,16 +14,17 @@ import java.util.List;
  * either. Its domains keep their spans, by which a proof names them.
  */
 public final class NormalForm {
-  /** Comparing parts takes time that is more than linear. So long a query was not typed anyway. */
+  /**
+   * Comparing parts takes time that is more than linear. So of a longer expression, only the parts
+   * are rebuilt.
+   */
   private static final int MOST_PARTS = 400;
 
   private NormalForm() {}
 
   /** The predicate must fit a run, and have no form with generators. */
   public static Expr of(Expr predicate) {
-    if (predicate.descendants().count() > MOST_PARTS) {
-      return predicate;
-    }
+
     try {
       return Folds.withSizes(rebuilt(Renaming.distinct(predicate)));
     } catch (ArithmeticException _) {
@@ -33,6 +34,9 @@ public final class NormalForm {
   }
 
   private static Expr rebuilt(Expr written) {
+    if (written.descendants().skip(MOST_PARTS).findAny().isPresent()) {
+      return written.mapChildren(NormalForm::rebuilt);
+    }
     Span span = written.span();
     return switch (written.mapChildren(NormalForm::rebuilt)) {
       case Expr.Not it -> Connectives.not(it.operand());

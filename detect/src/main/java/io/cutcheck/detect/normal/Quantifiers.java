@@ -71,7 +71,9 @@ final class Quantifiers {
   /** Two {@code not any} as one, if they differ only in two halves of a {@code !=}. */
   static Optional<Expr> neither(Expr one, Expr other) {
     if (!(one instanceof Expr.Not(Aggregate first, Span span)
-        && other instanceof Expr.Not(Aggregate second, _))) {
+        && other instanceof Expr.Not(Aggregate second, _)
+        && first.fold() == Fold.ANY
+        && second.fold() == Fold.ANY)) {
       return Optional.empty();
     }
     Comprehension members = Comprehension.of(first);

@@ -67,6 +67,17 @@ public record BlockExpander(Meter meter) {
       if (extreme.isPresent()) {
         return someMember(extreme.get(), condition, extremes - 1);
       }
+      Optional<Aggregate> hindering =
+          helpfulExtreme(operands.getLast(), false)
+              .or(() -> helpfulExtreme(operands.getFirst(), true))
+              .filter(
+                  it ->
+                      it.members().names().stream()
+                          .anyMatch(name -> !(name instanceof Name.States s && s.isCurrent())))
+              .filter(_ -> condition.flattened().filter(Aggregate.class::isInstance).count() == 1);
+      if (hindering.isPresent()) {
+        return List.of(everyMember(hindering.get(), condition));
+      }
     }
     return List.of(Block.of(condition));
   }
@@ -103,6 +114,19 @@ public record BlockExpander(Meter meter) {
     List<Block> blocks = new ArrayList<>(product(List.of(none), expand(ofZero, extremes)));
     blocks.addAll(product(of(extreme.members()), expand(ofMember, extremes)));
     return blocks;
+  }
+
+  /**
+   * Of the other kind of extreme, it must be true of every member. One that fails closes a case.
+   */
+  private static Block everyMember(Aggregate extreme, JoinFormula comparison) {
+    JoinFormula fails = comparison.rewritten(it -> it == extreme ? extreme.value() : it).negated();
+    JoinFormula ofZero = comparison.rewritten(it -> it == extreme ? Constant.FALSE : it);
+    return new Block(
+        List.of(),
+        List.of(
+            JoinFormula.any(extreme.members().and(Block.of(fails))).negated(),
+            JoinFormula.of(Operator.OR, ofZero, JoinFormula.any(extreme.members()))));
   }
 
   private static List<Block> product(List<Block> left, List<Block> right) {
