@@ -48,7 +48,7 @@ public final class ClockTicks {
   }
 
   /** The last tick that any event in this one's causal past needs, itself included, or 0. */
-  int lastInPast(int event) {
+  public int lastInPast(int event) {
     return lastBefore[ranks.latestInPast(event)];
   }
 

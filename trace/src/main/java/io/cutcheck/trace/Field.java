@@ -48,6 +48,16 @@ public final class Field {
     return entry < 0 ? 0 : values.get(entry);
   }
 
+  /** {@link #valueOf} each of the first so many messages. */
+  public void valuesOf(int[] wanted, int count, long[] found) {
+    for (int i = 0; i < count; i++) {
+      found[i] = messages.rankOf(wanted[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      found[i] = values.get(Math.max(0, (int) found[i])) & ~found[i] >> 63;
+    }
+  }
+
   /** No {@link #value} lies outside these two. */
   public long least() {
     return values.least;

@@ -35,6 +35,11 @@ public final class TickedOrder {
     this.needs = edges.toIntArray();
   }
 
+  /** The run without the ticks. */
+  public Trace plain() {
+    return plain;
+  }
+
   public ClockTicks ticks() {
     return ticks;
   }

@@ -52,10 +52,11 @@ final class Groupings {
     long words = entry.grouping.words();
     kept.add(entry);
     wordsKept += words;
-    dropBeyond(EngineLimits.GROUPING_WORDS);
+    dropBeyond(EngineLimits.formulaWords(messages));
     meter.poll(messages);
     wordsMade += words;
-    meter.charge(wordsMade > EngineLimits.GROUPING_WORDS ? WORK_PER_WORD * words + messages : 0);
+    meter.charge(
+        wordsMade > EngineLimits.formulaWords(messages) ? WORK_PER_WORD * words + messages : 0);
   }
 
   private final class Entry implements Supplier<Grouping> {

@@ -3,6 +3,7 @@ package io.cutcheck.detect.bind;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.fit.RunSchema;
 import io.cutcheck.trace.MapVariable;
@@ -21,6 +22,9 @@ import java.util.stream.IntStream;
 final class KeyLoop extends AggregateLoop {
   private static final int WORK_PER_KEY = 40;
   private static final int WORDS_PER_BUCKET = 8;
+
+  /** Sorting one change takes as long as passing so many keys in a bit set. */
+  private static final int KEYS_PER_SORTED = 1024;
 
   private final MapVariable map;
   private final MapReads presence;
@@ -90,6 +94,15 @@ final class KeyLoop extends AggregateLoop {
     int first = map.first(state.process());
     int end = map.first(state.process() + 1);
     formulas.meter().charge(4L * (end - first));
+    if (end - first > map.keyCount() / KEYS_PER_SORTED) {
+      RankedBitSet changed = new RankedBitSet(map.keyCount());
+      for (int change = first; change < end; change++) {
+        changed.add(map.key(change));
+      }
+      int[] listed = new int[changed.count()];
+      changed.list(0, listed);
+      return listed;
+    }
     int[] keys = new int[end - first];
     Arrays.setAll(keys, at -> map.key(first + at));
     IntArrays.radixSort(keys);

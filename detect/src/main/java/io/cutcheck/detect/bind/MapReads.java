@@ -32,6 +32,11 @@ final class MapReads {
   /** Busy entries, such as watermarks, by lag and first slot. Each may be read for many members. */
   private final Long2ObjectMap<Term> kept = new Long2ObjectOpenHashMap<>(0);
 
+  // A body often reads one entry twice, as in "x[k] for k in x if x[k] > 0".
+  private int lastKey;
+  private BoundState lastState;
+  private Term lastRead;
+
   MapReads(MapVariable map, boolean presence, Events events, FormulaFactory formulas) {
     this.map = map;
     this.presence = presence;
@@ -82,6 +87,15 @@ final class MapReads {
     if (key < 0 || state.fixed()) {
       return new Term.Constant(after(map.changeIn(state.process(), state.number(), key)));
     }
+    if (key != lastKey || state != lastState) {
+      lastKey = key;
+      lastState = state;
+      lastRead = atCut(state, key);
+    }
+    return lastRead;
+  }
+
+  private Term atCut(BoundState state, int key) {
     int from = firstSlot(key, state.process(), 0);
     int to = firstSlot(key, state.process() + 1, 0);
     if (from == to) {

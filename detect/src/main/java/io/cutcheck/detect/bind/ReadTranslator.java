@@ -16,7 +16,9 @@ import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -32,6 +34,7 @@ final class ReadTranslator {
   private final RunValues values;
   private final BindingScope scope;
   private final ClockColumns clocks;
+  private final Map<Object, MapReads> maps = new HashMap<>();
 
   ReadTranslator(ExpressionTranslator translator) {
     this.translator = translator;
@@ -113,7 +116,10 @@ final class ReadTranslator {
 
   /** The entry's value, or else 1 where its key is present and 0 elsewhere. */
   Supplier<Term> entry(Expr.MapRef map, Expr key, boolean presence) {
-    MapReads reads = new MapReads(trace.maps().get(map.map()), presence, trace.events(), formulas);
+    MapReads reads =
+        maps.computeIfAbsent(
+            List.of(map.map(), presence),
+            _ -> new MapReads(trace.maps().get(map.map()), presence, trace.events(), formulas));
     Supplier<BoundState> state = resolve(map.state());
     Supplier<Term> value = translator.term(key);
     boolean text = translator.isText(key);
@@ -125,6 +131,11 @@ final class ReadTranslator {
         changesAt.accept(reads.nextChange(read, wanted, text));
         return reads.at(read, wanted, text);
       };
+    }
+    if (key instanceof Expr.KeyName name
+        && map.map().equals(RunSchema.mapOf(scope.find(name.name()).domain))) {
+      BindingScope.Slot own = scope.find(name.name());
+      return () -> reads.atKey(state.get(), own.value());
     }
     return () -> reads.at(state.get(), value.get(), text);
   }

@@ -48,6 +48,7 @@ public final class MaximumClosure {
   private static final int TICKS_PER_HIGH_TICK = 4;
 
   private static final int SIZE_TO_OVERLAP = 6;
+  private static final int PASSES_PER_FLOW = 20;
 
   private static final long[] ONCE = {1};
 
@@ -79,6 +80,16 @@ public final class MaximumClosure {
                     : Optional.empty())
         .or(() -> suitsSparseSegments(bound) ? refuteSparsely(bound, false) : Optional.empty())
         .orElseGet(() -> firstInWindows(bound));
+  }
+
+  /** Whether the ceiling and a few small flows show that no cut reaches the bound. */
+  public boolean plainlyStaysBelow(long bound) {
+    long events = 0;
+    for (Window next = window(0, bound); next != null; next = window(next.lastTick + 1, bound)) {
+      events += order.timeline().eventsOpenDuring(next.firstTick, next.lastTick);
+    }
+    return events <= order.openCount() / PASSES_PER_FLOW
+        && firstInWindows(bound) instanceof NotReached;
   }
 
   public Maximum maximum() {
@@ -127,7 +138,7 @@ public final class MaximumClosure {
     for (int process = 0; process < cut.length; process++) {
       int first = events.first(process);
       int end = first + greatest[process];
-      cut[process] = Galloping.firstAbove(ranks, (taken << shift) - 1, first, end, -1) - first;
+      cut[process] = Galloping.firstAbove(ranks, (taken << shift) - 1, first, end) - first;
     }
     return Optional.of(new Reached(cut));
   }

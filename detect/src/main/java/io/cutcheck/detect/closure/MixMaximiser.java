@@ -67,7 +67,10 @@ public final class MixMaximiser {
     Contraction contraction = new Contraction(ExactSegments.of(box, weightAtPlace));
     long needed = bound > atLeast ? bound - atLeast : 0;
     SlidingWindowFlow.solve(contraction.network, needed, tuning, meter);
-    int[] cut = contraction.cutOf(contraction.network.reachOfSurplus());
+    int[] cut =
+        contraction.network.surplus() < needed
+            ? least
+            : contraction.cutOf(contraction.network.reachOfSurplus());
     long[] weights = new long[factors.length];
     for (int sum = 0; sum < weights.length; sum++) {
       weights[sum] = weightAt(sum, cut);

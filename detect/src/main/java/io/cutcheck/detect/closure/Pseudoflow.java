@@ -41,7 +41,14 @@ final class Pseudoflow {
 
   private final Meter meter;
 
-  Pseudoflow(FlowNetwork network, Meter meter) {
+  /** The network's surplus. Work stops once that is below the bound. */
+  private long surplus;
+
+  private final long bound;
+
+  Pseudoflow(FlowNetwork network, long bound, Meter meter) {
+    this.bound = bound;
+    this.surplus = network.surplus();
     this.meter = meter;
     int nodes = network.nodes;
     this.network = network;
@@ -63,10 +70,11 @@ final class Pseudoflow {
 
   /** The same, but gives up after about so many steps, and says whether it finished. */
   boolean solveWithin(int from, int to, long mostSteps) {
+    surplus = to - from == network.nodes ? network.surplus() : surplus;
     start(from, to);
     steps = 0;
     long charged = 0;
-    while (highest >= 0 && steps <= mostSteps) {
+    while (highest >= 0 && surplus >= bound && steps <= mostSteps) {
       takeNextRoot();
       if (steps - charged > STEPS_PER_CHARGE) {
         meter.charge(steps - charged);
@@ -75,7 +83,7 @@ final class Pseudoflow {
     }
     meter.charge(steps - charged + to - from);
     Arrays.fill(label, from, to, OUT);
-    return highest < 0;
+    return highest < 0 || surplus < bound;
   }
 
   private void start(int from, int to) {
@@ -246,6 +254,7 @@ final class Pseudoflow {
         enqueue(node);
       }
     }
+    surplus -= Math.clamp(-excess[node], 0, amount);
     excess[node] += amount;
     if (excess[node] > 0 && excess[node] <= amount) {
       enqueue(node);

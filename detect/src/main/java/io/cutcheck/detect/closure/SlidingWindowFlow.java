@@ -18,7 +18,7 @@ final class SlidingWindowFlow {
 
   /** Leaves a maximum flow, or else one whose surplus is below the bound. */
   static void solve(FlowNetwork network, long bound, ClosureTuning tuning, Meter meter) {
-    Pseudoflow pseudoflow = new Pseudoflow(network, meter);
+    Pseudoflow pseudoflow = new Pseudoflow(network, bound, meter);
 
     if (network.nodes > tuning.windowStep() + tuning.windowOverlap()) {
       slide(network, pseudoflow, tuning);

@@ -38,12 +38,12 @@ final class TickCeiling {
     int[] greatest = order.greatest();
     for (int process = 0; process < least.length; process++) {
       int beforeFirst = order.events().first(process) - 1;
-      addProcess(
-          order.forbiddenAfter(),
-          sum.part(process),
-          beforeFirst,
-          least[process],
-          greatest[process]);
+      StepFunction part = sum.part(process);
+      if (order.forbiddenAfter().isEmpty() && (part.neverFalls() || part.neverRises())) {
+        addCounter(part, beforeFirst, part.stepAt(least[process]), part.stepAt(greatest[process]));
+      } else {
+        addProcess(order.forbiddenAfter(), part, beforeFirst, least[process], greatest[process]);
+      }
     }
     for (int tick = 0; tick < timeline.lastTick(); tick++) {
       heights[tick + 1] += heights[tick];
@@ -84,6 +84,16 @@ final class TickCeiling {
     }
     lowest.sort(Comparator.comparingLong(this::at));
     return lowest;
+  }
+
+  /** A part that only rises takes each step as soon as it can, and one that falls when it must. */
+  private void addCounter(StepFunction part, int beforeFirst, int firstStep, int lastStep) {
+    heights[0] += part.value(firstStep) - part.value(0);
+    for (int step = firstStep + 1; step <= lastStep; step++) {
+      int event = beforeFirst + part.start(step);
+      heights[part.neverFalls() ? timeline.since(event) : timeline.until(event) + 1] +=
+          part.value(step) - part.value(step - 1);
+    }
   }
 
   private void addProcess(

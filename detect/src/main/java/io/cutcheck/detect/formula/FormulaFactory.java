@@ -22,13 +22,19 @@ import java.util.Map;
 public final class FormulaFactory {
   private static final int FEW_PARTS = 4;
 
-  private final MemoryLimit memory = new MemoryLimit();
+  private final MemoryLimit memory;
   private final Meter meter;
   private final LocalArithmetic locals;
   private final TermFactory terms;
   private final Map<Formula, Formula> negations = new IdentityHashMap<>();
 
+  /** With the memory that even the shortest run gets. */
   public FormulaFactory(Meter meter) {
+    this(meter, 0);
+  }
+
+  public FormulaFactory(Meter meter, int events) {
+    this.memory = new MemoryLimit(events);
     this.meter = meter;
     this.locals = new LocalArithmetic(memory, meter);
     this.terms = new TermFactory(locals, memory, meter);
@@ -71,6 +77,9 @@ public final class FormulaFactory {
   }
 
   public Formula compare(Relation relation, Term left, Term right) {
+    if (left instanceof Term.Constant(long one) && right instanceof Term.Constant(long other)) {
+      return truth(Operation.of(relation).applyAsLong(one, other) != 0);
+    }
     Range leftRange = terms.rangeOf(left);
     Range rightRange = terms.rangeOf(right);
     if (leftRange.always(relation, rightRange)) {

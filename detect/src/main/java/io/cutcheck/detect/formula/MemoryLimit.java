@@ -7,12 +7,18 @@ import io.cutcheck.detect.limits.EngineLimits;
  * never the heap, so that the limit is reached at the same point on every machine.
  */
 public final class MemoryLimit {
+  private final long mostWords;
   private long words;
+
+  /** For a run of so many events. */
+  public MemoryLimit(int events) {
+    this.mostWords = EngineLimits.formulaWords(events);
+  }
 
   /** Charges for so many 8-byte words that stay in use. */
   public void keep(long count) {
     words += count;
-    if (words > EngineLimits.FORMULA_WORDS) {
+    if (words > mostWords) {
       throw new Exceeded();
     }
   }

@@ -103,6 +103,9 @@ public final class TermFactory {
   }
 
   public Term plus(Term left, Term right) {
+    if (LocalArithmetic.canCombine(left, right) && !ZERO.equals(left) && !ZERO.equals(right)) {
+      return locals.apply(Operation.SUM, left, right);
+    }
     return sum(0, List.of(new Addend(1, left), new Addend(1, right)));
   }
 
@@ -111,6 +114,9 @@ public final class TermFactory {
   }
 
   public Term times(long factor, Term term) {
+    if (LocalArithmetic.canCombine(term, ONE)) {
+      return factor == 1 ? term : locals.apply(Operation.PRODUCT, term, new Constant(factor));
+    }
     return sum(0, List.of(new Addend(factor, term)));
   }
 

@@ -157,12 +157,23 @@ final class AddendSweep {
       }
     }
     past[process] = NO_LIMIT;
+    boolean othersBegun = false;
+    for (int at = 0; at < cells.size(); at++) {
+      othersBegun |= cells.get(at).step > 0 && cells.get(at).cell.process() != process;
+    }
+    if (othersBegun) {
+      learnFromReceipts();
+    }
+    return true;
+  }
+
+  private void learnFromReceipts() {
+
     int edge = needs.first(Math.max(events.first(process), event + 1 - RECENT_EVENTS));
     for (int end = needs.first(event + 1); edge < end; edge++) {
       int sender = events.processOf(needs.target(edge));
       past[sender] = Math.max(past[sender], needs.target(edge) - events.first(sender) + 1);
     }
-    return true;
   }
 
   private void addChange() {

@@ -12,6 +12,7 @@ import io.cutcheck.detect.range.Range;
 final class ChangeNode {
   private static final Range ZERO = Range.of(0);
   private static final int LONGEST_SCAN = 32;
+  private static final int NONE = -1;
 
   /** Null for any but a cell. */
   final StepFunction cell;
@@ -31,6 +32,13 @@ final class ChangeNode {
   private final ChangeNode condition;
   private final ChangeNode left;
   private final ChangeNode right;
+
+  /** The step of a cell that {@link #after} was made from, unless that was several. */
+  private int onlyStep = NONE;
+
+  /** Whether {@link #after} may differ from what it was the time before. */
+  private boolean fresh;
+
   private Range before;
   private Range after;
 
@@ -61,9 +69,14 @@ final class ChangeNode {
   /** For a cell whose process may be in any of these states. */
   void boundCell(int leastState, int greatestState) {
     int last = cell.stepAt(greatestState, step);
-    after =
-        cell.start(last) <= leastState ? Range.of(cell.value(last)) : valuesFrom(leastState, last);
-    before = moved ? Range.of(cell.value(step - 1)) : after;
+    int only = cell.start(last) <= leastState ? last : NONE;
+    fresh = moved || only == NONE || only != onlyStep;
+    before = moved && onlyStep != step - 1 ? Range.of(cell.value(step - 1)) : after;
+    if (fresh) {
+      after = only == NONE ? valuesFrom(leastState, last) : Range.of(cell.value(last));
+      onlyStep = only;
+    }
+    before = moved ? before : after;
     change = moved ? Range.of(cell.value(step) - cell.value(step - 1)) : ZERO;
     change = moved && !cell.range().isNarrow() ? Range.ALL : change;
   }
@@ -86,7 +99,10 @@ final class ChangeNode {
   void boundOperator() {
     boolean chooses = condition != null;
     moved = left.moved || right.moved || chooses && condition.moved;
-    after = apply(chooses ? condition.after : null, left.after, right.after);
+    fresh = after == null || left.fresh || right.fresh || chooses && condition.fresh;
+    if (fresh) {
+      after = apply(chooses ? condition.after : null, left.after, right.after);
+    }
     before = moved ? apply(chooses ? condition.before : null, left.before, right.before) : after;
     change = moved ? after.minus(before) : ZERO;
     change = change.isSingle() ? change : change.meet(changeByOperands());

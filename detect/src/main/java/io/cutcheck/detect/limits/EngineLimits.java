@@ -90,13 +90,6 @@ public final class EngineLimits {
 
   public static final long FORMULA_WORDS = 32L << 20;
 
-  /** For the groups of messages that are kept while a query is written out. */
-  public static final long GROUPING_WORDS = 32L << 20;
-
-  /** Eight bytes each. The narrowest clusters get their clocks first. */
-  public static final long CLUSTER_CLOCK_ENTRIES = 32L << 20;
-
-  public static final int CLOCK_COLUMN_INTS = 16 << 20;
   public static final int CACHED_AGGREGATES = 1 << 20;
 
   /** The edges that counting cuts under a bound on skew may make, which must fit the heap. */
@@ -127,6 +120,20 @@ public final class EngineLimits {
   public static final long VISITED_WORDS = 32L << 20;
 
   private EngineLimits() {}
+
+  /** A formula, and apart from it the groups of messages that are kept while it is written out. */
+  public static long formulaWords(int events) {
+    return Math.max(FORMULA_WORDS, 16L * events);
+  }
+
+  /** Eight bytes each. The narrowest clusters get their clocks first. */
+  public static long clusterClockEntries(int events) {
+    return Math.max(32L << 20, 8L * events);
+  }
+
+  public static long clockColumnInts(int events) {
+    return Math.max(16L << 20, 4L * events);
+  }
 
   /**
    * The changes of value that one join's columns may have, at 12 to 50 bytes each. There is room to

@@ -15,6 +15,7 @@ public final class ClockColumns {
   private final EventOrder order;
   private final Meter meter;
   private final Int2ObjectLinkedOpenHashMap<int[]> kept = new Int2ObjectLinkedOpenHashMap<>();
+  private RankedEdges edges;
 
   /** The order must be a whole run's. */
   public ClockColumns(EventOrder order, Meter meter) {
@@ -35,7 +36,8 @@ public final class ClockColumns {
     if (column == null) {
       column = columnOf(earlier);
       kept.put(earlier, column);
-      if (kept.size() > 1 && (long) kept.size() * column.length > EngineLimits.CLOCK_COLUMN_INTS) {
+      if (kept.size() > 1
+          && (long) kept.size() * column.length > EngineLimits.clockColumnInts(column.length)) {
         kept.removeFirst();
       }
     }
@@ -46,18 +48,12 @@ public final class ClockColumns {
   private int[] columnOf(int process) {
     Events events = order.events();
     meter.charge((long) WORK_PER_EVENT * events.count());
-    Edges needs = order.needs();
-    int[] column = new int[events.count()];
-    int[] latest = new int[events.processCount()];
-    for (int rank = 0; rank < events.count(); rank++) {
-      int event = order.eventAt(rank);
-      int owner = events.processOf(event);
-      int known = owner == process ? events.numberOf(event) : latest[owner];
-      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-        known = Math.max(known, column[needs.target(edge)]);
-      }
-      column[event] = latest[owner] = known;
+    edges = edges == null ? new RankedEdges(order) : edges;
+    int[] labels = edges.newLabels();
+    for (int number = 1; number <= events.countOf(process); number++) {
+      edges.raise(labels, events.event(process, number), number);
     }
-    return column;
+    edges.spreadForward(labels);
+    return edges.byEvent(labels);
   }
 }

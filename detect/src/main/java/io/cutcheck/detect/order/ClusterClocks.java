@@ -34,7 +34,7 @@ public final class ClusterClocks {
             .sorted(Comparator.comparingInt(it -> it.length))
             .toList()) {
       entries += GroupClocks.sizeOf(trace.events(), members);
-      if (entries <= EngineLimits.CLUSTER_CLOCK_ENTRIES) {
+      if (entries <= EngineLimits.clusterClockEntries(trace.events().count())) {
         for (int position = 0; position < members.length; position++) {
           clusterOf[members[position]] = clusters.size();
           positions[members[position]] = position;

@@ -21,6 +21,27 @@ public final class Edges {
     return new Edges(messages.firstReceipts(), messages.sendsReceived());
   }
 
+  /** Whether these are the edges {@link #toSends}. */
+  boolean areOf(Messages messages) {
+    return targets == messages.sendsReceived();
+  }
+
+  /** Those, turned round. Messages are in the order of their sends, so this needs no sorting. */
+  static Edges toReceives(Messages messages, int events) {
+    int[] arrivedBefore = new int[messages.count() + 1];
+    int[] receives = new int[messages.sendsReceived().length + 1];
+    for (int message = 0, arrived = 0; message < messages.count(); message++) {
+      receives[arrived] = messages.receiveEvent(message);
+      arrived += messages.receiveEvent(message) == Messages.LOST ? 0 : 1;
+      arrivedBefore[message + 1] = arrived;
+    }
+    int[] first = new int[events + 1];
+    for (int event = 0; event <= events; event++) {
+      first[event] = arrivedBefore[messages.firstSent(event)];
+    }
+    return new Edges(first, receives);
+  }
+
   /** From each of the first so many sources to the target in the same place. */
   public static Edges between(int events, int[] sources, int[] targets, int count) {
     int[] ends = runningTotals(tally(sources, count, events + 1));
@@ -77,6 +98,19 @@ public final class Edges {
 
   public int target(int edge) {
     return targets[edge];
+  }
+
+  /** Of the edges from one up to another, the greatest target that is below the limit, or -1. */
+  public int greatestTargetBelow(int fromEdge, int endEdge, int limit) {
+    int greatest = -1;
+    for (int edge = fromEdge; edge < endEdge; edge += 2) {
+      int one = targets[edge];
+      int other = targets[Math.min(edge + 1, endEdge - 1)];
+      greatest =
+          Math.max(
+              greatest, Math.max(one | limit - 1 - one >> 31, other | limit - 1 - other >> 31));
+    }
+    return greatest;
   }
 
   public Edges reversed() {

@@ -18,6 +18,9 @@ public final class EventOrder {
   public static final int BEFORE = -1;
   public static final int AFTER = Integer.MAX_VALUE;
 
+  private static final int LEAST_SLAB = 1 << 16;
+  private static final int SLAB_PER_PROCESS = 32;
+
   private final Trace trace;
   private final Events events;
   private final Edges needs;
@@ -26,11 +29,13 @@ public final class EventOrder {
   private final int[] sweep;
   private final BitSet joinsNext;
   private final BitSet forbiddenAfter;
+  private final boolean total;
   private Edges neededBy;
   private int[] ranks;
-  private Timeline timeline;
+  private volatile Timeline timeline;
 
-  private EventOrder(Trace trace, Edges needs, int[] sweep) {
+  private EventOrder(Trace trace, Edges needs, int[] sweep, boolean total) {
+    this.total = total;
     this.trace = trace;
     this.events = trace.events();
     this.forbiddenAfter = new BitSet();
@@ -43,12 +48,13 @@ public final class EventOrder {
   }
 
   private EventOrder(EventOrder parent, Implications implications, int[] least, int[] greatest) {
-    this.needs = implications.joinedWith(parent.needs);
+    this.needs = implications.hasEdges() ? implications.joinedWith(parent.needs) : parent.needs;
     this.events = parent.events;
     this.forbiddenAfter = (BitSet) parent.forbiddenAfter.clone();
     implications.markForbidden(forbiddenAfter);
     StrongComponents groups = new StrongComponents(parent, needs, least, greatest);
     this.trace = parent.trace;
+    this.total = false;
     this.least = least;
     this.greatest = greatest;
     this.sweep = groups.sweep;
@@ -62,14 +68,14 @@ public final class EventOrder {
             .ticked()
             .map(ticked -> new Edges(ticked.firstNeed(), ticked.needs()))
             .orElseGet(() -> Edges.toSends(trace.messages()));
-    return new EventOrder(trace, needs, trace.order());
+    return new EventOrder(trace, needs, trace.order(), false);
   }
 
   /** The cuts that one schedule of a whole run passes: each event needs the one before. */
   public EventOrder along(int[] schedule) {
     int[] later = Arrays.copyOfRange(schedule, Math.min(1, schedule.length), schedule.length);
     return new EventOrder(
-        trace, Edges.between(schedule.length, later, schedule, later.length), schedule);
+        trace, Edges.between(schedule.length, later, schedule, later.length), schedule, true);
   }
 
   /** The slice: those of these cuts that also obey the implications, if there is one. */
@@ -91,7 +97,8 @@ public final class EventOrder {
     Arrays.setAll(low, process -> Math.max(least[process], implications.least[process]));
     Arrays.setAll(high, process -> Math.min(greatest[process], implications.greatest[process]));
     MovingCut frontier =
-        new MovingCut(events(), edges, rising, rising ? least : greatest, rising ? high : low);
+        new MovingCut(events(), edges, rising, rising ? least : greatest, rising ? high : low)
+            .leapingBy(timeline);
     for (int process = 0; process < low.length; process++) {
       if (low[process] > high[process]) {
         frontier.moveTo(process, rising ? Integer.MAX_VALUE : -1);
@@ -138,7 +145,7 @@ public final class EventOrder {
     if (Arrays.equals(states, least) || Arrays.equals(states, greatest)) {
       return states;
     }
-    MovingCut cut = frontierAt(rising, rising ? least : greatest);
+    MovingCut cut = frontierAt(rising, rising ? least : greatest).leapingBy(timeline);
     for (int process = 0; process < states.length; process++) {
       cut.moveTo(process, states[process]);
     }
@@ -147,7 +154,7 @@ public final class EventOrder {
 
   /** The least cut that holds these events; a negative one stands for none. */
   public int[] leastCutWith(int... wanted) {
-    MovingCut frontier = rising();
+    MovingCut frontier = rising().leapingBy(timeline);
     Arrays.stream(wanted).filter(event -> event >= 0).forEach(frontier::pass);
     if (!frontier.settle()) {
       throw new IllegalArgumentException("no cut holds " + Arrays.toString(wanted));
@@ -176,7 +183,10 @@ public final class EventOrder {
   /** {@link #needs}, turned round. */
   public synchronized Edges neededBy() {
     if (neededBy == null) {
-      neededBy = needs.reversed();
+      neededBy =
+          needs.areOf(trace.messages())
+              ? Edges.toReceives(trace.messages(), events.count())
+              : needs.reversed();
     }
     return neededBy;
   }
@@ -200,6 +210,49 @@ public final class EventOrder {
     return !events().isIn(event, least) && events().isIn(event, greatest);
   }
 
+  /** Takes the events from one up to another, which are of one process. */
+  @FunctionalInterface
+  interface StretchAction {
+    void accept(int from, int to);
+  }
+
+  /**
+   * Covers the open events a slab of ranks at a time, so that what is read or written by rank, or
+   * about nearby events, stays in the processor's cache.
+   */
+  void forEachOpenStretch(StretchAction action) {
+    int[] ofEvent = ranks();
+    int[] done = least();
+    int slab = Math.max(LEAST_SLAB, SLAB_PER_PROCESS * least.length);
+    for (int start = 0; start < sweep.length; start += slab) {
+      for (int process = 0; process < least.length; process++) {
+        int first = events.first(process);
+        int from = first + done[process];
+        int to =
+            Galloping.firstAbove(
+                ofEvent,
+                start + slab - 1,
+                from,
+                first + greatest[process],
+                from + (int) ((long) events.countOf(process) * slab / sweep.length));
+        if (from < to) {
+          action.accept(from, to);
+          done[process] = to - first;
+        }
+      }
+    }
+  }
+
+  /** Whether it has just the trace's own edges, and all its cuts. */
+  boolean isWholeRun() {
+    return sweep == trace.order() && !total;
+  }
+
+  /** Whether it is known to be that of one schedule. */
+  boolean isTotal() {
+    return total;
+  }
+
   public int openCount() {
     return sweep.length;
   }
@@ -210,6 +263,11 @@ public final class EventOrder {
    */
   public int eventAt(int rank) {
     return sweep[rank];
+  }
+
+  /** {@link #eventAt} every rank. The array is shared: only read it. */
+  public int[] sweep() {
+    return sweep;
   }
 
   /** For an order without groups: the cut that has the open events of all lower ranks. */

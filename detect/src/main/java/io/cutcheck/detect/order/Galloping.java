@@ -1,24 +1,40 @@
 package io.cutcheck.detect.order;
 
-/** A binary search that starts from a guess, and is quick if that is near. */
+/** Binary searches. Their halving has no branch on the values, which would be guessed wrongly. */
 public final class Galloping {
   private Galloping() {}
 
   /** The first index of an ascending stretch whose value is above the bound, or else its end. */
-  public static int firstAbove(int[] values, int bound, int from, int end, int guess) {
+  public static int firstAbove(int[] values, int bound, int from, int end) {
     int low = from;
-    int high = end;
-    int probe = Math.min(guess, high - 1);
-    for (int stride = guess < from ? end : 1; low < high; stride = Math.min(stride, end) << 1) {
-      probe = probe < low || probe >= high ? (low + high) >>> 1 : probe;
-      if (values[probe] <= bound) {
-        low = probe + 1;
-        probe += stride;
-      } else {
-        high = probe;
-        probe -= stride;
-      }
+    for (int length = end - from; length > 0; length >>= 1) {
+      int isAbove = (int) ((long) bound - values[low + (length >> 1)] >> 63);
+      low += length - (length >> 1) & ~isAbove;
     }
     return low;
+  }
+
+  /** The same from a guess, and quick if that is near. One outside the stretch is ignored. */
+  public static int firstAbove(int[] values, int bound, int from, int end, int guess) {
+    if (guess < from || guess >= end) {
+      return firstAbove(values, bound, from, end);
+    }
+    int stride = 1;
+    if (values[guess] <= bound) {
+      int low = guess + 1;
+      for (; stride <= end - low && values[low + stride - 1] <= bound; stride = widened(stride)) {
+        low += stride;
+      }
+      return firstAbove(values, bound, low, low + Math.min(end - low, stride - 1));
+    }
+    int high = guess;
+    for (; stride <= high - from && values[high - stride] > bound; stride = widened(stride)) {
+      high -= stride;
+    }
+    return firstAbove(values, bound, high - Math.min(high - from, stride - 1), high);
+  }
+
+  private static int widened(int stride) {
+    return Math.min(stride, 1 << 28) << 2;
   }
 }

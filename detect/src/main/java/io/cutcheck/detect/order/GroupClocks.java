@@ -10,6 +10,9 @@ import java.util.Arrays;
  * Cost: the group's events times its size, in time and in memory.
  */
 public final class GroupClocks {
+  /** Clocks are merged so many entries at a time. Those beyond a row are written again later. */
+  private static final int LANES = 4;
+
   private final Events events;
   private final int[] members;
 
@@ -27,7 +30,7 @@ public final class GroupClocks {
     this.least = new int[members.length][];
     this.greatest = new int[members.length][];
     for (int member = 0; member < members.length; member++) {
-      least[member] = new int[(events.countOf(members[member]) + 1) * members.length];
+      least[member] = new int[(events.countOf(members[member]) + 1) * members.length + LANES];
       greatest[member] = new int[least[member].length];
     }
     int[] position = new int[events.processCount()];
@@ -71,7 +74,8 @@ public final class GroupClocks {
     int width = members.length;
     int[] clocks = least[member];
     int first = events.first(members[member]);
-    for (int state = done[member] + 1; state * width < clocks.length; done[member] = state++) {
+    int last = events.countOf(members[member]);
+    for (int state = done[member] + 1; state <= last; done[member] = state++) {
       int row = state * width;
       int knownRow = row - width;
       for (int edge = needs.first(first + state - 1); edge < needs.first(first + state); edge++) {
@@ -93,26 +97,35 @@ public final class GroupClocks {
   }
 
   private void merge(int[] own, int row, int knownRow, int[] other, int otherRow) {
-    for (int member = 0; member < members.length; member++) {
-      own[row + member] = Math.max(own[knownRow + member], other[otherRow + member]);
-    }
+    int at = 0;
+    do {
+      own[row + at] = Math.max(own[knownRow + at], other[otherRow + at]);
+      own[row + at + 1] = Math.max(own[knownRow + at + 1], other[otherRow + at + 1]);
+      own[row + at + 2] = Math.max(own[knownRow + at + 2], other[otherRow + at + 2]);
+      own[row + at + 3] = Math.max(own[knownRow + at + 3], other[otherRow + at + 3]);
+      at += LANES;
+    } while (at < members.length);
   }
 
   /** Another may go on for as long as it knows of no later state of the member. */
   private void invert() {
-    int width = members.length;
-    for (int other = 0; other < width; other++) {
-      int[] known = least[other];
-      for (int state = 0, row = 0; row < known.length; state++, row += width) {
-        for (int member = 0; member < width; member++) {
-          greatest[member][known[row + member] * width + other] = state;
-        }
+    for (int member = 0; member < members.length; member++) {
+      for (int other = 0; other < members.length; other++) {
+        invert(member, other);
       }
     }
-    for (int[] clocks : greatest) {
-      for (int entry = width; entry < clocks.length; entry++) {
-        clocks[entry] = Math.max(clocks[entry], clocks[entry - width]);
-      }
+  }
+
+  private void invert(int member, int other) {
+    int width = members.length;
+    int[] known = least[other];
+    int[] most = greatest[member];
+    for (int state = 0, last = events.countOf(members[other]); state <= last; state++) {
+      most[known[state * width + member] * width + other] = state;
+    }
+    for (int state = 0, last = events.countOf(members[member]), reach = 0; state <= last; state++) {
+      reach = Math.max(reach, most[state * width + other]);
+      most[state * width + other] = reach;
     }
   }
 }

@@ -5,6 +5,7 @@ import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /**
  * Picks a chain of open events, each needed by the next, through which many causal paths pass. Any
@@ -30,13 +31,16 @@ final class HubChain {
     Messages messages = order.trace().messages();
     int[] least = order.least();
     int[] greatest = order.greatest();
-    int[] path = criticalPath(order);
-    boolean isTotal = path.length == order.openCount();
-    if (!isTotal
-        && order.trace().ticked().filter(ticked -> areSharp(ticked.ticks(), order)).isPresent()) {
+    if (order.isTotal()) {
+      int[] all = new int[order.openCount()];
+      Arrays.setAll(all, order::eventAt);
+      return all;
+    }
+    if (order.trace().ticked().filter(ticked -> areSharp(ticked.ticks(), order)).isPresent()) {
       int ticks = least.length - 1;
       return stretch(events.first(ticks) + least[ticks], greatest[ticks] - least[ticks]);
     }
+    int[] path = criticalPath(order);
     int most = traffic(messages, path);
     int busiest = NONE;
     for (int process = 0; process < least.length; process++) {
@@ -51,6 +55,14 @@ final class HubChain {
     return busiest == NONE
         ? path
         : stretch(events.first(busiest) + least[busiest], greatest[busiest] - least[busiest]);
+  }
+
+  /** Whether the chain is all the ticks of a skew. */
+  static boolean isOfTicks(int[] chain, EventOrder order) {
+    int ticks = order.events().processCount() - 1;
+    return order.trace().ticked().isPresent()
+        && Arrays.equals(
+            chain, stretch(order.events().first(ticks), order.events().countOf(ticks)));
   }
 
   /** Whether most events are soon followed by a tick. */

@@ -2,8 +2,8 @@ package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.TimestampRanks;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
-import java.util.function.IntUnaryOperator;
 
 /**
  * Orders a whole run's events lazily: none comes before something that was asked for needs it. Each
@@ -34,7 +34,27 @@ public final class LazyScheduler {
    */
   public static int[] byTimestamps(EventOrder order) {
     TimestampRanks times = order.trace().timestampRanks();
-    return sorted(order, times::latestInPast, times.count() + 1);
+    int[] legs = new int[order.openCount() + 1];
+    int[] ranks = order.ranks();
+    for (int event = 0; event < ranks.length; event++) {
+      legs[ranks[event] + 1] = times.latestInPast(event);
+    }
+    return sorted(order, legs, times.count() + 1);
+  }
+
+  /** The schedule that asking for these events in the order of their ranks would give. */
+  public static int[] asNeededBy(EventOrder order, BitSet wanted) {
+    RankedEdges edges = new RankedEdges(order);
+    int[] legs = edges.newLabels();
+    int[] ranks = order.ranks();
+    for (int event = wanted.nextSetBit(0); event >= 0; event = wanted.nextSetBit(event + 1)) {
+      edges.raise(legs, event, ranks.length - ranks[event]);
+    }
+    edges.spreadBackward(legs);
+    for (int place = 0; place < legs.length; place++) {
+      legs[place] = ranks.length - legs[place];
+    }
+    return sorted(order, legs, legs.length);
   }
 
   /** Runs the event, and all that it needs. Those that had not run are reported, in no order. */
@@ -52,21 +72,26 @@ public final class LazyScheduler {
 
   /** All events in order, with those that nothing has needed last. */
   public int[] finish() {
-    return sorted(order, event -> legOfEvent[event] == 0 ? legs : legOfEvent[event] - 1, legs + 1);
+    int[] byPlace = new int[legOfEvent.length + 1];
+    int[] ranks = order.ranks();
+    for (int event = 0; event < ranks.length; event++) {
+      byPlace[ranks[event] + 1] = legOfEvent[event] == 0 ? legs : legOfEvent[event] - 1;
+    }
+    return sorted(order, byPlace, legs + 1);
   }
 
-  /** By leg, counted from 0, and within a leg by rank. */
-  private static int[] sorted(EventOrder order, IntUnaryOperator legOf, int legs) {
-    int[] sorted = new int[order.events().count()];
+  /** By leg, and within a leg by rank. Each event's leg, from 0, stands at its rank plus one. */
+  private static int[] sorted(EventOrder order, int[] legAt, int legs) {
+    int[] sorted = new int[order.openCount()];
     int[] next = new int[legs + 1];
-    for (int event = 0; event < sorted.length; event++) {
-      next[legOf.applyAsInt(event) + 1]++;
+    for (int rank = 0; rank < sorted.length; rank++) {
+      next[legAt[rank + 1] + 1]++;
     }
     for (int leg = 1; leg < next.length; leg++) {
       next[leg] += next[leg - 1];
     }
     for (int rank = 0; rank < sorted.length; rank++) {
-      sorted[next[legOf.applyAsInt(order.eventAt(rank))]++] = order.eventAt(rank);
+      sorted[next[legAt[rank + 1]]++] = order.eventAt(rank);
     }
     return sorted;
   }

@@ -12,6 +12,9 @@ public final class MovingCut {
   /** What {@link #settleNext} returns when no process has moved. */
   public static final int SETTLED = -1;
 
+  /** A leap takes a search in each process, so it must pass so many events of each. */
+  private static final int LEAST_LEAP = 32;
+
   private final Events events;
   private final Edges edges;
   private final boolean rising;
@@ -20,6 +23,14 @@ public final class MovingCut {
   private final int[] limit;
   private final int[] queue;
   private Edges added;
+
+  /** Null unless it may leap. */
+  private Timeline timeline;
+
+  /** The tick of the last leap, and its cut. The edges behind that need not be followed. */
+  private int leapTick;
+
+  private int[] leapt;
   private int head;
   private int waiting;
   private boolean stuck;
@@ -80,7 +91,15 @@ public final class MovingCut {
     int from = events.first(process) + Math.min(settled[process], wanted[process]);
     int to = events.first(process) + Math.max(settled[process], wanted[process]);
     settled[process] = wanted[process];
-    follow(edges, from, to);
+    if (timeline != null && to - from > LEAST_LEAP) {
+      leapTo(rising ? timeline.since(to - 1) : timeline.until(from));
+    }
+    if (leapt == null) {
+      follow(edges, from, to);
+    } else {
+      int edge = Math.clamp(events.first(process) + leapt[process], from, to);
+      follow(edges, rising ? edge : from, rising ? to : edge);
+    }
     if (added != null) {
       follow(added, from, to);
     }
@@ -97,6 +116,27 @@ public final class MovingCut {
 
   public int[] cut() {
     return wanted.clone();
+  }
+
+  /** Lets long moves leap to a cut of the order's timeline, unless that is null. They end alike. */
+  MovingCut leapingBy(Timeline known) {
+    timeline = known;
+    leapTick = rising || known == null ? 0 : known.lastTick();
+    return this;
+  }
+
+  private void leapTo(int tick) {
+    int passed =
+        rising
+            ? timeline.eventsBegunBetween(leapTick, tick)
+            : timeline.eventsBegunBetween(tick, leapTick);
+    if (passed > LEAST_LEAP * wanted.length) {
+      leapTick = tick;
+      leapt = rising ? timeline.leastFrom(tick) : timeline.greatestUpTo(tick);
+      for (int process = 0; process < leapt.length; process++) {
+        moveTo(process, leapt[process]);
+      }
+    }
   }
 
   /** Obeys a second set of edges, those of the events that lie behind the start included. */

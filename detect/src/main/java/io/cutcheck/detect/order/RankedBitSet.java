@@ -15,11 +15,36 @@ public final class RankedBitSet {
     words[number >> 6] |= 1L << number;
   }
 
+  /** Adds the number if the bit is 1. */
+  public void add(int number, long bit) {
+    words[number >> 6] |= bit << number;
+  }
+
+  /** Writes the members from this number on into the array, as many as fit, and counts them. */
+  public int list(int from, int[] members) {
+    int count = 0;
+    long mask = -1L << from;
+    for (int word = from >> 6; word < words.length && count < members.length; word++, mask = -1) {
+      for (long bits = words[word] & mask; bits != 0 && count < members.length; bits &= bits - 1) {
+        members[count++] = word << 6 | Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return count;
+  }
+
   /** The other must have the same limit. */
   public void addAll(RankedBitSet other) {
     for (int word = 0; word < words.length; word++) {
       words[word] |= other.words[word];
     }
+  }
+
+  public int count() {
+    int count = 0;
+    for (long word : words) {
+      count += Long.bitCount(word);
+    }
+    return count;
   }
 
   /** 1 for a member, otherwise 0. */

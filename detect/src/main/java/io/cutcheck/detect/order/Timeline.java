@@ -1,6 +1,8 @@
 package io.cutcheck.detect.order;
 
+import io.cutcheck.trace.ClockTicks;
 import io.cutcheck.trace.Events;
+import io.cutcheck.trace.TickedOrder;
 import java.util.Arrays;
 
 /**
@@ -15,31 +17,38 @@ import java.util.Arrays;
 public final class Timeline {
   private static final int SAMPLES = 1 << 16;
 
+  private record Indexes(TickIndex since, TickIndex until) {}
+
   private final EventOrder order;
   private final int[] hub;
   private final int lastTick;
   private final int[] since;
 
-  /** While it is filled, the ticks count back from the last, so that 0 says nothing. */
   private final int[] until;
 
   private final int[] begunBy;
   private final int[] doneBefore;
+  private Indexes indexes;
 
   Timeline(EventOrder order) {
     this.order = order;
-    Events events = order.events();
-    since = new int[events.count()];
-    until = new int[events.count()];
     hub = HubChain.of(order);
     lastTick = hub.length;
-    for (int done = 0; done < hub.length; done++) {
-      since[hub[done]] = done + 1;
-      until[hub[done]] = lastTick - done;
+    if (order.isTotal()) {
+      until = order.ranks();
+      since = new int[until.length];
+      Arrays.setAll(since, event -> until[event] + 1);
+    } else if (order.isWholeRun() && HubChain.isOfTicks(hub, order)) {
+      since = new int[order.events().count()];
+      until = new int[since.length];
+      labelByClocks(order.trace().ticked().orElseThrow());
+    } else {
+      RankedEdges edges = new RankedEdges(order);
+      int[] labels = edges.newLabels();
+      since = sweepForward(edges, labels);
+      Arrays.fill(labels, 0);
+      until = sweepBackward(edges, labels);
     }
-    sweepForward();
-    sweepBackward();
-    Arrays.setAll(until, event -> lastTick - until[event]);
     begunBy = new int[lastTick + 2];
     doneBefore = new int[lastTick + 2];
     countSample();
@@ -84,21 +93,35 @@ public final class Timeline {
     return Math.max(0, begunBy[finalTick] - doneBefore[firstTick]);
   }
 
-  /** Of some events of one process, the first that a cut of this tick may lack, or their end. */
-  public int firstUndoneAt(int tick, int firstEvent, int endEvent) {
-    return firstAbove(until, tick - 1, firstEvent, endEvent);
+  int eventsBegunBetween(int earlierTick, int laterTick) {
+    return begunBy[laterTick] - begunBy[earlierTick];
   }
 
-  /** Of some events of one process, the first that no cut of this tick has, or their end. */
-  public int firstBeyond(int tick, int firstEvent, int endEvent) {
-    return firstAbove(since, tick, firstEvent, endEvent);
+  /**
+   * Narrows each range of a process's states to those that the cuts of its ticks can have. None
+   * ends up empty.
+   */
+  public void narrow(
+      int[] process, int[] from, int[] to, int[] firstTick, int[] finalTick, int size) {
+    Indexes known = indexes();
+    Events events = order.events();
+    for (int row = 0; row < size; row++) {
+      int undone = known.until.firstFrom(process[row], firstTick[row]) - events.first(process[row]);
+      from[row] = Math.max(from[row], Math.min(undone, to[row]));
+    }
+    for (int row = 0; row < size; row++) {
+      int next = Math.min(finalTick[row], lastTick) + 1;
+      int beyond = known.since.firstFrom(process[row], next) - events.first(process[row]);
+      to[row] = Math.min(to[row], Math.max(beyond, from[row]));
+    }
   }
 
-  /** Ticks pass fairly evenly, so it starts from an interpolation. There must be some event. */
-  private static int firstAbove(int[] labels, int tick, int first, int end) {
-    float share = (tick - labels[first]) / (labels[end - 1] - labels[first] + 1f);
-    int guess = first + (int) (Math.clamp(share, 0, 1) * (end - first));
-    return Galloping.firstAbove(labels, tick, first, end, guess);
+  private synchronized Indexes indexes() {
+    if (indexes == null) {
+      indexes =
+          new Indexes(new TickIndex(order, since, lastTick), new TickIndex(order, until, lastTick));
+    }
+    return indexes;
   }
 
   /** The cut of the open events whose label is at most the tick. */
@@ -108,67 +131,50 @@ public final class Timeline {
     for (int process = 0; process < cut.length; process++) {
       int first = order.events().first(process);
       cut[process] =
-          Galloping.firstAbove(labels, tick, first + cut[process], first + high[process], -1)
-              - first;
+          Galloping.firstAbove(labels, tick, first + cut[process], first + high[process]) - first;
     }
     return cut;
   }
 
-  private void sweepForward() {
-    Events events = order.events();
-    Edges needs = order.needs();
-    int[] latest = new int[events.processCount()];
-    int groupStart = 0;
-    int tick = 0;
-    for (int rank = 0; rank < order.openCount(); rank++) {
-      int event = order.eventAt(rank);
-      int process = events.processOf(event);
-      tick = Math.max(tick, Math.max(latest[process], since[event]));
-      for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-        tick = Math.max(tick, since[needs.target(edge)]);
-      }
-      if (order.endsGroup(rank)) {
-        latest[process] = since[event] = tick;
-        for (; groupStart < rank; groupStart++) {
-          int member = order.eventAt(groupStart);
-          latest[events.processOf(member)] = since[member] = tick;
-        }
-        groupStart++;
-        tick = 0;
-      }
+  /** A path through a tick reaches no earlier one, so the run's own messages are enough. */
+  private void labelByClocks(TickedOrder ticked) {
+    ClockTicks ticks = ticked.ticks();
+    EventOrder plain = EventOrder.of(ticked.plain());
+    RankedEdges edges = new RankedEdges(plain);
+    int[] labels = edges.newLabels();
+    int[] ranks = plain.ranks();
+    for (int event = 0; event < ranks.length; event++) {
+      since[event] = ticks.lastInPast(event);
+      labels[ranks[event] + 1] = Math.max(0, lastTick + 1 - ticks.firstAfter(event));
+    }
+    edges.spreadBackward(labels);
+    for (int event = 0; event < ranks.length; event++) {
+      until[event] = lastTick - labels[ranks[event] + 1];
+    }
+    for (int done = 0; done < hub.length; done++) {
+      since[hub[done]] = done + 1;
+      until[hub[done]] = done;
     }
   }
 
-  private void sweepBackward() {
-    Events events = order.events();
-    int[] latest = new int[events.processCount()];
-    int groupEnd = order.openCount() - 1;
-    int ticks = 0;
-    for (int rank = groupEnd; rank >= 0; rank--) {
-      int event = order.eventAt(rank);
-      int process = events.processOf(event);
-      ticks = Math.max(ticks, Math.max(latest[process], until[event]));
-      if (rank == 0 || order.endsGroup(rank - 1)) {
-        latest[process] = ticks;
-        passBack(event, ticks);
-        for (; groupEnd > rank; groupEnd--) {
-          int member = order.eventAt(groupEnd);
-          latest[events.processOf(member)] = ticks;
-          passBack(member, ticks);
-        }
-        groupEnd--;
-        ticks = 0;
-      }
+  private int[] sweepForward(RankedEdges edges, int[] labels) {
+    for (int done = 0; done < hub.length; done++) {
+      edges.raise(labels, hub[done], done + 1);
     }
+    edges.spreadForward(labels);
+    return edges.byEvent(labels);
   }
 
-  private void passBack(int event, int ticks) {
-    Edges needs = order.needs();
-    until[event] = ticks;
-    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-      int target = needs.target(edge);
-      until[target] = Math.max(until[target], ticks);
+  /** During the sweep the ticks count back from the last, so that 0 says nothing. */
+  private int[] sweepBackward(RankedEdges edges, int[] labels) {
+    for (int done = 0; done < hub.length; done++) {
+      edges.raise(labels, hub[done], lastTick - done);
     }
+    edges.spreadBackward(labels);
+    for (int place = 0; place < labels.length; place++) {
+      labels[place] = lastTick - labels[place];
+    }
+    return edges.byEvent(labels);
   }
 
   private void countSample() {

@@ -43,7 +43,7 @@ public final class PlanningContext {
     this.driver = driver;
     this.shared = shared;
     this.meter = meter;
-    this.formulas = new FormulaFactory(meter);
+    this.formulas = new FormulaFactory(meter, whole.events().count());
     this.linearizer = new Linearizer(whole.trace(), formulas);
     this.normaliser = new Normaliser(formulas);
   }

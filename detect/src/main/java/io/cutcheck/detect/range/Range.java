@@ -58,11 +58,11 @@ public record Range(long least, long greatest) {
     }
     long one = least * factor;
     long other = greatest * factor;
-    return new Range(Math.min(one, other), Math.max(one, other));
+    return between(Math.min(one, other), Math.max(one, other));
   }
 
   public Range times(Range other) {
-    return times(other.least).join(times(other.greatest));
+    return other.isSingle() ? times(other.least) : times(other.least).join(times(other.greatest));
   }
 
   public Range plus(Range other) {
@@ -75,7 +75,9 @@ public record Range(long least, long greatest) {
   }
 
   public Range minus(Range other) {
-    return plus(other.times(-1));
+    return isSingle() && other.isSingle() && (least | other.least) >= 0
+        ? of(least - other.least)
+        : plus(other.times(-1));
   }
 
   /** The divisor is positive. Rounds down. */
@@ -84,11 +86,11 @@ public record Range(long least, long greatest) {
   }
 
   public Range min(Range other) {
-    return new Range(Math.min(least, other.least), Math.min(greatest, other.greatest));
+    return between(Math.min(least, other.least), Math.min(greatest, other.greatest));
   }
 
   public Range max(Range other) {
-    return new Range(Math.max(least, other.least), Math.max(greatest, other.greatest));
+    return between(Math.max(least, other.least), Math.max(greatest, other.greatest));
   }
 
   /** The range of a comparison's truth, as 0 or 1. */

@@ -7,6 +7,7 @@ import io.cutcheck.detect.join.algebra.Shapes;
 import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
@@ -23,6 +24,7 @@ import java.util.function.IntToLongFunction;
  * becomes a {@link StepColumn}, by merging the changes of what it reads.
  */
 public final class ColumnStore {
+  private final RunIndexes indexes;
   private final Trace trace;
   private final int[] origins;
   private final int processes;
@@ -36,6 +38,7 @@ public final class ColumnStore {
   private long keptSteps;
 
   public ColumnStore(RunIndexes indexes, StringCodes codes, Meter meter) {
+    this.indexes = indexes;
     this.trace = indexes.trace();
     this.origins = indexes.origins();
     this.processes = origins.length - 1;
@@ -93,11 +96,7 @@ public final class ColumnStore {
           case Scalar.Apply apply ->
               OneOf.of(apply)
                   .filter(ColumnStore::isOfLabel)
-                  .map(
-                      test ->
-                          everyState(
-                              (process, state) ->
-                                  test.admits(trace.labels().codeAt(process, state)) ? 1 : 0))
+                  .map(this::labelled)
                   .orElseGet(() -> merged(apply));
           default -> throw new IllegalArgumentException("not a function of one state: " + scalar);
         };
@@ -110,6 +109,28 @@ public final class ColumnStore {
     return test.read() instanceof Scalar.OfState read
         && read.attribute() == Scalar.StateAttribute.LABEL
         && read.state().stepsBack() == 0;
+  }
+
+  private StepColumn labelled(OneOf test) {
+    RankedBitSet events = indexes.labels().map(it -> it.carriersOf(test.values())).orElse(null);
+    if (events == null || test.admits(0)) {
+      return everyState(
+          (process, state) -> test.admits(trace.labels().codeAt(process, state)) ? 1 : 0);
+    }
+    StepColumn.Builder builder =
+        new StepColumn.Builder(origins, Math.min(origins[processes], 2 * events.count()));
+    int event = events.next(0);
+    for (int process = 0; process < processes; process++) {
+      builder.set(origins[process], 0);
+      for (int end = trace.events().first(process + 1), next; event < end; event = next) {
+        next = events.next(event + 1);
+        builder.set(event + process + 1, 1);
+        if (event + 1 < Math.min(next, end)) {
+          builder.set(event + process + 2, 0);
+        }
+      }
+    }
+    return builder.build();
   }
 
   private StepColumn attribute(Scalar.OfState read) {

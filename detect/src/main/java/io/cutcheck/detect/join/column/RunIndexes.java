@@ -20,9 +20,10 @@ public final class RunIndexes {
   private final int[] origins;
   private final Map<MapVariable, EntryIndex> entries = new ConcurrentHashMap<>();
   private final Map<List<MapVariable>, int[]> keyNumbers = new ConcurrentHashMap<>();
-  private final Map<Field, Optional<FieldIndex>> fields = new ConcurrentHashMap<>();
+  private final Map<Field, Optional<BitmapIndex>> fields = new ConcurrentHashMap<>();
   private volatile Boolean timestampsNeverFall;
   private ClusterClocks clusters;
+  private Optional<BitmapIndex> labels;
 
   public RunIndexes(Trace trace) {
     this.trace = trace;
@@ -50,8 +51,15 @@ public final class RunIndexes {
     return entries.computeIfAbsent(map, _ -> new EntryIndex(map, origins));
   }
 
-  public Optional<FieldIndex> indexOf(Field field) {
-    return fields.computeIfAbsent(field, _ -> FieldIndex.of(field, trace.messages().count()));
+  public Optional<BitmapIndex> indexOf(Field field) {
+    return fields.computeIfAbsent(field, _ -> BitmapIndex.of(field, trace.messages().count()));
+  }
+
+  synchronized Optional<BitmapIndex> labels() {
+    if (labels == null) {
+      labels = BitmapIndex.of(trace.labels(), trace.events().count());
+    }
+    return labels;
   }
 
   /** For each key of one map, its number in another, which may be negative. Only read it. */

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.column;
 
+import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.detect.range.ExtremeTree;
 import io.cutcheck.detect.range.Range;
 
@@ -15,6 +16,9 @@ public final class Steps {
 
   /** Made when first needed. Threads may race to make it, which does no harm. */
   private ExtremeTree extremes;
+
+  /** Likewise, the steps whose value is below that of the one before. */
+  private RankedBitSet.Numbering falls;
 
   /** Takes the arrays over. They may be longer than the size. */
   Steps(int[] starts, long[] values, int size) {
@@ -44,6 +48,8 @@ public final class Steps {
         least = Math.min(least, values[step]);
         greatest = Math.max(greatest, values[step]);
       }
+    } else if (falls().floor(first) == falls().floor(last)) {
+      greatest = values[last];
     } else {
       Range range = extremes().range(first, last);
       least = range.least();
@@ -60,5 +66,22 @@ public final class Steps {
       extremes = known;
     }
     return known;
+  }
+
+  private RankedBitSet.Numbering falls() {
+    RankedBitSet.Numbering known = falls;
+    if (known == null) {
+      known = findFalls();
+      falls = known;
+    }
+    return known;
+  }
+
+  private RankedBitSet.Numbering findFalls() {
+    RankedBitSet found = new RankedBitSet(size);
+    for (int step = 1; step < size; step++) {
+      found.add(step, values[step] < values[step - 1] ? 1 : 0);
+    }
+    return found.numbering();
   }
 }

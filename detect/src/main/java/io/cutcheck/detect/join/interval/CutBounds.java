@@ -20,7 +20,10 @@ public final class CutBounds {
   /** The timeline costs two passes over the run, which a few cases do not repay. */
   private static final int EVENTS_PER_REQUEST = 128;
 
-  private static final int STEPS_PER_SEARCH = 8;
+  private static final int STEPS_PER_NARROWING = 4;
+
+  /** An answer often rests on several replies, as of a quorum, and not only on the last. */
+  private static final int RECENT_RECEIPTS = 16;
 
   private final EventOrder order;
   private final Events events;
@@ -30,6 +33,8 @@ public final class CutBounds {
   private final int[] greatest;
   private final boolean singleCut;
 
+  private final int[] firstEdge = new int[Batch.CAPACITY];
+  private final int[] endEdge = new int[Batch.CAPACITY];
   private long requestsForTicks;
 
   /** By row, after {@link #findTicks}: every cut of the case has a tick in this range. */
@@ -84,7 +89,7 @@ public final class CutBounds {
     if (!singleCut) {
       boolean byClocks = true;
       for (int window : batch.windows()) {
-        byClocks &= narrowByWindow(batch, window, process, from, to, true);
+        byClocks &= narrowByWindow(batch, window, process, from, to, RECENT_RECEIPTS);
       }
       // Within a cluster the ticks add little, unless they follow the wall clocks.
       if ((!byClocks || order.trace().ticked().isPresent()) && findTicks(batch)) {
@@ -102,41 +107,57 @@ public final class CutBounds {
    */
   public boolean narrowByWindow(
       Batch batch, int window, int[] process, int[] from, int[] to, boolean byOrder) {
-    meter.charge(batch.size());
+    return narrowByWindow(batch, window, process, from, to, byOrder ? 2 : 0);
+  }
+
+  /** With no receipts to look at, it leaves the order out. */
+  private boolean narrowByWindow(
+      Batch batch, int window, int[] process, int[] from, int[] to, int receipts) {
+    int size = batch.size();
+    meter.charge(size);
     boolean byClocks = true;
     int[] other = batch.column(window);
     int[] otherFrom = batch.column(window + 1);
     int[] otherTo = batch.column(window + 2);
-    for (int row = 0; row < batch.size(); row++) {
+    for (int row = 0; row < size; row++) {
       if (other[row] == process[row]) {
         from[row] = Math.max(from[row], otherFrom[row]);
         to[row] = Math.min(to[row], otherTo[row]);
-      } else if (byOrder && clusters.areClustered(other[row], process[row])) {
+      } else if (receipts > 0 && clusters.areClustered(other[row], process[row])) {
         GroupClocks group = clusters.clocksOf(other[row]);
         int member = clusters.positionOf(other[row]);
         int place = clusters.positionOf(process[row]);
         from[row] = Math.max(from[row], group.least(member, otherFrom[row], place));
         to[row] = Math.min(to[row], group.greatest(member, otherTo[row], place));
-      } else if (byOrder) {
+      } else if (receipts > 0) {
         byClocks = false;
-        if (otherFrom[row] > 0) {
-          int heard = stateHeardOf(process[row], events.event(other[row], otherFrom[row]));
-          from[row] = Math.max(from[row], heard);
-        }
       }
+    }
+    if (!byClocks) {
+      findReceipts(other, otherFrom, size, receipts);
+      raiseToSends(process, from, size);
     }
     return byClocks;
   }
 
-  /** A state often begins with a message from the very process that a condition asks about. */
-  private int stateHeardOf(int process, int event) {
+  /** Apart from the next loop, so that the processor overlaps the misses of the cache. */
+  private void findReceipts(int[] process, int[] state, int size, int most) {
     Edges needs = order.needs();
-    int state = 0;
-    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-      int sent = needs.target(edge) - events.first(process) + 1;
-      state = sent <= events.countOf(process) ? Math.max(state, sent) : state;
+    for (int row = 0; row < size; row++) {
+      int first = events.first(process[row]);
+      endEdge[row] = needs.first(first + Math.min(state[row], events.countOf(process[row])));
+      firstEdge[row] = Math.max(needs.first(first), endEdge[row] - most);
     }
-    return state;
+  }
+
+  /** A state often follows a message from the very process that a condition asks about. */
+  private void raiseToSends(int[] process, int[] from, int size) {
+    Edges needs = order.needs();
+    for (int row = 0; row < size; row++) {
+      int send =
+          needs.greatestTargetBelow(firstEdge[row], endEdge[row], events.first(process[row] + 1));
+      from[row] = Math.max(from[row], send + 1 - events.first(process[row]));
+    }
   }
 
   /** Counts these rows as having asked for the timeline, and says whether enough have. */
@@ -149,44 +170,43 @@ public final class CutBounds {
   public boolean findTicks(Batch batch) {
     Arrays.fill(firstTick, 0, batch.size(), 0);
     Arrays.fill(lastTick, 0, batch.size(), Integer.MAX_VALUE);
-    Timeline timeline = null;
+    boolean found = false;
     for (int window : batch.windows()) {
       int[] process = batch.column(window);
       int[] from = batch.column(window + 1);
       int[] to = batch.column(window + 2);
-      for (int row = 0; row < batch.size(); row++) {
-        int first = events.first(process[row]);
-        if (from[row] > least[process[row]]) {
-          timeline = timeline == null ? order.timeline() : timeline;
-          firstTick[row] = Math.max(firstTick[row], timeline.since(first + from[row] - 1));
-        }
-        if (to[row] < greatest[process[row]]) {
-          timeline = timeline == null ? order.timeline() : timeline;
-          lastTick[row] = Math.min(lastTick[row], timeline.until(first + to[row]));
-        }
+      if (excludesAny(process, from, to, batch.size())) {
+        found = true;
+        addTicks(order.timeline(), process, from, to, batch.size());
       }
       meter.charge(batch.size());
     }
-    return timeline != null;
+    return found;
+  }
+
+  private boolean excludesAny(int[] process, int[] from, int[] to, int size) {
+    int row = 0;
+    while (row < size && from[row] <= least[process[row]] && to[row] >= greatest[process[row]]) {
+      row++;
+    }
+    return row < size;
+  }
+
+  private void addTicks(Timeline timeline, int[] process, int[] from, int[] to, int size) {
+    for (int row = 0; row < size; row++) {
+      int first = events.first(process[row]);
+      if (from[row] > least[process[row]]) {
+        firstTick[row] = Math.max(firstTick[row], timeline.since(first + from[row] - 1));
+      }
+      if (to[row] < greatest[process[row]]) {
+        lastTick[row] = Math.min(lastTick[row], timeline.until(first + to[row]));
+      }
+    }
   }
 
   /** Narrows ranges to the states that the ticks last found allow. None ends up empty. */
   public void narrowByTicks(int[] process, int[] from, int[] to, int size) {
-    Timeline timeline = order.timeline();
-    int searches = 0;
-    for (int row = 0; row < size; row++) {
-      int own = process[row];
-      int first = events.first(own);
-      if (from[row] < to[row] && timeline.until(first + from[row]) < firstTick[row]) {
-        from[row] =
-            timeline.firstUndoneAt(firstTick[row], first + from[row], first + to[row]) - first;
-        searches++;
-      }
-      if (from[row] < to[row] && timeline.since(first + to[row] - 1) > lastTick[row]) {
-        to[row] = timeline.firstBeyond(lastTick[row], first + from[row], first + to[row]) - first;
-        searches++;
-      }
-    }
-    meter.charge(size + (long) STEPS_PER_SEARCH * searches);
+    order.timeline().narrow(process, from, to, firstTick, lastTick, size);
+    meter.charge((long) STEPS_PER_NARROWING * size);
   }
 }

@@ -1,14 +1,21 @@
 package io.cutcheck.detect.join.interval;
 
+import io.cutcheck.detect.join.algebra.OneOf;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.column.EntryIndex;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.column.Steps;
 import io.cutcheck.trace.ValueType;
+import it.unimi.dsi.fastutil.HashCommon;
 
 /** Reads a map's value at a key, or whether it has the key, over ranges of states. */
 public final class EntryNode extends Node {
+  private static final int BUSY_SLOTS = 64;
+  private static final int MOST_TESTED = 8;
+  private static final int REMEMBERED = 1 << 12;
+
   private final Scalar.OfEntry entry;
+  private final OneOf test;
   private final StateRange state;
   private final Node key;
   private final EntryIndex index;
@@ -25,13 +32,19 @@ public final class EntryNode extends Node {
 
   private final int[] keyEnds = new int[Batch.CAPACITY];
 
-  /** Where among its key's slots the last row's was. The next row's is often near. */
-  private int lastOffset;
+  /** By a hash of a busy key and a process, the slot that was last read. The next is often near. */
+  private int[] lastRead;
 
-  /** The key is a {@link Scalar.KeyNumber}. */
-  public EntryNode(Scalar.OfEntry entry, StateRange state, Node key, RunIndexes indexes) {
+  /**
+   * @param key a {@link Scalar.KeyNumber}
+   * @param test is applied to the value, unless it is null. An interval of codes could not tell
+   *     that a status is one of a few all along.
+   */
+  public EntryNode(
+      Scalar.OfEntry entry, OneOf test, StateRange state, Node key, RunIndexes indexes) {
     super(state.isSingle() && key.isExact());
     this.entry = entry;
+    this.test = test;
     this.state = state;
     this.key = key;
     this.index = indexes.entriesOf(entry.map());
@@ -45,7 +58,9 @@ public final class EntryNode extends Node {
     state.load(batch);
     int size = batch.size();
     index.findSlots(key.low, size, keyStarts, keyEnds);
-    boolean isCondition = entry.presence() || entry.map().type() == ValueType.BOOLEAN;
+    findFirstSlots(state.process, state.from, size);
+    boolean isCondition =
+        test != null || entry.presence() || entry.map().type() == ValueType.BOOLEAN;
     for (int row = 0; row < size; row++) {
       if (key.low[row] == key.high[row]) {
         read(row, origins[state.process[row]], keyStarts[row], keyEnds[row]);
@@ -56,18 +71,33 @@ public final class EntryNode extends Node {
     }
   }
 
+  private void findFirstSlots(int[] process, int[] from, int size) {
+    for (int row = 0; row < size; row++) {
+      int position = origins[process[row]] + from[row];
+      if (keyEnds[row] - keyStarts[row] < BUSY_SLOTS) {
+        firstSlots[row] = index.slotAt(position, keyStarts[row], keyEnds[row], -1);
+      } else {
+        lastRead = lastRead == null ? new int[REMEMBERED] : lastRead;
+        int hash = HashCommon.mix(keyStarts[row]) + process[row] & REMEMBERED - 1;
+        lastRead[hash] = index.slotAt(position, keyStarts[row], keyEnds[row], lastRead[hash]);
+        firstSlots[row] = lastRead[hash];
+      }
+    }
+  }
+
   private void read(int row, int origin, int keyStart, int keyEnd) {
-    int first = index.slotAt(origin + state.from[row], keyStart, keyEnd, keyStart + lastOffset);
+    int first = firstSlots[row];
     int end = origin + state.to[row];
     int last =
         first + 1 < keyEnd && steps.start(first + 1) <= end
             ? index.slotAt(end, first + 2, keyEnd, first + 2)
             : first;
-    lastOffset = first + 1 - keyStart;
-    firstSlots[row] = first;
+
     lastSlots[row] = last;
     boolean startsUnset = first < keyStart || steps.start(first) < origin;
-    if (first == last) {
+    if (test != null) {
+      test(row, startsUnset ? 0 : steps.value(first), first, last);
+    } else if (first == last) {
       low[row] = startsUnset ? 0 : valueIn(first);
       high[row] = low[row];
     } else if (entry.presence()) {
@@ -81,6 +111,26 @@ public final class EntryNode extends Node {
     } else {
       steps.bound(first, last, low, high, row);
     }
+  }
+
+  private void test(int row, long firstValue, int first, int last) {
+    low[row] = test.admits(firstValue) ? 1 : 0;
+    high[row] = low[row];
+    if (last - first <= MOST_TESTED) {
+      for (int slot = first + 1; slot <= last; slot++) {
+        int admitted = test.admits(steps.value(slot)) ? 1 : 0;
+        low[row] &= admitted;
+        high[row] |= admitted;
+      }
+      return;
+    }
+    steps.bound(first + 1, last, low, high, row);
+    boolean possibly = test.admits(firstValue);
+    for (long option : test.values()) {
+      possibly |= low[row] <= option && option <= high[row];
+    }
+    low[row] = 0;
+    high[row] = possibly ? 1 : 0;
   }
 
   private long valueIn(int slot) {

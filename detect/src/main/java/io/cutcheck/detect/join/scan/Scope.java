@@ -1,6 +1,7 @@
 package io.cutcheck.detect.join.scan;
 
 import io.cutcheck.detect.join.algebra.BoundName;
+import io.cutcheck.detect.join.algebra.OneOf;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
@@ -8,6 +9,7 @@ import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.interval.ColumnNode;
 import io.cutcheck.detect.join.interval.EntryNode;
+import io.cutcheck.detect.join.interval.FieldNode;
 import io.cutcheck.detect.join.interval.HappensBeforeNode;
 import io.cutcheck.detect.join.interval.KeyNumberNode;
 import io.cutcheck.detect.join.interval.MemberNode;
@@ -110,13 +112,13 @@ final class Scope {
     return switch (scalar) {
       case Scalar.Literal(long value) -> Node.fixed(value, value);
       case Scalar.Apply apply when isWorthAColumn(apply) -> column(apply);
-      case Scalar.Apply apply -> new OperatorNode(apply.operator(), compile(apply.operands()));
+      case Scalar.Apply apply -> operator(apply);
       case Scalar.OfState read -> attribute(read);
       case Scalar.OfMessage read -> attribute(read);
       case Scalar.OfKey(BoundName key, boolean asText) ->
           new MemberNode(slots.get(key), asText ? key.map()::keyCode : key.map()::keyInteger);
       case Scalar.KeyNumber number -> keyNumber(number);
-      case Scalar.OfEntry read -> entry(read);
+      case Scalar.OfEntry read -> entry(read, null);
       case Scalar.HappensBefore it ->
           new HappensBeforeNode(range(it.earlier()), range(it.later()), context.reachability);
       case Scalar.AtFullCut _ -> compile(Scalars.allDone(context.trace.processNames().size()));
@@ -163,9 +165,17 @@ final class Scope {
     return new StateRange(state, slots.get(state.name()), context.trace);
   }
 
-  private Node entry(Scalar.OfEntry read) {
+  private Node operator(Scalar.Apply apply) {
+    return OneOf.of(apply).orElse(null) instanceof OneOf test
+            && test.read() instanceof Scalar.OfEntry read
+            && !read.presence()
+        ? entry(read, test)
+        : new OperatorNode(apply.operator(), compile(apply.operands()));
+  }
+
+  private Node entry(Scalar.OfEntry read, OneOf test) {
     Node key = compile(new Scalar.KeyNumber(read.map(), read.key(), read.keyIsText()));
-    return new EntryNode(read, range(read.state()), key, context.indexes);
+    return new EntryNode(read, test, range(read.state()), key, context.indexes);
   }
 
   /** A name's key has a number already, so it needs no lookup by its text. */
@@ -219,7 +229,7 @@ final class Scope {
     Messages messages = context.trace.messages();
     NameSlot name = slots.get(read.message());
     return switch (read.attribute()) {
-      case FIELD -> new MemberNode(name, read.field()::valueOf);
+      case FIELD -> new FieldNode(name, read.field());
       case NUMBER -> new MemberNode(name, message -> message);
       case LOST ->
           new MemberNode(name, message -> messages.receiveEvent(message) == Messages.LOST ? 1 : 0);

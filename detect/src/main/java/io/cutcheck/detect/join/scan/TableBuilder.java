@@ -4,9 +4,9 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.OneOf;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.column.BitmapIndex;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.column.EntryIndex;
-import io.cutcheck.detect.join.column.FieldIndex;
 import io.cutcheck.detect.join.column.StepColumn;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
@@ -136,7 +136,7 @@ final class TableBuilder {
     fill(() -> addMessages(carriers));
   }
 
-  private Optional<FieldIndex> indexOf(Scalar read) {
+  private Optional<BitmapIndex> indexOf(Scalar read) {
     return read instanceof Scalar.OfMessage(_, _, Field field) && field != null
         ? context.indexes.indexOf(field)
         : Optional.empty();
@@ -190,12 +190,9 @@ final class TableBuilder {
     Messages messages = context.trace.messages();
     int count = messages.count();
     boolean allFit = name.sort() != BoundName.Sort.RECEIVED_MESSAGE && bounds.isWholeRun();
-    for (int message = candidates == null ? 0 : candidates.next(0); message < count; ) {
-      int found = 0;
-      while (found < Batch.CAPACITY && message < count) {
-        members[found++] = message++;
-        message = candidates == null ? message : candidates.next(message);
-      }
+    for (int message = 0; message < count; ) {
+      int found = candidates == null ? listFrom(message, count) : candidates.list(message, members);
+      message = found < Batch.CAPACITY ? count : members[found - 1] + 1;
       context.meter.charge(found);
       size = found;
       if (!allFit) {
@@ -203,6 +200,14 @@ final class TableBuilder {
       }
       flush();
     }
+  }
+
+  private int listFrom(int first, int end) {
+    int found = Math.min(Batch.CAPACITY, end - first);
+    for (int row = 0; row < found; row++) {
+      members[row] = first + row;
+    }
+    return found;
   }
 
   private void keepThoseInDomain(Messages messages, Events events) {

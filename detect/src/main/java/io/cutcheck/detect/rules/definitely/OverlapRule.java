@@ -50,11 +50,15 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
           cut ->
               decide(asAt(cut, goal.formula(), context), goal, context)
                   .filter(Conclusion.Unavoidable.class::isInstance);
-      Conclusion possibly = context.solve(new PossiblyGoal(goal.order(), goal.formula(), context));
-      return (possibly instanceof Conclusion.Witness(int[] cut, _)
-              ? attempt.apply(cut)
-              : Optional.<Conclusion>empty())
-          .or(() -> goal.trials().witness().flatMap(attempt));
+      return goal.trials()
+          .witness()
+          .flatMap(attempt)
+          .or(
+              () ->
+                  context.solve(new PossiblyGoal(goal.order(), goal.formula(), context))
+                          instanceof Conclusion.Witness(int[] cut, _)
+                      ? attempt.apply(cut)
+                      : Optional.empty());
     }
     return goal.firstOf(
         FormulaFactory.disjuncts(goal.formula()).stream()

@@ -29,7 +29,7 @@ public final class JoinScheduleRule implements Rule<JoinGoal> {
         trace.timestamps().any()
             && trace.timestamps().firstIncomparable() < 0
             && trace.ticked().isEmpty();
-    return along(trace.order().clone(), goal, context)
+    return along(trace.order(), goal, context)
         .or(
             () ->
                 timed

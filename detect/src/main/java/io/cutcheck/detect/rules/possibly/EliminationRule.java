@@ -1,5 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.closure.MaximumClosure;
+import io.cutcheck.detect.closure.WeightedSum;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.LinearConstraint;
@@ -18,8 +20,15 @@ import java.util.function.Predicate;
  * other parts hold there too, it is a witness. Cost: one pass each way.
  */
 public final class EliminationRule implements Rule<PossiblyGoal> {
+  private static final int SUMS_WITHOUT_TIMELINE = 2;
+  private static final int EVENTS_PER_CHANGE = 8;
+
   @Override
   public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
+    if ((goal.conjuncts().hasLinearParts() || goal.conjuncts().hasPostLinearParts())
+        && isPlainlyFalse(goal, context)) {
+      return Optional.of(Conclusion.refuted(Derivation.ELIMINATION));
+    }
     Optional<Conclusion> conclusion =
         goal.conjuncts().hasLinearParts()
             ? judge(goal.leastCut(), goal, context)
@@ -56,5 +65,19 @@ public final class EliminationRule implements Rule<PossiblyGoal> {
     return cut.isEmpty()
         ? Optional.of(Conclusion.refuted(Derivation.ELIMINATION))
         : cut.filter(it -> context.isTrue(goal.formula(), it)).map(Conclusion::witness);
+  }
+
+  /** Where there is a sum for each of many processes, the timeline spares most of them a pass. */
+  private static boolean isPlainlyFalse(PossiblyGoal goal, PlanningContext context) {
+    LinearConstraint constraint = goal.linear().filter(it -> !it.exact()).orElse(null);
+    if (constraint == null
+        || goal.memo.sumsEliminated++ < SUMS_WITHOUT_TIMELINE
+        || !WeightedSum.fits(constraint)) {
+      return false;
+    }
+    WeightedSum sum = new WeightedSum(constraint, goal.order().events());
+    return sum.changes() < goal.order().openCount() / EVENTS_PER_CHANGE
+        && new MaximumClosure(goal.order(), sum, context.meter())
+            .plainlyStaysBelow(sum.weightFor(constraint.bound()));
   }
 }

@@ -35,7 +35,7 @@ public final class SumRangeRule implements Rule<PossiblyGoal> {
       return Optional.empty();
     }
     // Apart from the context's factory, because what it knows holds only in this order.
-    FormulaFactory informed = new FormulaFactory(context.meter());
+    FormulaFactory informed = new FormulaFactory(context.meter(), context.trace().events().count());
     List<SumBound> evidence = new ArrayList<>();
     for (Term sum : wideSumsIn(goal.formula())) {
       rangeOf(sum, goal.order(), context, evidence)

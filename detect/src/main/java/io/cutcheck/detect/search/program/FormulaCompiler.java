@@ -43,7 +43,7 @@ final class FormulaCompiler {
   private final int[] least;
 
   private final Meter meter;
-  private final MemoryLimit memory = new MemoryLimit();
+  private final MemoryLimit memory;
   private final ProgramNodes.Builder nodes = new ProgramNodes.Builder();
   private final MoveEffects.Builder effects = new MoveEffects.Builder();
   private final Map<Object, Integer> compiled = new IdentityHashMap<>();
@@ -54,6 +54,7 @@ final class FormulaCompiler {
     this.order = order;
     this.events = order.events();
     this.least = order.least();
+    this.memory = new MemoryLimit(events.count());
     this.meter = Meter.of(Long.MAX_VALUE, safePoint);
   }
 

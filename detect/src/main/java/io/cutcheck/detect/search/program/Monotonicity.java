@@ -17,7 +17,9 @@ public final class Monotonicity {
 
   private final ProgramNodes nodes;
   private final MoveEffects effects;
-  private final int moves;
+  private final BitSet raising;
+  private final BitSet lowering;
+  private final BitSet effective;
   private final Range[] ranges;
 
   /** What a rise of each node may do to the formula. */
@@ -26,7 +28,7 @@ public final class Monotonicity {
   public Monotonicity(Program program) {
     nodes = program.nodes();
     effects = program.effects();
-    moves = program.space().moves();
+
     ranges = new Range[nodes.count()];
     Arrays.setAll(
         ranges,
@@ -46,25 +48,35 @@ public final class Monotonicity {
         passDown(node);
       }
     }
-  }
-
-  /** The moves that are not harmless. */
-  public BitSet risky() {
-    BitSet risky = new BitSet(moves);
-    for (int move = 0; move < moves; move++) {
-      if (mayMakeTrue(move)) {
-        risky.set(move);
+    effective = effects.moves();
+    long[] all = effective.toLongArray();
+    long[] raises = new long[all.length];
+    long[] lowers = new long[all.length];
+    for (int word = 0; word < all.length; word++) {
+      for (long left = all[word]; left != 0; left &= left - 1) {
+        int bit = Long.numberOfTrailingZeros(left);
+        long leaning = leaning(Long.SIZE * word + bit);
+        raises[word] |= (leaning & RAISES) << bit;
+        lowers[word] |= leaning / LOWERS << bit;
       }
     }
-    return risky;
+    raising = BitSet.valueOf(raises);
+    lowering = BitSet.valueOf(lowers);
   }
 
-  public boolean mayMakeTrue(int move) {
-    return (leaning(move) & RAISES) != 0;
+  /** The moves that are not harmless. This and the next two are shared: only read them. */
+  public BitSet risky() {
+    return raising;
   }
 
-  public boolean mayMakeFalse(int move) {
-    return (leaning(move) & LOWERS) != 0;
+  /** The moves that may make the formula false. */
+  public BitSet helpful() {
+    return lowering;
+  }
+
+  /** The moves that change any of its inputs. */
+  public BitSet effective() {
+    return effective;
   }
 
   private int leaning(int move) {

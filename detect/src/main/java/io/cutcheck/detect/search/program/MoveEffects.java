@@ -2,6 +2,7 @@ package io.cutcheck.detect.search.program;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -35,6 +36,21 @@ public final class MoveEffects {
     return first[move] < first[move + 1];
   }
 
+  /** The moves that have any. */
+  BitSet moves() {
+    long[] words = new long[first.length / Long.SIZE + 1];
+    for (int word = 0; word < words.length; word++) {
+      int start = Math.min(first.length - 1, Long.SIZE * word);
+      int end = Math.min(first.length - 1, start + Long.SIZE);
+      long bits = 0;
+      for (int move = first[start] == first[end] ? end : start; move < end; move++) {
+        bits |= (long) (first[move] - first[move + 1] >>> 31) << move;
+      }
+      words[word] = bits;
+    }
+    return BitSet.valueOf(words);
+  }
+
   /** The same effects by move, not by event. Every event that has any must be a move. */
   MoveEffects renumbered(int moves, IntUnaryOperator eventOf) {
     int[] starts = new int[moves + 1];
@@ -63,8 +79,9 @@ public final class MoveEffects {
     MoveEffects build(int eventCount) {
       int[] first = new int[eventCount + 1];
       events.forEach(event -> first[event]++);
-      for (int event = 0; event < eventCount; event++) {
-        first[event + 1] += first[event];
+      for (int event = 0, total = 0; event <= eventCount; event++) {
+        total += first[event];
+        first[event] = total;
       }
       int[] sortedInputs = new int[events.size()];
       long[] sortedAmounts = new long[events.size()];

@@ -100,6 +100,11 @@ public final class CutCursor {
     work++;
   }
 
+  /** As {@link #place}, but for good. The trail must be empty. */
+  public void settleAt(int lane, int position) {
+    positions[lane] = position;
+  }
+
   /** How many changes the trail holds. */
   public int mark() {
     return trail.size() / 2;

@@ -15,7 +15,11 @@ import java.util.stream.IntStream;
 public final class SearchSpace {
   private final EventOrder order;
   private final int[] first;
+  private final Events numbering;
+
+  /** Both null if every event is a move. */
   private final char[] lanes;
+
   private final int[] events;
   private final Edges needs;
   private final Supplier<Edges> neededBy;
@@ -39,8 +43,9 @@ public final class SearchSpace {
     this.neededBy = neededBy;
     this.least = least;
     this.greatest = greatest;
-    this.lanes = new char[first[lanes()]];
-    for (int lane = 0; lane < lanes(); lane++) {
+    this.numbering = order.events();
+    this.lanes = events == null ? null : new char[moves()];
+    for (int lane = 0; lanes != null && lane < lanes(); lane++) {
       Arrays.fill(lanes, first[lane], first[lane + 1], (char) lane);
     }
   }
@@ -75,11 +80,11 @@ public final class SearchSpace {
   }
 
   public int moves() {
-    return lanes.length;
+    return first[lanes()];
   }
 
   public int laneOf(int move) {
-    return lanes[move];
+    return lanes == null ? numbering.processOf(move) : lanes[move];
   }
 
   public int eventOf(int move) {

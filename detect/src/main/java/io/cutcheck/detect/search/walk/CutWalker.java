@@ -42,6 +42,11 @@ public final class CutWalker {
     follow(lane);
   }
 
+  /** Makes the lane's next move, which has no effect, for good. */
+  void skip(int lane) {
+    cursor.settleAt(lane, ++evaluated[lane]);
+  }
+
   /** Goes to any cut, for good, and settles the formula there. */
   public void jumpTo(IntUnaryOperator positionOfLane) {
     for (int lane = 0; lane < evaluated.length; lane++) {

@@ -15,12 +15,13 @@ import java.util.function.IntConsumer;
  */
 public final class FalseCutWalker {
   private final SearchSpace space;
-  private final Edges neededBy;
+
   private final BitSet risky;
   private final int[] greatest;
   private final CutWalker walker;
   private final IntConsumer onMove;
   private final IntArrayList woken = new IntArrayList();
+  private Edges neededBy;
 
   /**
    * @param risky the moves that may make the formula true
@@ -31,7 +32,7 @@ public final class FalseCutWalker {
 
   FalseCutWalker(Program program, BitSet risky, IntConsumer onMove) {
     this.space = program.space();
-    this.neededBy = space.neededBy();
+
     this.risky = risky;
     this.greatest = space.greatest();
     this.walker = new CutWalker(program);
@@ -107,6 +108,9 @@ public final class FalseCutWalker {
   private void made(int from, int to) {
     for (int move = from; move < to; move++) {
       onMove.accept(move);
+    }
+    if (neededBy == null) {
+      neededBy = space.neededBy();
     }
     for (int edge = neededBy.first(from), end = neededBy.first(to); edge < end; edge++) {
       int waiting = neededBy.target(edge);

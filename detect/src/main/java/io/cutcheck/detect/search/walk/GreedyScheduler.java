@@ -11,18 +11,26 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
  * Looks greedily for a schedule that avoids a formula. Harmless events run at once, risky ones in a
  * planned order, and one that would make the formula true waits until others have made it safe.
+ *
+ * <p>Running harmless events ahead is dear, and only helps where the plan itself would turn true.
+ * So until then, and again once nothing has waited for a while, it just follows the plan.
  */
 public final class GreedyScheduler {
   private static final long WORK_PER_EVENT = 64;
   private static final long LEAST_WORK = 1 << 22;
 
+  /**
+   * Starting to run ahead visits each lane, so it goes on for so many places of the plan for each.
+   */
+  private static final int PLACES_AHEAD = 2;
+
   private final SearchSpace space;
+  private final BitSet effective;
   private final FalseCutWalker stepper;
   private final BitSet risky;
   private final int[] due;
@@ -30,8 +38,9 @@ public final class GreedyScheduler {
   private final IntArrayList made;
   private long tries;
 
-  private GreedyScheduler(Program program, BitSet risky) {
-    this.risky = risky;
+  private GreedyScheduler(Program program, Monotonicity monotonicity) {
+    risky = monotonicity.risky();
+    effective = monotonicity.effective();
     space = program.space();
     made = new IntArrayList(space.moves());
     stepper = new FalseCutWalker(program, risky, made::add);
@@ -41,55 +50,28 @@ public final class GreedyScheduler {
   /** The program must not be projected. Each attempt that fails tells at which cut it ended. */
   public static Optional<Supplier<Schedule>> avoid(Program program, Consumer<int[]> deadEnds) {
     Monotonicity monotonicity = new Monotonicity(program);
-    BitSet risky = monotonicity.risky();
     EventOrder order = program.space().order();
-    return new GreedyScheduler(program, risky)
-        .follow(order::eventAt, deadEnds)
+    return new GreedyScheduler(program, monotonicity)
+        .follow(order.sweep(), deadEnds)
         .or(
             () ->
-                new GreedyScheduler(program, risky)
-                    .follow(IntArrayList.wrap(asNeeded(order, monotonicity))::getInt, deadEnds));
+                new GreedyScheduler(program, monotonicity)
+                    .follow(LazyScheduler.asNeededBy(order, monotonicity.helpful()), deadEnds));
   }
 
   /** As {@link #avoid}, with a topological order of all events for its plan. */
   public static Optional<Supplier<Schedule>> along(Program program, int[] events) {
-    BitSet risky = new Monotonicity(program).risky();
-    return new GreedyScheduler(program, risky).follow(index -> events[index], _ -> {});
-  }
-
-  /** Each event as late as it can be: when one that leads away from true needs it. */
-  private static int[] asNeeded(EventOrder order, Monotonicity monotonicity) {
-    LazyScheduler lazy = new LazyScheduler(order);
-    for (int rank = 0; rank < order.openCount(); rank++) {
-      if (monotonicity.mayMakeFalse(order.eventAt(rank))) {
-        lazy.runThrough(order.eventAt(rank), _ -> {});
-      }
-    }
-    return lazy.finish();
+    return new GreedyScheduler(program, new Monotonicity(program)).follow(events, _ -> {});
   }
 
   /** The plan gives the event at each place of a topological order. Empty if no way was found. */
-  private Optional<Supplier<Schedule>> follow(IntUnaryOperator plan, Consumer<int[]> deadEnds) {
-    if (!stepper.start()) {
+  private Optional<Supplier<Schedule>> follow(int[] plan, Consumer<int[]> deadEnds) {
+    CutWalker walker = stepper.walker();
+    if (walker.isTrue()) {
       return Optional.empty();
     }
-    CutWalker walker = stepper.walker();
-    long limit = LEAST_WORK + WORK_PER_EVENT * space.moves();
-    for (int index = 0; index < space.moves(); index++) {
-      int move = plan.applyAsInt(index);
-      if (!risky.get(move) || walker.work() + tries >= limit) {
-        continue;
-      }
-      int lane = space.laneOf(move);
-      boolean waits = isBehind(lane);
-      due[lane] = move + 1;
-      if (!waits && step(lane)) {
-        while (retry() && walker.work() + tries < limit) {
-          waiting.removeIf((int other) -> !isBehind(other));
-        }
-      } else if (!waits) {
-        waiting.add(lane);
-      }
+    for (int place = whileFalse(plan, 0); place < plan.length; ) {
+      place = whileFalse(plan, runningAhead(plan, place));
     }
     int[] cut = walker.positions();
     if (Arrays.equals(cut, space.greatest())) {
@@ -98,6 +80,64 @@ public final class GreedyScheduler {
     Arrays.setAll(cut, process -> cut[process] - space.order().events().first(process));
     deadEnds.accept(cut);
     return Optional.empty();
+  }
+
+  /** Makes the plan's moves from this place on, and returns that of the first that turns true. */
+  private int whileFalse(int[] plan, int from) {
+    CutWalker walker = stepper.walker();
+    walker.forget();
+    for (int place = from; place < plan.length; place++) {
+      int move = plan[place];
+      int lane = space.laneOf(move);
+      if (move < walker.position(lane)) {
+        continue;
+      }
+      if (effective.get(move)) {
+        walker.place(lane, move + 1);
+        if (risky.get(move) && (isSpent() || walker.isTrue())) {
+          walker.undo(0);
+          return place;
+        }
+        walker.forget();
+      } else {
+        walker.skip(lane);
+      }
+      made.add(move);
+    }
+    return plan.length;
+  }
+
+  /** Returns a place before which all moves are made, or else the plan's end. */
+  private int runningAhead(int[] plan, int from) {
+    stepper.start();
+    int calmFrom = from;
+    for (int place = from; place < plan.length; place++) {
+      if (waiting.isEmpty() && place - calmFrom > PLACES_AHEAD * space.lanes()) {
+        return place;
+      }
+      if (risky.get(plan[place]) && !isSpent()) {
+        offer(plan[place]);
+        calmFrom = waiting.isEmpty() ? calmFrom : place;
+      }
+    }
+    return plan.length;
+  }
+
+  private void offer(int move) {
+    int lane = space.laneOf(move);
+    boolean waits = isBehind(lane);
+    due[lane] = move + 1;
+    if (!waits && step(lane)) {
+      while (retry() && !isSpent()) {
+        waiting.removeIf((int other) -> !isBehind(other));
+      }
+    } else if (!waits) {
+      waiting.add(lane);
+    }
+  }
+
+  private boolean isSpent() {
+    return stepper.walker().work() + tries >= LEAST_WORK + WORK_PER_EVENT * space.moves();
   }
 
   private boolean retry() {

@@ -33,8 +33,10 @@ public final class WitnessSweeps {
     long limit = LEAST_WORK + WORK_PER_EVENT * program.space().moves();
     Monotonicity monotonicity = new Monotonicity(program);
     return sweep(program, new CutWalker(program), true, program.effects()::any, limit)
-        .or(() -> sweep(program, new CutWalker(program), true, monotonicity::mayMakeTrue, limit))
-        .or(() -> sweep(program, new CutWalker(program), false, monotonicity::mayMakeFalse, limit));
+        .or(() -> sweep(program, new CutWalker(program), true, monotonicity.risky()::get, limit))
+        .or(
+            () ->
+                sweep(program, new CutWalker(program), false, monotonicity.helpful()::get, limit));
   }
 
   /** The risky events after which the order's own sweep is true; none if too many are risky. */
