@@ -5,7 +5,7 @@ import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -36,14 +36,14 @@ record MessageAttribute(IntToLongFunction values, boolean namesProcess) {
     return values.applyAsLong(message);
   }
 
-  /** Those of the messages that have this value. */
+  /** Those of the messages that have this value. The array is used up. */
   int[] select(int[] messages, long value) {
-    IntArrayList selected = new IntArrayList();
+    int count = 0;
     for (int message : messages) {
-      if (of(message) == value) {
-        selected.add(message);
-      }
+      long difference = of(message) ^ value;
+      messages[count] = message;
+      count += (int) (~(difference | -difference) >>> 63); // no branch to mispredict
     }
-    return selected.toIntArray();
+    return Arrays.copyOf(messages, count);
   }
 }

@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Flow;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -64,6 +65,9 @@ public final class MixMaximiser {
         }
       }
     }
+    if (Arrays.stream(weightAtPlace).noneMatch(weight -> weight > 0)) {
+      return optimumAt(least, Flow.NONE);
+    }
     Contraction contraction = new Contraction(ExactSegments.of(box, weightAtPlace));
     long needed = bound > atLeast ? bound - atLeast : 0;
     SlidingWindowFlow.solve(contraction.network, needed, tuning, meter);
@@ -71,11 +75,15 @@ public final class MixMaximiser {
         contraction.network.surplus() < needed
             ? least
             : contraction.cutOf(contraction.network.reachOfSurplus());
-    long[] weights = new long[factors.length];
+    return optimumAt(cut, contraction.flow());
+  }
+
+  private Optimum optimumAt(int[] cut, Flow flow) {
+    long[] weights = new long[sums.size()];
     for (int sum = 0; sum < weights.length; sum++) {
       weights[sum] = weightAt(sum, cut);
     }
-    return new Optimum(cut, weights, contraction.flow());
+    return new Optimum(cut.clone(), weights, flow);
   }
 
   /** Also moves the sum's steps to this cut. */

@@ -48,10 +48,17 @@ public final class InFlightSum implements Term {
   /** Adds the senders of the messages, and the receivers of those that are not lost. */
   public void addEndpoints(Trace trace, BitSet processes) {
     Messages all = trace.messages();
+    int lastSender = -1;
+    int lastReceiver = -1;
     for (int message : messages) {
-      processes.set(trace.events().processOf(all.sendEvent(message)));
-      if (all.receiveEvent(message) != Messages.LOST) {
-        processes.set(all.destination(message));
+      int sender = trace.events().processOf(all.sendEvent(message));
+      if (sender != lastSender) {
+        lastSender = sender;
+        processes.set(sender);
+      }
+      if (all.destination(message) != lastReceiver && all.receiveEvent(message) != Messages.LOST) {
+        lastReceiver = all.destination(message);
+        processes.set(lastReceiver);
       }
     }
   }

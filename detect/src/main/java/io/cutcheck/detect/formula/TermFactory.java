@@ -122,7 +122,7 @@ public final class TermFactory {
 
   public Term sum(long constant, List<Addend> addends) {
     Collector collector = new Collector(constant);
-    addends.forEach(addend -> collector.add(addend.factor(), addend.term()));
+    collector.addAll(1, addends);
     return collector.result();
   }
 
@@ -297,11 +297,23 @@ public final class TermFactory {
   /** Flattens a sum, and keeps one addend for each process. */
   private final class Collector {
     private final List<Addend> addends = new ArrayList<>();
-    private final Int2IntMap placeOfProcess = new Int2IntOpenHashMap(2);
+    private Int2IntMap placeOfProcess;
+    private boolean hasConstantAddends;
     private long constant;
 
     Collector(long constant) {
       this.constant = constant;
+    }
+
+    void addAll(long factor, List<Addend> more) {
+      for (int at = 0; at < more.size(); at++) {
+        Addend addend = more.get(at);
+        if (factor == 1 && addend.factor() != 0 && addend.term() instanceof Term.Choice) {
+          addends.add(addend); // there may be one for each key of a map
+        } else {
+          add(factor * addend.factor(), addend.term());
+        }
+      }
     }
 
     void add(long factor, Term term) {
@@ -310,10 +322,11 @@ public final class TermFactory {
       } else if (term instanceof Term.Sum sum) {
         constant += factor * sum.constant();
         meter.charge(sum.addends().size());
-        sum.addends().forEach(addend -> add(factor * addend.factor(), addend.term()));
+        addAll(factor, sum.addends());
       } else if (term instanceof StepFunction steps) {
         Term scaled =
             factor == 1 ? steps : locals.apply(Operation.PRODUCT, steps, new Constant(factor));
+        placeOfProcess = placeOfProcess == null ? new Int2IntOpenHashMap(2) : placeOfProcess;
         int place = placeOfProcess.getOrDefault(steps.process(), addends.size());
         if (place == addends.size()) {
           placeOfProcess.put(steps.process(), place);
@@ -322,16 +335,19 @@ public final class TermFactory {
           Term both = locals.apply(Operation.SUM, addends.get(place).term(), scaled);
           addends.set(place, new Addend(1, both));
         }
+        hasConstantAddends |= addends.get(place).term() instanceof Constant;
       } else if (factor != 0) {
         addends.add(new Addend(factor, term));
       }
     }
 
     Term result() {
-      for (Addend addend : addends) {
-        constant += addend.term() instanceof Constant(long value) ? value : 0;
+      if (hasConstantAddends) {
+        for (Addend addend : addends) {
+          constant += addend.term() instanceof Constant(long value) ? value : 0;
+        }
+        addends.removeIf(addend -> addend.term() instanceof Constant);
       }
-      addends.removeIf(addend -> addend.term() instanceof Constant);
       if (addends.isEmpty()) {
         return new Constant(constant);
       }

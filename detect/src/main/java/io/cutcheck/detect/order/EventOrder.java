@@ -30,9 +30,9 @@ public final class EventOrder {
   private final BitSet joinsNext;
   private final BitSet forbiddenAfter;
   private final boolean total;
-  private Edges neededBy;
+  private final Recomputable<Edges> neededBy = new Recomputable<>(this::reverse);
+  private final Recomputable<Timeline> timeline = new Recomputable<>(() -> new Timeline(this));
   private int[] ranks;
-  private volatile Timeline timeline;
 
   private EventOrder(Trace trace, Edges needs, int[] sweep, boolean total) {
     this.total = total;
@@ -98,7 +98,7 @@ public final class EventOrder {
     Arrays.setAll(high, process -> Math.min(greatest[process], implications.greatest[process]));
     MovingCut frontier =
         new MovingCut(events(), edges, rising, rising ? least : greatest, rising ? high : low)
-            .leapingBy(timeline);
+            .leapingBy(timeline.ifKept());
     for (int process = 0; process < low.length; process++) {
       if (low[process] > high[process]) {
         frontier.moveTo(process, rising ? Integer.MAX_VALUE : -1);
@@ -145,7 +145,7 @@ public final class EventOrder {
     if (Arrays.equals(states, least) || Arrays.equals(states, greatest)) {
       return states;
     }
-    MovingCut cut = frontierAt(rising, rising ? least : greatest).leapingBy(timeline);
+    MovingCut cut = frontierAt(rising, rising ? least : greatest).leapingBy(timeline.ifKept());
     for (int process = 0; process < states.length; process++) {
       cut.moveTo(process, states[process]);
     }
@@ -154,7 +154,7 @@ public final class EventOrder {
 
   /** The least cut that holds these events; a negative one stands for none. */
   public int[] leastCutWith(int... wanted) {
-    MovingCut frontier = rising().leapingBy(timeline);
+    MovingCut frontier = rising().leapingBy(timeline.ifKept());
     Arrays.stream(wanted).filter(event -> event >= 0).forEach(frontier::pass);
     if (!frontier.settle()) {
       throw new IllegalArgumentException("no cut holds " + Arrays.toString(wanted));
@@ -181,21 +181,18 @@ public final class EventOrder {
   }
 
   /** {@link #needs}, turned round. */
-  public synchronized Edges neededBy() {
-    if (neededBy == null) {
-      neededBy =
-          needs.areOf(trace.messages())
-              ? Edges.toReceives(trace.messages(), events.count())
-              : needs.reversed();
-    }
-    return neededBy;
+  public Edges neededBy() {
+    return neededBy.get();
   }
 
-  public synchronized Timeline timeline() {
-    if (timeline == null) {
-      timeline = new Timeline(this);
-    }
-    return timeline;
+  private Edges reverse() {
+    return needs.areOf(trace.messages())
+        ? Edges.toReceives(trace.messages(), events.count())
+        : needs.reversed();
+  }
+
+  public Timeline timeline() {
+    return timeline.get();
   }
 
   public int[] least() {

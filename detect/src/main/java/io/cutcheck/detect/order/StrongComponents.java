@@ -39,11 +39,25 @@ final class StrongComponents {
     }
     this.sweep = new int[open];
     for (int rank = 0; rank < parent.openCount(); rank++) {
-      visit(parent.eventAt(rank));
+      int event = parent.eventAt(rank);
+      if (marks[event] == UNSEEN && needsOnlyPlaced(event)) {
+        sweep[placed++] = event;
+        marks[event] = PLACED;
+      }
+      visit(event);
       while (!path.isEmpty()) {
         step();
       }
     }
+  }
+
+  /** So it is for most events, which then need no search. */
+  private boolean needsOnlyPlaced(int event) {
+    boolean ready = event == 0 || marks[event - 1] == PLACED;
+    for (int edge = needs.first(event); ready && edge < needs.first(event + 1); edge++) {
+      ready = marks[needs.target(edge)] == PLACED;
+    }
+    return ready;
   }
 
   private void visit(int event) {

@@ -10,15 +10,18 @@ import io.cutcheck.detect.formula.Normaliser;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.join.JoinQuery;
 import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Trace;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -37,6 +40,7 @@ public final class PlanningContext {
   private final FormulaFactory formulas;
   private final Linearizer linearizer;
   private final Normaliser normaliser;
+  private final Map<Expr, Optional<JoinQuery>> joinQueries = new IdentityHashMap<>(2);
 
   PlanningContext(EventOrder whole, RuleDriver driver, Map<Class<?>, Object> shared, Meter meter) {
     this.whole = whole;
@@ -82,7 +86,12 @@ public final class PlanningContext {
   }
 
   public JoinSolver joins() {
-    return shared(JoinSolver.class, () -> new JoinSolver(whole, indexes()));
+    return new JoinSolver(whole, indexes());
+  }
+
+  /** The predicate as a join, unless it is too long. Several rules ask. */
+  public Optional<JoinQuery> asJoin(Expr predicate) {
+    return joinQueries.computeIfAbsent(predicate, _ -> JoinQuery.of(predicate, trace()));
   }
 
   /** All cuts of the run. */

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.join.column;
 
 import io.cutcheck.detect.order.ClusterClocks;
+import io.cutcheck.detect.order.Recomputable;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
@@ -18,15 +19,17 @@ import java.util.stream.IntStream;
 public final class RunIndexes {
   private final Trace trace;
   private final int[] origins;
-  private final Map<MapVariable, EntryIndex> entries = new ConcurrentHashMap<>();
+  private final Map<MapVariable, Recomputable<EntryIndex>> entries = new ConcurrentHashMap<>();
   private final Map<List<MapVariable>, int[]> keyNumbers = new ConcurrentHashMap<>();
-  private final Map<Field, Optional<BitmapIndex>> fields = new ConcurrentHashMap<>();
+  private final Map<Field, Recomputable<Optional<BitmapIndex>>> fields = new ConcurrentHashMap<>();
   private volatile Boolean timestampsNeverFall;
-  private ClusterClocks clusters;
-  private Optional<BitmapIndex> labels;
+  private final Recomputable<ClusterClocks> clusters;
+  private final Recomputable<Optional<BitmapIndex>> labels;
 
   public RunIndexes(Trace trace) {
     this.trace = trace;
+    this.clusters = new Recomputable<>(() -> new ClusterClocks(trace));
+    this.labels = new Recomputable<>(() -> BitmapIndex.of(trace.labels(), trace.events().count()));
     this.origins = new int[trace.processNames().size() + 1];
     Arrays.setAll(origins, process -> trace.events().first(process) + process);
   }
@@ -40,26 +43,25 @@ public final class RunIndexes {
     return origins;
   }
 
-  public synchronized ClusterClocks clusters() {
-    if (clusters == null) {
-      clusters = new ClusterClocks(trace);
-    }
-    return clusters;
+  public ClusterClocks clusters() {
+    return clusters.get();
   }
 
   public EntryIndex entriesOf(MapVariable map) {
-    return entries.computeIfAbsent(map, _ -> new EntryIndex(map, origins));
+    return entries
+        .computeIfAbsent(map, _ -> new Recomputable<>(() -> new EntryIndex(map, origins)))
+        .get();
   }
 
   public Optional<BitmapIndex> indexOf(Field field) {
-    return fields.computeIfAbsent(field, _ -> BitmapIndex.of(field, trace.messages().count()));
+    return fields
+        .computeIfAbsent(
+            field, _ -> new Recomputable<>(() -> BitmapIndex.of(field, trace.messages().count())))
+        .get();
   }
 
-  synchronized Optional<BitmapIndex> labels() {
-    if (labels == null) {
-      labels = BitmapIndex.of(trace.labels(), trace.events().count());
-    }
-    return labels;
+  Optional<BitmapIndex> labels() {
+    return labels.get();
   }
 
   /** For each key of one map, its number in another, which may be negative. Only read it. */

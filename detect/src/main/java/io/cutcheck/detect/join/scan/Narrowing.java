@@ -87,15 +87,23 @@ final class Narrowing implements Stage {
   }
 
   private void byTicks(Batch batch) {
+    int count = 0;
+    for (int row = 0; row < batch.size(); row++) {
+      kept[count] = row;
+      count += ~(bounds.lastTick[row] - bounds.firstTick[row]) >>> 31;
+    }
+    if (count < batch.size()) {
+      Batch.gather(bounds.firstTick, kept, count, bounds.firstTick);
+      Batch.gather(bounds.lastTick, kept, count, bounds.lastTick);
+      batch.keep(kept, count);
+    }
     for (int window : batch.windows()) {
       if (!isOfMessage(window)) {
         bounds.narrowByTicks(
             batch.column(window), batch.column(window + 1), batch.column(window + 2), batch.size());
       }
     }
-    for (int row = 0; row < batch.size(); row++) {
-      empty[row] = bounds.lastTick[row] - bounds.firstTick[row];
-    }
+    Arrays.fill(empty, 0, batch.size(), 0);
     dropEmpty(batch);
   }
 

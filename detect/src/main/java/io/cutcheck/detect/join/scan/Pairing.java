@@ -48,6 +48,17 @@ final class Pairing {
     return true;
   }
 
+  /** Pairs the batch's only case with each of the table's rows. */
+  void addAll(Batch batch) {
+    for (int start = 0; start < table.size(); start += Batch.CAPACITY) {
+      size = Math.min(Batch.CAPACITY, table.size() - start);
+      for (int row = 0; row < Batch.CAPACITY; row++) {
+        rows[row] = start + row;
+      }
+      flush(batch);
+    }
+  }
+
   void flush(Batch batch) {
     if (size > 0) {
       pairs.copy(batch, cases, size);

@@ -97,8 +97,12 @@ final class Pipeline {
           second instanceof Probe probe && paths.get(1).isSelfJoinOf(table)
               ? probe.rowsThatMayMatch(table)
               : null;
+      if (wanted == null) {
+        pairing.addAll(start);
+        return;
+      }
       for (int row = 0; row < table.size(); row++) {
-        if (wanted == null || wanted.test(row)) {
+        if (wanted.test(row)) {
           pairing.add(start, 0, row);
         }
       }

@@ -22,7 +22,7 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
 
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
-    JoinQuery query = JoinQuery.of(goal.predicate(), context.trace()).orElse(null);
+    JoinQuery query = context.asJoin(goal.predicate()).orElse(null);
     int passes = query == null ? 0 : passesFor(query, goal);
     if (passes == 0) {
       return Optional.empty();

@@ -26,7 +26,7 @@ public enum WeakerJoinRule implements Rule<SymbolicGoal> {
 
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
-    JoinQuery query = JoinQuery.of(goal.predicate(), context.trace()).orElse(null);
+    JoinQuery query = context.asJoin(goal.predicate()).orElse(null);
     if (goal.modality() != Modality.POSSIBLY || query == null) {
       return Optional.empty();
     }

@@ -26,7 +26,7 @@ public final class BalanceRule implements Rule<SymbolicGoal> {
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     if (!hasBalance(goal.predicate())
-        || JoinQuery.of(goal.predicate(), context.trace()).filter(JoinQuery::suitsJoin).isEmpty()) {
+        || context.asJoin(goal.predicate()).filter(JoinQuery::suitsJoin).isEmpty()) {
       return Optional.empty();
     }
     PlanningContext nested = context.nested(context.stepsOfPasses(EngineLimits.BALANCE_PASSES));
