@@ -5,28 +5,29 @@ import picocli.CommandLine.Option;
 
 /** The options that say how large a run may be before it is rejected as too_large. */
 final class LimitOptions {
+  private static final Limits FOR_HEAP = Limits.forHeap(Runtime.getRuntime().maxMemory());
   private static final String DEFAULT = " (default: ${DEFAULT-VALUE}).";
 
   @Option(names = "--max-line-bytes", paramLabel = "N", description = "Longest line" + DEFAULT)
-  private int lineBytes = Limits.DEFAULT.lineBytes();
+  private int lineBytes = FOR_HEAP.lineBytes();
 
   @Option(names = "--max-processes", paramLabel = "N", description = "Most logs in a run" + DEFAULT)
-  private int processes = Limits.DEFAULT.processes();
+  private int processes = FOR_HEAP.processes();
 
   @Option(names = "--max-events", paramLabel = "N", description = "Most events in a run" + DEFAULT)
-  private int events = Limits.DEFAULT.events();
+  private int events = FOR_HEAP.events();
 
   @Option(
       names = "--max-log-bytes",
       paramLabel = "N",
       description = "Most bytes in a run, decompressed" + DEFAULT)
-  private long logBytes = Limits.DEFAULT.logBytes();
+  private long logBytes = FOR_HEAP.logBytes();
 
   @Option(
       names = "--max-memory-bytes",
       paramLabel = "N",
       description = "Most memory for a run once it is read" + DEFAULT)
-  private long memoryBytes = Limits.DEFAULT.memoryBytes();
+  private long memoryBytes = FOR_HEAP.memoryBytes();
 
   Limits limits() {
     try {

@@ -13,6 +13,7 @@ package io.cutcheck.trace;
 public record Limits(int lineBytes, int processes, int events, long logBytes, long memoryBytes) {
   public static final Limits DEFAULT = new Limits(16 << 20, 4096, 4 << 20, 4L << 30, 2L << 30);
 
+  private static final long HEAP_BYTES_AN_EVENT = 440;
   private static final long LEAST_PACKING_BYTES = 128 << 20;
 
   public Limits {
@@ -21,6 +22,22 @@ public record Limits(int lineBytes, int processes, int events, long logBytes, lo
     require("events", events, 1 << 30);
     require("logBytes", logBytes, Long.MAX_VALUE);
     require("memoryBytes", memoryBytes, 32L << 30);
+  }
+
+  /** The defaults, raised as far as a heap of this size can check a run against a long suite. */
+  public static Limits forHeap(long heapBytes) {
+    long heap = Math.min(heapBytes, 32L << 30);
+    return new Limits(
+        DEFAULT.lineBytes,
+        DEFAULT.processes,
+        (int) Math.max(DEFAULT.events, heap / HEAP_BYTES_AN_EVENT),
+        Math.max(DEFAULT.logBytes, heap),
+        Math.max(DEFAULT.memoryBytes, heap / 4 * 3));
+  }
+
+  /** The heap {@link #forHeap for which} the limits admit so much. */
+  static long heapFor(long events, long logBytes, long memoryBytes) {
+    return Math.max(events * HEAP_BYTES_AN_EVENT, Math.max(logBytes, memoryBytes / 3 * 4));
   }
 
   public Limits withMemoryBytes(long limit) {

@@ -8,6 +8,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The logs of some consecutive processes, which one thread parses into a {@link PartialTrace}. */
 final class LogGroup {
+  /** The share that the launcher gives a node. */
+  private static final double HEAP_OF_MACHINE = 0.6;
+
   final PartialTrace partial;
 
   /** The first problem of each log that has one. */
@@ -19,8 +22,10 @@ final class LogGroup {
   final List<String> withoutEnd = new ArrayList<>();
 
   private final List<RunFiles.Log> logs;
+  private final AtomicLong memoryLeft;
 
-  private LogGroup(List<RunFiles.Log> logs, PartialTrace partial) {
+  private LogGroup(List<RunFiles.Log> logs, PartialTrace partial, AtomicLong memoryLeft) {
+    this.memoryLeft = memoryLeft;
     this.logs = logs;
     this.partial = partial;
   }
@@ -40,7 +45,7 @@ final class LogGroup {
       left -= size;
       var memory = new MemoryAccount(pool, limits.memoryBytes());
       var partial = new PartialTrace(processes, from, to - from, limits.events(), memory);
-      groups.add(new LogGroup(logs.subList(from, to), partial));
+      groups.add(new LogGroup(logs.subList(from, to), partial, pool));
     }
     return groups;
   }
@@ -75,7 +80,7 @@ final class LogGroup {
           (result.hasEnd() ? withEnd : withoutEnd).add(log.file());
           continue;
         }
-        problems.add(problem);
+        problems.add(withNeed(problem, log, limits, textBytes.get()));
         if (problem.code() == Problem.Code.TOO_LARGE || problems.size() == Problem.MOST) {
           return;
         }
@@ -83,5 +88,22 @@ final class LogGroup {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** If the run is just long, adds what it would take, should its other logs be like those read. */
+  private Problem withNeed(Problem problem, RunFiles.Log last, Limits limits, long textBytes) {
+    long memory = limits.memoryBytes() - Math.max(0, memoryLeft.get());
+    boolean isLong =
+        partial.event() >= limits.events() || textBytes > limits.logBytes() || memoryLeft.get() < 0;
+    double share =
+        (1.0 + storedBytes(logs.subList(0, logs.indexOf(last) + 1))) / (1 + storedBytes());
+    double gibibytes = Limits.heapFor(partial.event(), textBytes, memory) / share / (1 << 30);
+    if (problem.code() != Problem.Code.TOO_LARGE || !isLong || gibibytes < 1) {
+      return problem;
+    }
+    String need =
+        "; unless they are set, the limits follow the heap, and this run seems to need %s GiB of it or more, which a machine of %s GiB gives"
+            .formatted((long) Math.ceil(gibibytes), (long) Math.ceil(gibibytes / HEAP_OF_MACHINE));
+    return new Problem(problem.code(), problem.message() + need, problem.file(), problem.line());
   }
 }

@@ -2,6 +2,7 @@ package io.cutcheck.trace;
 
 import static io.cutcheck.trace.TestRuns.rejection;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
@@ -33,6 +34,30 @@ class LimitsTest {
     assertThat(Traces.read(RunSource.ofLogs("run", logs)).events().count()).isEqualTo(4 << 20);
     logs.put("one-more.jsonl", "");
     assertThat(rejection(RunSource.ofLogs("run", logs))).containsExactly("too_large null:0");
+  }
+
+  @Test
+  void theDefaultsFollowTheHeap() {
+    assertThat(Limits.forHeap(1L << 30)).isEqualTo(Limits.DEFAULT);
+    Limits large = Limits.forHeap(9L << 30);
+    assertThat(large.events()).isGreaterThan(20_000_000);
+    assertThat(large.logBytes()).isGreaterThan(6L << 30);
+    assertThat(large.memoryBytes()).isGreaterThan(6L << 30);
+    assertThat(Limits.forHeap(Long.MAX_VALUE)).isEqualTo(Limits.forHeap(32L << 30));
+  }
+
+  @Test
+  void aLongRunIsToldWhatItWouldNeed() {
+    var logs = new HashMap<String, byte[]>();
+    byte[] log = TestRuns.json("{}\n".repeat(100_000));
+    IntStream.range(0, 200).forEach(process -> logs.put("n" + process + ".jsonl", log));
+    assertThatThrownBy(
+            () -> Traces.read(RunSource.ofFiles("run", logs), limits(100, 200, 299_999, 1 << 30)))
+        .isInstanceOfSatisfying(
+            RejectedRun.class,
+            rejected ->
+                assertThat(rejected.problems().getFirst().message())
+                    .contains("too many events", "need 9 GiB", "a machine of 14 GiB"));
   }
 
   @Test
