@@ -40,11 +40,11 @@ def may_hold_tars(path: Path) -> bool:
 
 
 def tars_in(content: bytes) -> Iterator[bytes]:
-    """Each with all the zeros that follow it."""
+    """Each with all the blocks of zeros that follow it. A pack may end with an index."""
     content, at = _unpacked(content), 0
     while (members := list(_members(content, at))) and (zeros := _ZEROS.match(content, members[-1][1].stop)):
-        yield content[at : zeros.end()]
-        at = zeros.end()
+        start, at = at, zeros.end() - zeros.end() % BLOCK
+        yield content[start:at]
 
 
 def logs_in(tar: bytes) -> dict[str, bytes]:

@@ -15,7 +15,7 @@ def whole(*tars):
 
 class StoredTest(unittest.TestCase):
     def test_a_pack_is_split_into_its_tars(self):
-        self.assertEqual(list(stored.tars_in(FIRST + SECOND + FIRST)), [FIRST, SECOND, FIRST])
+        self.assertEqual(list(stored.tars_in(FIRST + SECOND + FIRST + b"\0\0an index")), [FIRST, SECOND, FIRST])
         self.assertLess(whole(FIRST, SECOND) | {stored.digest_of_logs({"a.jsonl": b"{}\n"})}, stored.digests_in(FIRST + SECOND))
 
     def test_a_damaged_tar_does_not_count(self):
