@@ -50,7 +50,7 @@ need is before each that they lack (Garg and Waldecker). Each binding that is le
 `any(not reaches(…) for …)` was at first left to the walk, which made the cookbook's phantom victim useless beyond a few dozen events. A path at the least cut of a binding is there until one of its edges
 ends, so only the cuts with such an end need another path. That is exact, and for a true deadlock it is one search.
 
-## Measurements
+## First measurements
 
 `bench/graphs.py --seed 47`: 512 processes, one core of a busy machine, a fresh process, one run each. Times are seconds, and "decide" includes the checker. All verdicts were confirmed in full.
 
@@ -69,8 +69,55 @@ ends, so only the cuts with such an end need another path. That is exact, and fo
 The aim was three times the reading. Deadlock is near it; linearizability and isolation miss it. Ten times the events took eight to twelve times as long, but the small runs include the JVM's warming up.
 Porcupine takes 3 seconds on two cores for one order of a million operations on 1,000 keys, so all orders with a second opinion cost more than its one, and not half, as we had hoped.
 
-Two questions without a skew end `incomplete`, since the concurrent pairs of a call and an answer exceed `EngineLimits.CONCURRENT_WORDS`: `primary --keys 1` at 3 million events, and `clients_only` at 2 million.
+Two questions without a skew ended `incomplete`, since the concurrent pairs of a call and an answer exceeded `EngineLimits.CONCURRENT_WORDS`: `primary --keys 1` at 3 million events, and `clients_only` at 2 million.
 With a skew both are decided.
+
+## Review
+
+No wrong verdict turned up in 12,600 from a wider grammar than the tests' (integer keys as texts, shadowed names, states 0, string values), held against brute force. One forgery passed: `verify` never read the `bindings`
+of an avoidable `for`, so a report that blamed another key was confirmed in full. It now must name the binding that the schedule avoids.
+
+A tuple under `witness.key` is a JSON list. A reader in Python must make a tuple of it before looking it up; no JSON value would spare it that.
+
+## Second round
+
+Gains of single changes are seconds in a profile, before and after, on a machine whose speed varied by a third.
+
+| problem | change | by itself |
+| --- | --- | --- |
+| on one key, each answer listed all 448 requests in flight as missing from its past | calls are numbered as late as a schedule can have them, so those requests come after the answer and need no list | a million operations: `incomplete` at 1.5 GB, to decided at 0.75 GB |
+| each process looked at each call of a key again | an answer starts from the latest one whose past it has, of any process | engine 0.44 to about 0.25; checker 0.8 to about 0.5 |
+| merging clocks, which the quick compiler does not vectorize | a message whose sender knows all that the receiver has heard is copied. The checker has columns only for processes that end edges | the checker's merges for deadlock, 0.9 to 0.15. Half of the merges go for registers, which the noise hid |
+| under a skew the engine merged a clock for each tick | one number an event for the ticks, as the checker had | not measured alone; 3 of 10 s with the two rows above |
+| the checker kept lists of lists at each node | flat triples | 1.15 to 0.27 |
+| a string, and in the checker a record, for each node | numbers only | engine 1.4 to 1.2, checker 1.1 to 0.8: the hash table's cache misses stay |
+| three arrays a node in Tarjan's algorithm; linked lists in Kosaraju's | one array; packed neighbours | 2.5 to 0.9; 2.5 to 1.6 |
+| strict serializability listed every pair of a commit and a later begin | such edges are paths through a copy of the run's order | `incomplete` at 200,000 events, to 3.8 s there and 35 s at 2 million |
+
+Together, with the checker's cheaper audit of maps (2 s of serializability, 0.5 of deadlock): seconds to decide and confirm, old and new in turn, seed 60447, under a load of 30 to 60 on 32 cores.
+
+| question | old | new | new, on a tenth of the events | resident MB, old and new |
+| --- | --- | --- | --- | --- |
+| deadlock | 4.3, 7.0, 7.9 | 2.4, 3.6, 5.6 | 1.1, 0.6, 0.5 | 537, 537 |
+| serializability | 48.7, 38.7, 59.2 | 34.9, 28.1, 30.5 | 6.4, 5.7, 4.4 | 2,786, 2,606 |
+| linearizability | 9.5, 9.6, 11.5 | 5.7, 7.5, 5.6 | 3.2, 1.4, 1.6 | 711, 575 |
+| the same with a skew | 9.7, 16.9, 11.7 | 7.1, 7.1, 7.5 | | 815, 729 |
+| a million operations on 1,000 keys | 18.3, 18.0, 14.0 | 14.4, 14.2, 9.3 | | 899, 829 |
+
+[performance.md](../docs/performance.md#deadlock-isolation-and-registers) has the ratios to reading. **Only deadlock without a skew is safely within three.** Of serializability's 24 s in a profile, the two joins took 13, looking for a filter that never
+selects took 8, and the graph algorithms 2.5. The joins alone are twice what the aim allows. For registers no part is large any more: the joins take a third, the two sweeps a third, and sorting and ordering the rest.
+
+Not done, and why:
+
+- **The run's arcs written in the recipe.** `(prev(e), e)` and `(sender(m), receiver(m))` as edges need no new code, but they ignore `skew`, so the clients' logs alone would always pass.
+- **Four 16-bit counters to a word.** In a loop of its own, 670,000 merges took 0.13 s instead of 0.42. That is a tenth of a question, for a second layout of clocks on each side.
+- **An order of values by one number each**, with no lists of missing calls. Pasts in a quorum are not nested, so we expected many inversions, each of which both sides must search. Not built.
+- **A table of what is in the past**, for clients with no order. They stay `incomplete`, after 15 s.
+
+The packages grew, from 3,664 and 2,112 lines to 3,969 and 2,419, mostly by the rule for `before` on each side and the check of `bindings`.
+
+**Memory.** By `bench/CheckMemory.java`, sampled four times a second, the live heap with the trace was 330 MiB for deadlock, 344 for registers, 534 for clients with no order, 590 for serializability and 810 for all four isolation levels, where a node reserved 498 to 556.
+A suite with generators now gets 200 more bytes an event. A node with one core and a heap of 2.4 GiB, sent five such runs at once, answered all 14 questions in 150 s.
 
 ## Left out
 
