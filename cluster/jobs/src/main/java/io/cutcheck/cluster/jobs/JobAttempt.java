@@ -8,6 +8,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.InjectedFailure;
 import io.cutcheck.cluster.common.Vitals;
+import io.cutcheck.cluster.gate.ResultLetters;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Relay;
 import io.cutcheck.cluster.scheduling.WorkClass;
@@ -221,7 +222,7 @@ final class JobAttempt {
 
   /** Whether these statuses have cancelled a question that it still means to decide. */
   synchronized boolean isCancelledBy(String statuses) {
-    return open.stream().anyMatch(at -> StatusLetters.status(statuses, at) == Status.CANCELLED);
+    return open.stream().anyMatch(at -> ResultLetters.status(statuses, at) == Status.CANCELLED);
   }
 
   /** Leaves out what another node has decided since this attempt began. */
@@ -231,7 +232,7 @@ final class JobAttempt {
             at ->
                 !begun.get(at)
                     && !recorded.status(at).isFinal()
-                    && StatusLetters.status(statuses, at).isFinal());
+                    && ResultLetters.status(statuses, at).isFinal());
   }
 
   /** Whether it has decided all that another node has left. */

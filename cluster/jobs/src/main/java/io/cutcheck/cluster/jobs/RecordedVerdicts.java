@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.batch.Failure;
 import io.cutcheck.cluster.catalog.check.Findings;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.gate.FailureRows;
+import io.cutcheck.cluster.gate.ResultLetters;
 import io.cutcheck.cluster.gate.Witnesses;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Outcome;
@@ -39,7 +40,7 @@ record RecordedVerdicts(Findings found) {
   }
 
   Status status(int at) {
-    return StatusLetters.status(found.results().statuses(), at);
+    return ResultLetters.status(found.results().statuses(), at);
   }
 
   /** The question as it is to be asked. A witness that was not kept must be found again. */
@@ -101,7 +102,7 @@ record RecordedVerdicts(Findings found) {
    * report that was made again may show less.
    */
   Findings with(Report report) {
-    String statuses = StatusLetters.of(report, found.results().statuses());
+    String statuses = ResultLetters.of(report, found.results().statuses());
     List<Integer> partial =
         IntStream.range(0, statuses.length())
             .filter(at -> Certification.isPartial(report.verdicts().get(at)))
@@ -172,7 +173,7 @@ record RecordedVerdicts(Findings found) {
   /** What failed under {@code --strict} must not come to pass. */
   private Verdict stillWarning(int at, Verdict verdict) {
     if (!status(at).isFinal()
-        || !StatusLetters.warned(found.results().statuses(), at)
+        || !ResultLetters.warned(found.results().statuses(), at)
         || !verdict.warnings().isEmpty()) {
       return verdict;
     }

@@ -14,6 +14,7 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.ResultLetters;
 import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Outcome;
@@ -69,8 +70,8 @@ public final class VerdictPublisher {
         keepingFailures(
             Report.parse(store.bytes(file)),
             at ->
-                StatusLetters.status(letters, at) == Status.FAILED
-                    || StatusLetters.status(letters, at).isFinal()));
+                ResultLetters.status(letters, at) == Status.FAILED
+                    || ResultLetters.status(letters, at).isFinal()));
   }
 
   /** The bytes of those of these reports that can be read now. */
@@ -126,7 +127,7 @@ public final class VerdictPublisher {
             : Optional.of(merge(check.id(), recorded, stored.get(), news));
     return next.filter(
         report -> {
-          Results now = check.results().withStatuses(StatusLetters.of(report, check.statuses()));
+          Results now = check.results().withStatuses(ResultLetters.of(report, check.statuses()));
           return check.hasJob()
               && (stored.isPresent()
                   ? !now.equals(check.results())
@@ -214,7 +215,7 @@ public final class VerdictPublisher {
   private void count(String before, Report report) {
     for (int i = 0; i < report.verdicts().size(); i++) {
       Status status = report.verdicts().get(i).status();
-      if (status != Status.RUNNING && status != StatusLetters.status(before, i)) {
+      if (status != Status.RUNNING && status != ResultLetters.status(before, i)) {
         Counter.builder("cutcheck.verdicts")
             .tag("status", status.word())
             .description("verdicts that this node has published, by status")

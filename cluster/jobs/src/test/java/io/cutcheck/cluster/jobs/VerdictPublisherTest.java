@@ -17,6 +17,7 @@ import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.LostFiles;
+import io.cutcheck.cluster.gate.ResultLetters;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
@@ -116,7 +117,7 @@ class VerdictPublisherTest {
     assertThat(check().report()).isNull();
     publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, NEVER, RUNNING));
     publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
-    assertThat(StatusLetters.of(stored(), "")).isEqualTo("inaxNh");
+    assertThat(ResultLetters.of(stored(), "")).isEqualTo("inaxNh");
     assertThat(check().results().partlyConfirmed()).containsExactly(1, 2);
     assertThat(check().isFinal()).isTrue();
 
@@ -132,7 +133,7 @@ class VerdictPublisherTest {
     setStatuses("hr");
     publisher.publish(id, report(OPEN, RUNNING));
     publisher.publish(id, report(OPEN, NEVER));
-    assertThat(StatusLetters.of(stored(), "")).isEqualTo("fn");
+    assertThat(ResultLetters.of(stored(), "")).isEqualTo("fn");
     assertThat(check().statuses()).isEqualTo("hn");
     assertThat(check().isFinal()).isTrue();
     assertThat(alarms()).isEmpty();

@@ -10,8 +10,8 @@ import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.ResultLetters;
 import io.cutcheck.cluster.jobs.JobProgress;
-import io.cutcheck.cluster.jobs.StatusLetters;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
@@ -172,7 +172,7 @@ public final class ReportReader {
     for (int i = 0; i < asked.size(); i++) {
       boolean waits = progress.question() >= 0 && progress.question() != i;
       verdicts.add(
-          switch (StatusLetters.status(check.statuses(), i)) {
+          switch (ResultLetters.status(check.statuses(), i)) {
             case RUNNING -> Verdict.running(asked.get(i), waits ? "queued" : progress.text());
             case CANCELLED -> Verdict.of(asked.get(i), new Outcome.Cancelled(), List.of());
             case FAILED -> failure(run, asked.get(i), stored.map(Report::verdicts).orElse(null), i);
