@@ -22,7 +22,11 @@ import java.util.concurrent.Semaphore;
 public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clock clock) {
   public static final String PROGRESS_PATH = "/peer/progress";
 
-  private static final Duration ASK_OWNER_EVERY = Duration.ofSeconds(1);
+  private static final Duration OWNERS_ANSWER = Duration.ofSeconds(1);
+  private static final Duration KNOCK_EVERY = Duration.ofMillis(500);
+
+  /** The watch tells of every change, so these reads only guard against its failure. */
+  private static final int SLICES_BETWEEN_READS = 10;
 
   /** Empty if there is no such check. */
   public record ReadCheck(CheckId id) implements Query<Optional<CheckRow>> {
@@ -41,13 +45,17 @@ public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clo
     long start = clock.nanoTime();
     var query = new ReadCheck(id);
     var changed = new Semaphore(0);
+    int quietSlices = 0;
     try (Catalog.Watch _ = catalog.watch(CheckTable.key(id), changed::release)) {
       Optional<CheckRow> check = catalog.read(query);
       while (check.filter(CheckRow::hasJob).isPresent() && !clock.hasElapsed(limit, start)) {
-        Duration slice = Collections.min(List.of(limit.minus(clock.since(start)), ASK_OWNER_EVERY));
+        Duration slice = Collections.min(List.of(limit.minus(clock.since(start)), KNOCK_EVERY));
         if (!clock.<Boolean>await(slice, changed::tryAcquire)) {
           // A closed port, or silence, starts the takeover.
           peers.find(check.get().claim().owner()).ifPresent(peers::knock);
+          if (++quietSlices % SLICES_BETWEEN_READS != 0 && !clock.hasElapsed(limit, start)) {
+            continue;
+          }
         }
         changed.drainPermits();
         try {
@@ -78,7 +86,7 @@ public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clo
       Member owner = peers.find(node).orElseThrow(() -> new Unavailable("it has left"));
       return peers.isSelf(node)
           ? progressHere(id)
-          : peers.post(owner, PROGRESS_PATH, id, JobProgress.class, ASK_OWNER_EVERY);
+          : peers.post(owner, PROGRESS_PATH, id, JobProgress.class, OWNERS_ANSWER);
     } catch (IOException e) {
       return new JobProgress(
           -1,

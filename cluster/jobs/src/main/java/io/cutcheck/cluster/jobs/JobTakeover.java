@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -43,6 +44,7 @@ public final class JobTakeover {
   private static final int MOVES_AT_ONCE = 50;
 
   private static final Duration TIME_TO_START = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_TAKEOVERS = Duration.ofMillis(200);
   private static final Duration PASS_ON_EVERY = Duration.ofMillis(500);
 
   private static final Duration BELIEVE_REFUSALS_FOR = Duration.ofSeconds(10);
@@ -54,6 +56,7 @@ public final class JobTakeover {
   private final Peers peers;
   private final OwnerSelector owners;
   private final MeterRegistry metrics;
+  private final Semaphore noticed = new Semaphore(0);
   private final Set<String> closed = ConcurrentHashMap.newKeySet();
   private final Map<String, RefusalStreak> refusals = new ConcurrentHashMap<>();
 
@@ -66,7 +69,17 @@ public final class JobTakeover {
 
   public void start(BackgroundTasks tasks) {
     peers.onSilence(node -> refused(node, tasks.clock().nanoTime()));
-    tasks.repeat("takeover", Duration.ofMillis(200), this::moveFromUnreachable);
+    tasks.repeat(
+        "takeover",
+        Duration.ZERO,
+        () -> {
+          if (closed.isEmpty()) {
+            noticed.acquire();
+          }
+          noticed.drainPermits();
+          moveFromUnreachable();
+          tasks.clock().sleep(BETWEEN_TAKEOVERS);
+        });
   }
 
   void refused(String node, long atNanos) {
@@ -76,6 +89,7 @@ public final class JobTakeover {
     refusals.put(node, streak);
     if (atNanos - streak.firstNanos() < BELIEVE_REFUSALS_FOR.toNanos()) {
       closed.add(node);
+      noticed.release();
     }
   }
 

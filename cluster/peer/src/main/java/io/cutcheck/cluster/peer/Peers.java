@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -286,6 +287,12 @@ public final class Peers {
     return call(peer, path, null, DOWNLOAD_SILENCE, reader);
   }
 
+  /** For a caller that has another source. It fails as soon as the peer {@link #isSilent}. */
+  public <T> T downloadUnlessSilent(Member peer, String path, Transport.BodyReader<T> reader)
+      throws IOException {
+    return call(peer, () -> transport.exchange(peer, path, null, DOWNLOAD_SILENCE, reader), true);
+  }
+
   /**
    * Those of these nodes that have left, and answer a knock all the same, as one does whose disk
    * takes no writes. They count for nothing, but may have the last copy of a file.
@@ -322,12 +329,16 @@ public final class Peers {
   public <T> T call(
       Member peer, String path, byte[] body, Duration silence, Transport.BodyReader<T> reader)
       throws IOException {
+    return call(peer, () -> transport.exchange(peer, path, body, silence, reader), false);
+  }
+
+  private <T> T call(Member peer, Callable<T> exchange, boolean impatient) throws IOException {
     var answered = new CountDownLatch(1);
     Future<T> answer =
         tasks.submit(
             () -> {
               try {
-                return transport.exchange(peer, path, body, silence, reader);
+                return exchange.call();
               } finally {
                 answered.countDown();
               }
@@ -338,6 +349,12 @@ public final class Peers {
       for (int beat = 1; !answer.isDone() && !clock.await(BEAT, answered::await); beat++) {
         if (called.isEmpty() || !called.equals(find(peer.id()))) {
           throw new Unavailable(peer.id() + " has left");
+        }
+        if (impatient) {
+          knock(peer);
+          if (isSilent(peer.id())) {
+            throw new Unavailable(peer.id() + " is silent");
+          }
         }
         if (beat == KNOCK_WHILE_WAITING.dividedBy(BEAT)) {
           pulse = tasks.submit(() -> keepKnocking(peer));

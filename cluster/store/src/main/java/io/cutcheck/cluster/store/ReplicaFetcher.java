@@ -12,7 +12,9 @@ import io.cutcheck.cluster.store.Hold.Mode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -123,17 +125,27 @@ final class ReplicaFetcher {
             ? FILES + where + (paced ? "?paced=1" : "")
             : SLICES + where + "?offset=" + slice.offset() + "&bytes=" + slice.blob().bytes();
     var failures = new ArrayList<String>();
-    for (Member peer : peers.live(nodes)) {
-      if (!peers.isSelf(peer.id())) {
-        try {
-          T result = peers.download(peer, path, sink::take);
-          if (result != null) {
-            return result;
-          }
-          failures.add(peer.id() + " has a bad copy");
-          peers.tell(peer, SCRUB + where);
-        } catch (IOException e) {
-          failures.add(e.getMessage());
+    var sources = new ArrayDeque<>(peers.live(nodes));
+    sources.removeIf(peer -> peers.isSelf(peer.id()));
+    var putOff = new HashSet<Member>();
+    while (sources.poll() instanceof Member peer) {
+      // One that is silent may only be paused, and have the only copy, so it is asked again last.
+      boolean isLastHope = sources.isEmpty() || putOff.contains(peer);
+      try {
+        T result =
+            isLastHope
+                ? peers.download(peer, path, sink::take)
+                : peers.downloadUnlessSilent(peer, path, sink::take);
+        if (result != null) {
+          return result;
+        }
+        failures.add(peer.id() + " has a bad copy");
+        peers.tell(peer, SCRUB + where);
+      } catch (IOException e) {
+        failures.add(e.getMessage());
+        if (!isLastHope && peers.isSilent(peer.id())) {
+          putOff.add(peer);
+          sources.add(peer);
         }
       }
     }

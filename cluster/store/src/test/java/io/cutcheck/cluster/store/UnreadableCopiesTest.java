@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,30 @@ class UnreadableCopiesTest {
             cluster.clock().sleep(Duration.ofMinutes(2));
             cluster.node("n1").kill();
             run.assertReadable();
+          }
+        });
+  }
+
+  @Test
+  void aReaderLeavesAFrozenReplicaLongBeforeItsSessionEnds() {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 4, Duration.ofDays(14))) {
+            RunClient run = stored(cluster, stores);
+            List<String> replicas = run.logsFile().replicas();
+            SimulatedNode reader =
+                cluster.nodes().stream()
+                    .filter(it -> !replicas.contains(it.id()))
+                    .findAny()
+                    .orElseThrow();
+            var logs = run.row().orElseThrow().logs();
+            cluster.node(replicas.get(1)).pause();
+            long start = cluster.clock().nanoTime();
+
+            assertThat(reader.call(() -> stores.of(reader).bytes(logs))).isEqualTo(run.logs());
+            assertThat(cluster.clock().since(start))
+                .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(3));
           }
         });
   }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
@@ -150,6 +151,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
    */
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+    setSyncLimit(ServerTuning.SILENCE_TICKS);
     Leader elected =
         new Leader(
             this,
@@ -172,6 +174,12 @@ final class GuardedQuorumPeer extends QuorumPeer {
     // Callers wait meanwhile. Once it takes them, it cuts their logs to fit its own.
     whole = !disk.lastLeaderLeftNoMark() && mostAreCurrent();
     return elected;
+  }
+
+  @Override
+  protected Follower makeFollower(FileTxnSnapLog log) throws IOException {
+    setSyncLimit(ServerTuning.LEADERS_SILENCE_TICKS);
+    return super.makeFollower(log);
   }
 
   private boolean mostAreCurrent() {

@@ -13,8 +13,11 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 final class ServerTuning {
   private static final int TICK_MILLIS = 500;
 
-  /** A silent leader is given up after 3 s: longer than a collection, shorter than a session. */
-  private static final int SILENCE_TICKS = 6;
+  /** A follower is given up after 3 s, within which it must also sync each write. */
+  static final int SILENCE_TICKS = 6;
+
+  /** A leader after 2 s, which is eight pings. They need no disk, and all writes wait meanwhile. */
+  static final int LEADERS_SILENCE_TICKS = 4;
 
   private static final int FAST_LEADER_ELECTION = 3;
   private static final int MAX_SESSION_MILLIS = 120_000;
