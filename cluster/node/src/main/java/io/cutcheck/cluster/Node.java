@@ -42,6 +42,7 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration WHILE_NOTHING_CHANGES = Duration.ofSeconds(5);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
 
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
@@ -66,6 +68,7 @@ public final class Node implements AutoCloseable {
   private final RunStore store;
   private final NodeServices services;
   private final Routes routes = new Routes();
+  private final Semaphore membersChanged = new Semaphore(0);
   private volatile long joinedInSession;
 
   /** Returns as soon as the node listens. It serves clients after {@link #catchUp}. */
@@ -176,6 +179,7 @@ public final class Node implements AutoCloseable {
     persist(() -> services.jobs().warmUp().start(tasks));
     readiness.open();
     HookDispatcher.start(catalog, () -> log.status().leading(), settings.place().url(), tasks);
+    coordination.onChange(membersChanged::release);
     tasks.repeat("rejoin", POLL, this::rejoinIfNeeded);
     LOG.info("{} is ready at {}", peers.self().id(), peers.self().url());
   }
@@ -209,7 +213,10 @@ public final class Node implements AutoCloseable {
 
   /** A new session may be with other servers. */
   private void rejoinIfNeeded() throws InterruptedException {
-    if (peers.self().incarnation() != joinedInSession && outage().isEmpty()) {
+    membersChanged.drainPermits();
+    if (peers.self().incarnation() == joinedInSession) {
+      tasks.clock().await(WHILE_NOTHING_CHANGES, membersChanged::tryAcquire);
+    } else if (outage().isEmpty()) {
       persist(this::join);
       readiness.open();
     }

@@ -59,6 +59,11 @@ public final class JobStealer {
 
   private static final Duration LOOK_AT_LONE_JOBS_EVERY = Duration.ofSeconds(4);
 
+  /** A cluster in which no job has been seen for so long is looked at less often. */
+  private static final Duration QUIET_AFTER = Duration.ofSeconds(10);
+
+  private static final Duration PAUSE_WHILE_QUIET = Duration.ofSeconds(1);
+
   private static final int SAMPLED_QUEUES = 16;
 
   /** Few, so that a slow thief holds up little, and thieves seldom want the same job. */
@@ -75,6 +80,7 @@ public final class JobStealer {
   private boolean lookEverywhere = true;
   private long busyAtNanos;
   private long idleAtNanos;
+  private long sawAJobAtNanos;
   private boolean afterBurst;
   private long lookedAtLoneJobAtNanos;
   private JobRecord loneJob;
@@ -98,6 +104,7 @@ public final class JobStealer {
     this.cores = cores;
     this.busyAtNanos = tasks.clock().nanoTime();
     this.idleAtNanos = busyAtNanos;
+    this.sawAJobAtNanos = busyAtNanos;
     this.lookedAtLoneJobAtNanos = busyAtNanos;
   }
 
@@ -111,6 +118,7 @@ public final class JobStealer {
   private void stealIfIdle(BooleanSupplier idle) throws Unavailable, InterruptedException {
     if (!peers.isWorker() || !idle.getAsBoolean()) {
       busyAtNanos = tasks.clock().nanoTime();
+      sawAJobAtNanos = busyAtNanos;
       afterBurst = tasks.clock().hasElapsed(A_BURST, idleAtNanos);
       return;
     }
@@ -121,7 +129,9 @@ public final class JobStealer {
     lookEverywhere = stealFromLongQueue(nodes);
     if (!lookEverywhere) {
       lookAtLoneJob(nodes);
-      tasks.clock().sleep(PAUSE_A_NODE.multipliedBy(peers.all().size()));
+      Duration pause = PAUSE_A_NODE.multipliedBy(peers.all().size());
+      boolean quiet = tasks.clock().hasElapsed(QUIET_AFTER, sawAJobAtNanos);
+      tasks.clock().sleep(quiet ? pause.plus(PAUSE_WHILE_QUIET) : pause);
     }
   }
 
@@ -161,7 +171,11 @@ public final class JobStealer {
   /** Robs one of those whose queue is at least half as long as the longest. */
   private boolean stealFromLongQueue(List<String> nodes) throws Unavailable {
     List<Long> lengths = lengths(nodes);
-    long enough = Math.max(2, lengths.stream().max(Long::compare).orElse(0L) / 2);
+    long longest = lengths.stream().max(Long::compare).orElse(0L);
+    if (longest > 0) {
+      sawAJobAtNanos = tasks.clock().nanoTime();
+    }
+    long enough = Math.max(2, longest / 2);
     Optional<Integer> victim = anyOf(lengths, length -> length >= enough);
     return victim.isPresent() && stealFrom(nodes.get(victim.get()), lengths.get(victim.get()));
   }

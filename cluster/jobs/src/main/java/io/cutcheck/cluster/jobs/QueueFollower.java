@@ -25,6 +25,7 @@ final class QueueFollower {
 
   private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(200);
   private static final Duration REVIEW_AT_LEAST_EVERY = Duration.ofMillis(300);
+  private static final Duration WITHOUT_JOBS = Duration.ofSeconds(2);
   private static final Duration COUNT_EVERY = Duration.ofSeconds(10);
 
   /** Beyond so many, further checks of stored runs wait in the catalog. */
@@ -71,7 +72,11 @@ final class QueueFollower {
         "reviewing jobs",
         BETWEEN_REVIEWS,
         () -> {
-          tasks.clock().await(REVIEW_AT_LEAST_EVERY, mayHaveDepartures::tryAcquire);
+          tasks
+              .clock()
+              .await(
+                  held.getAsInt() > 0 ? REVIEW_AT_LEAST_EVERY : WITHOUT_JOBS,
+                  mayHaveDepartures::tryAcquire);
           review.run();
         });
     return watch;

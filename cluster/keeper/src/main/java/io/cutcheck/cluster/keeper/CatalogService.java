@@ -70,7 +70,7 @@ public final class CatalogService implements AutoCloseable {
             new CatalogReplica(around.rows(), around.archive(), level, tasks.clock()),
             new FileOffers(data.resolve("rows").resolve("backups"), peers, tasks),
             new Reminders(data.resolve("heard.keepers.json"), peers, tasks),
-            new KeeperList(peers, around.bySeats()),
+            new KeeperList(peers, around.bySeats(), tasks.clock()),
             origin,
             around.sessionTimeout(),
             level);
@@ -95,7 +95,13 @@ public final class CatalogService implements AutoCloseable {
     poller.start();
     context.reminders().start(context.keepers(), poller, heard);
     tasks.repeat("greeting a second keeper", GREET_SECOND_KEEPER_EVERY, keepers::greetSecond);
-    tasks.repeat("checking the store", CHECK_ARCHIVE_EVERY, archiveCheck::checkedCluster);
+    tasks.repeat(
+        "checking the store",
+        CHECK_ARCHIVE_EVERY,
+        () -> {
+          long checked = archiveCheck.checkedCluster();
+          poller.await(() -> heard.cluster() != checked);
+        });
   }
 
   /**

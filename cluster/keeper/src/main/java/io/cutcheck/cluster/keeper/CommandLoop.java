@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** A serving leader's loop: all commands that wait make one block, and are answered after it. */
 final class CommandLoop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommandLoop.class);
-  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
   private static final Duration ASK_OTHERS_EVERY = Duration.ofSeconds(3);
 

@@ -15,6 +15,7 @@ final class Continuity {
 
   private final LogContext context;
   private final Arbiter arbiter;
+  private final Pulse sessionOpened;
   private volatile Arbiter.Session session;
   private volatile Arbiter.Session vouching;
   private volatile boolean closed;
@@ -22,6 +23,7 @@ final class Continuity {
   Continuity(LogContext context, Arbiter arbiter) {
     this.context = context;
     this.arbiter = arbiter;
+    sessionOpened = new Pulse(context.clock());
   }
 
   /** The barrier must be the leader's, and begin after it is asked for. */
@@ -38,6 +40,7 @@ final class Continuity {
                 barrier.call();
                 vouching = before;
               }
+              sessionOpened.await(context.sessionTimeout(), () -> session != vouching);
             });
   }
 
@@ -56,10 +59,12 @@ final class Continuity {
 
   private void keepSession() throws IOException, InterruptedException {
     if (!isNeeded()) {
+      context.keepers().await(this::isNeeded);
       return;
     }
     try (Arbiter.Session opened = arbiter.open(context.sessionTimeout())) {
       session = opened;
+      sessionOpened.fire();
       boolean hasSeat = false;
       while (isNeeded() && !opened.hasEnded()) {
         if (context.keepers().isBySeats()) {

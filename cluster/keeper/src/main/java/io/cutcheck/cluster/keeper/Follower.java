@@ -20,6 +20,7 @@ final class Follower implements KeeperRole {
   private final Upstream leader;
   private final Pulse changed;
   private final Lock changing = new ReentrantLock();
+  private volatile long askedAtNanos;
   private volatile boolean ended;
   private volatile boolean cutOff;
   private volatile boolean current;
@@ -30,6 +31,7 @@ final class Follower implements KeeperRole {
     this.context = context;
     this.changed = changed;
     replica = context.replica();
+    askedAtNanos = context.clock().nanoTime();
     leader = new Upstream(node, context);
     obstacle = NotServing.forNow("this keeper has not yet heard from the leader, " + node);
     context.tasks().once("following the leader", this::follow);
@@ -55,6 +57,11 @@ final class Follower implements KeeperRole {
     return current;
   }
 
+  /** Whether its {@link #obstacle} is the answer to a question that it has asked since then. */
+  boolean hasAskedSince(long nanos) {
+    return askedAtNanos - nanos >= 0;
+  }
+
   boolean isCutOff() {
     return cutOff;
   }
@@ -69,6 +76,7 @@ final class Follower implements KeeperRole {
 
   private void follow() throws InterruptedException {
     while (!ended) {
+      long start = context.clock().nanoTime();
       try {
         LogCall.Feed feed = poll();
         changing.lockInterruptibly();
@@ -83,7 +91,9 @@ final class Follower implements KeeperRole {
           changing.unlock();
         }
       } catch (IOException e) {
-        show(NotServing.of(e));
+        obstacle = NotServing.of(e);
+        askedAtNanos = start;
+        changed.fire();
         boolean soon = e instanceof NotServing refusal && !refusal.isLasting();
         context.clock().sleep(soon ? AFTER_REFUSAL : AFTER_FAILURE);
       } catch (RuntimeException e) {

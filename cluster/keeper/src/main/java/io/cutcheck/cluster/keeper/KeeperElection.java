@@ -16,6 +16,7 @@ final class KeeperElection {
   private static final Duration SESSION = Duration.ofSeconds(2);
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+  private static final Duration WHILE_NOTHING_CHANGES = Duration.ofSeconds(1);
   private static final Duration TURN = Duration.ofMillis(150);
   private static final Duration BETWEEN_HANDOVERS = Duration.ofMinutes(1);
   private static final int TURNS_AFTER_LEADING = 8;
@@ -48,9 +49,18 @@ final class KeeperElection {
     return role;
   }
 
-  /** Waits out a moment without a leader. */
+  /**
+   * Waits out a moment without a leader. Nobody repeats a call that is refused for good, so a
+   * follower first makes sure that no rebuild has ended that.
+   */
   KeeperRole awaitServing(Duration limit) throws NotServing, InterruptedException {
-    changed.await(limit, () -> !(role.obstacle() instanceof NotServing why) || why.isLasting());
+    long start = context.clock().nanoTime();
+    changed.await(
+        limit,
+        () ->
+            !(role.obstacle() instanceof NotServing why)
+                || why.isLasting()
+                    && (!(role instanceof Follower follower) || follower.hasAskedSince(start)));
     KeeperRole now = role;
     if (now.obstacle() instanceof NotServing why) {
       throw why;
@@ -61,6 +71,7 @@ final class KeeperElection {
   private void takePart() throws InterruptedException {
     if (!isKeeper()) {
       become(NO_KEEPER);
+      context.keepers().await(this::isKeeper);
       return;
     }
     try {
@@ -97,7 +108,7 @@ final class KeeperElection {
         become(new Follower(leader.get(), context, changed));
         hasJustLed = false;
       }
-      in.awaitChange(LOOK_EVERY);
+      in.awaitChange(WHILE_NOTHING_CHANGES);
     }
   }
 

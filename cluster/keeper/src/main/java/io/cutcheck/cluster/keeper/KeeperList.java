@@ -1,22 +1,30 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
  * The members that hold the rows: those that run ZooKeeper or, beside the operator's, have seats.
  */
 final class KeeperList {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+
   private final Peers peers;
+  private final Pulse changed;
   private final boolean bySeats;
   private volatile List<String> seated = List.of();
   private volatile Servers servers = new Servers(null, List.of());
 
   private record Servers(List<Member> among, List<String> nodes) {}
 
-  KeeperList(Peers peers, boolean bySeats) {
+  KeeperList(Peers peers, boolean bySeats, Clock clock) {
+    changed = new Pulse(clock);
+    peers.onChange(_ -> changed.fire(), _ -> changed.fire());
     this.peers = peers;
     this.bySeats = bySeats;
   }
@@ -27,6 +35,12 @@ final class KeeperList {
 
   void setSeated(List<String> nodes) {
     seated = nodes;
+    changed.fire();
+  }
+
+  /** Tests the condition whenever the members or the seats have changed, for a while. */
+  void await(BooleanSupplier condition) throws InterruptedException {
+    changed.await(LONGEST_WAIT, condition);
   }
 
   List<String> nodes() {

@@ -70,7 +70,9 @@ final class Reminders {
         () -> {
           Sighting newest = heard.caller().heard();
           if (poller.isAnswered()) {
+            List<Member> members = peers.all();
             remember(keepers.nodes().stream().flatMap(node -> peers.find(node).stream()).toList());
+            poller.await(() -> !poller.isAnswered() || members != peers.all());
           } else if (newest != null) {
             known.keepers().forEach(keeper -> remind(keeper, newest));
             tasks.clock().sleep(LONGER_A_MEMBER.multipliedBy(known.members()));

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Holds one long poll at a keeper for all of a node's watches. It is also the heartbeat by which
@@ -101,6 +102,11 @@ final class WatchPoller {
   void refresh() throws InterruptedException {
     long before = polls.get();
     news.await(READY_DESPITE_FAILURES, () -> polls.get() >= before + 2);
+  }
+
+  /** Tests the condition after each poll, for a while. */
+  void await(BooleanSupplier condition) throws InterruptedException {
+    news.await(READY_DESPITE_FAILURES, condition);
   }
 
   /** Null if the last poll succeeded. */

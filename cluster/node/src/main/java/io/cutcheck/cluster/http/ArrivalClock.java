@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 
 /**
@@ -58,6 +59,7 @@ public final class ArrivalClock implements AutoCloseable {
   private final Deque<EarlySighting> early = new ArrayDeque<>();
   private final Thread ticker =
       Thread.ofPlatform().daemon().name("pauses").unstarted(Vitals.outlastingFullHeap(this::watch));
+  private final Semaphore turnIsDue = new Semaphore(0);
   private long tickedAtNanos;
   private Instant tickedAt;
   private long turns;
@@ -78,7 +80,14 @@ public final class ArrivalClock implements AutoCloseable {
 
   public void start(BackgroundTasks tasks) {
     ticker.start();
-    tasks.repeat("turns", TICK, this::turn);
+    tasks.repeat(
+        "turns",
+        Duration.ZERO,
+        () -> {
+          turnIsDue.acquire();
+          turnIsDue.drainPermits();
+          turn();
+        });
   }
 
   /** Takes the call up before the handler reads its body, or anything from the catalog. */
@@ -160,11 +169,21 @@ public final class ArrivalClock implements AutoCloseable {
         .orElse(0);
   }
 
+  private synchronized boolean wouldLearnFrom(long position) {
+    return turnsLeft > 0
+        || !early.isEmpty()
+        || sightings.isEmpty()
+        || sightings.getFirst().position() != position;
+  }
+
   private void watch() {
     try {
       while (true) {
         clock.sleep(TICK);
         tick();
+        if (wouldLearnFrom(known.getAsLong())) {
+          turnIsDue.release();
+        }
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();

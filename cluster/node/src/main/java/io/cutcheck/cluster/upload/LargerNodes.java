@@ -27,6 +27,7 @@ public final class LargerNodes {
   public static final String PATH = "/peer/limits";
 
   private static final int MOST_FAILURES = 4;
+  private static final Duration ONCE_ANNOUNCED = Duration.ofDays(1);
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** Has a peer validate the upload and store it. */
@@ -70,6 +71,9 @@ public final class LargerNodes {
         () -> {
           if (!announced && catalog.position() > 0) {
             announce();
+          }
+          if (announced) {
+            tasks.clock().sleep(ONCE_ANNOUNCED);
           }
         });
   }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +24,8 @@ final class StoreMaintenance {
   /** Repairing a small file is nearly all waiting, for peers, their disks and the catalog. */
   private static final int WORKERS_A_LANE = 8;
 
-  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Duration WHILE_NOTHING_CHANGES = Duration.ofMillis(1500);
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
   private static final Duration LEAVING_NODES_EVERY = Duration.ofMinutes(1);
 
@@ -57,8 +59,8 @@ final class StoreMaintenance {
       tasks.repeat("counting copies", Duration.ZERO, () -> work(repairs.uncounted(), true));
       tasks.repeat("repair", Duration.ZERO, () -> work(repairs.paced(), false));
     }
-    tasks.repeat("changes of the cluster", LOOK_EVERY, this::countAfterChange);
-    tasks.repeat("survey after a change", LOOK_EVERY, this::surveyAfterChange);
+    onChange("changes of the cluster", this::countAfterChange);
+    onChange("survey after a change", this::surveyAfterChange);
     tasks.repeat("survey of own files", Duration.ofSeconds(1), this::surveySlowly);
     tasks.repeat(
         "survey of leaving nodes",
@@ -70,6 +72,22 @@ final class StoreMaintenance {
           }
         });
     tasks.repeat("scrub", Duration.ofSeconds(1), new Scrubber(survey.disk(), tasks)::scrubAll);
+  }
+
+  /** Only a change of the members is announced. The others are not urgent. */
+  private void onChange(String name, BackgroundTasks.Task task) {
+    var changed = new Semaphore(0);
+    peers.onChange(_ -> changed.release(), _ -> changed.release());
+    tasks.repeat(
+        name,
+        LOOK_EVERY,
+        () -> {
+          changed.drainPermits();
+          task.run();
+          if (!isCounting()) {
+            tasks.clock().await(WHILE_NOTHING_CHANGES, changed::tryAcquire);
+          }
+        });
   }
 
   /** Whether files may lack copies that are not in the queue yet. */

@@ -27,6 +27,7 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedServer.class);
   private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration POLL_WHILE_SERVING = Duration.ofMillis(500);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final Duration STOP_WAIT = Duration.ofSeconds(10);
   private static final Duration PAUSE_BETWEEN_READINGS = Duration.ofSeconds(5);
@@ -42,7 +43,7 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private static final int POLLS_BETWEEN_SURVEYS = 5;
   private static final long LEAST_FREE_MIB = 64;
-  private static final int POLLS_BETWEEN_PURGES = 300;
+  private static final int POLLS_BETWEEN_PURGES = 120;
 
   private final EmbeddedServerOptions options;
   private final Ensemble founders;
@@ -341,7 +342,7 @@ public final class EmbeddedServer implements AutoCloseable {
       if (polls % POLLS_BETWEEN_PURGES == 0) {
         disk.purge();
       }
-      Thread.sleep(POLL);
+      Thread.sleep(now.serving() ? POLL_WHILE_SERVING : POLL);
     }
     if (!disk.isForeign()) {
       throw new IOException(disk.failure().map(Object::toString).orElse("ZooKeeper ended"));
