@@ -6,7 +6,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.graph.CutClaims;
 import io.cutcheck.verify.run.Run;
-import io.cutcheck.verify.witness.CutEvaluator;
+import java.util.List;
 import java.util.Optional;
 
 /** Settles claims about predicates that have no generators, by the join rule or by grounding. */
@@ -25,8 +25,9 @@ record PlainClaims(TrueCutSearch search) implements CutClaims {
   public boolean isUnavoidable(Expr predicate, Derivation steps) {
     Run run = search.joins().clocks().run();
     Meter meter = search.meter();
-    return new CutEvaluator(run, new int[run.processes()], search.skew(), meter).isTrue(predicate)
-        || new CutEvaluator(run, run.fullCut(), search.skew(), meter).isTrue(predicate)
+    var ends = new WitnessCheck(search.joins(), search.skew(), List.of(), meter);
+    return ends.isTrue(predicate, new int[run.processes()])
+        || ends.isTrue(predicate, run.fullCut())
         || steps instanceof Derivation.Bottleneck it
             && it.inside() instanceof Derivation.Join join
             && search

@@ -31,26 +31,41 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
       return evaluated(predicate, cut, meter);
     }
     try {
-      return evaluated(
-          predicate,
-          cut,
-          meter.share(
-              FIRST_STEPS
-                  + (hints.isEmpty() ? FIRST_STEPS_AN_EVENT : HINTED_STEPS_AN_EVENT)
-                      * joins.clocks().run().events()));
+      return evaluated(predicate, cut, firstTurn());
     } catch (OutOfSteps _) {
       return evaluated(new Expr.BooleanLiteral(true, predicate.span()), cut, meter)
-          .or(() -> joinsAt(predicate, cut) ? Optional.empty() : evaluated(predicate, cut, meter));
+          .or(
+              () ->
+                  joined(predicate, cut).orElse(false)
+                      ? Optional.empty()
+                      : evaluated(predicate, cut, meter));
     }
   }
 
-  private Optional<String> evaluated(Expr predicate, int[] cut, Meter steps) {
-    return new CutEvaluator(joins.clocks().run(), cut, skew, steps)
-        .trying(hints)
-        .witnessFault(predicate);
+  /** The cut must be consistent, and the predicate have no form with generators. */
+  boolean isTrue(Expr predicate, int[] cut) {
+    try {
+      return evaluator(cut, firstTurn()).isTrue(predicate);
+    } catch (OutOfSteps _) {
+      return joined(predicate, cut).orElseGet(() -> evaluator(cut, meter).isTrue(predicate));
+    }
   }
 
-  private boolean joinsAt(Expr predicate, int[] cut) {
+  private Meter firstTurn() {
+    long each = hints.isEmpty() ? FIRST_STEPS_AN_EVENT : HINTED_STEPS_AN_EVENT;
+    return meter.share(FIRST_STEPS + each * joins.clocks().run().events());
+  }
+
+  private CutEvaluator evaluator(int[] cut, Meter steps) {
+    return new CutEvaluator(joins.clocks().run(), cut, skew, steps).trying(hints);
+  }
+
+  private Optional<String> evaluated(Expr predicate, int[] cut, Meter steps) {
+    return evaluator(cut, steps).witnessFault(predicate);
+  }
+
+  /** Nothing if the join gives up. */
+  private Optional<Boolean> joined(Expr predicate, int[] cut) {
     CutInterval all = joins.allCuts(skew);
     // These have one more entry, for the ticks of a bound on skew.
     int[] lower = all.lower().clone();
@@ -58,14 +73,15 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
     System.arraycopy(cut, 0, lower, 0, cut.length);
     System.arraycopy(cut, 0, upper, 0, cut.length);
     try {
-      return all.between(lower, upper, meter)
-          .flatMap(
-              box ->
-                  joins.trueCut(
-                      predicate, box, JoinPlan.AS_WRITTEN, meter.share(meter.remaining() / 3)))
-          .isPresent();
+      return Optional.of(
+          all.between(lower, upper, meter)
+              .flatMap(
+                  box ->
+                      joins.trueCut(
+                          predicate, box, JoinPlan.AS_WRITTEN, meter.share(meter.remaining() / 3)))
+              .isPresent());
     } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
-      return false;
+      return Optional.empty();
     }
   }
 }

@@ -45,6 +45,12 @@ final class AggregateCompiler {
 
   /** The aggregate's value. Over nothing, {@code all} is true and the others are 0. */
   CompiledExpr fold(Fold fold, Expr body) {
+    if (fold == Fold.SUM
+        && body instanceof Expr.Conditional(Expr test, Expr then, Expr.IntegerLiteral otherwise, _)
+        && otherwise.value() == 0) {
+      require(test, true);
+      return fold(fold, then);
+    }
     if (fold == Fold.SUM || fold == Fold.MIN || fold == Fold.MAX) {
       return loops(fold, compile(body));
     }
@@ -64,6 +70,16 @@ final class AggregateCompiler {
       require(not.operand(), !wanted);
     } else if (wanted ? condition instanceof Expr.And : condition instanceof Expr.Or) {
       condition.children().forEach(operand -> require(operand, wanted));
+    } else if (condition
+            instanceof Expr.Conditional(Expr test, Expr then, Expr.BooleanLiteral otherwise, _)
+        && otherwise.value() != wanted) {
+      require(test, true);
+      require(then, wanted);
+    } else if (condition
+            instanceof Expr.Conditional(Expr test, Expr.BooleanLiteral then, Expr otherwise, _)
+        && then.value() != wanted) {
+      require(test, false);
+      require(otherwise, wanted);
     } else if (!wanted && condition instanceof Expr.Comparison it) {
       untested.add(compiler.comparison(it.relation().opposite(), it.left(), it.right()));
     } else {
