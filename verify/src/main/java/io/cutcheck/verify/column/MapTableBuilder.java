@@ -50,6 +50,7 @@ final class MapTableBuilder {
     int[] states = list(steps, firstOfKey[map.keyCount()]);
     long[] values = toSteps(states);
     return new StepTable(
+        column,
         null,
         firstSeries,
         firstOfKey,

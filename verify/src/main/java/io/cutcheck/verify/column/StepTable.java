@@ -44,10 +44,14 @@ public final class StepTable {
   /** For a variable, which steps there are; null for a map. */
   public final StepIndex index;
 
+  /** Null for a table that is made from another. */
+  private final Column column;
+
   private RangeExtremes extremes;
   private RankedBits falls;
 
   StepTable(
+      Column column,
       StepIndex index,
       int[] firstSeries,
       int[] firstOfKey,
@@ -56,6 +60,7 @@ public final class StepTable {
       int[] origins,
       int[] states,
       long[] values) {
+    this.column = column;
     this.index = index;
     this.firstSeries = firstSeries;
     this.processes = processes;
@@ -105,6 +110,14 @@ public final class StepTable {
     return known.countUpTo(first) != known.countUpTo(last);
   }
 
+  /** Whether this is a test of a map's entries, and the other says where that map has its keys. */
+  public boolean impliesPresence(StepTable other) {
+    return column != null
+        && column.source() == Column.Source.ENTRY
+        && column.test() != null
+        && new Column(Column.Source.PRESENCE, column.name(), null).equals(other.column);
+  }
+
   /** Whether this is a variable that never changes on these processes. */
   public boolean isSteadyOn(int[] some) {
     return index != null && IntStream.of(some).allMatch(p -> firstStep[p + 1] == firstStep[p] + 1);
@@ -119,6 +132,7 @@ public final class StepTable {
     for (int series = 0; series < processes.length; series++) {
       starts[series] = origins[processes[series]];
     }
-    return new StepTable(null, firstSeries, firstSeries, processes, ownStep, origins, starts, ones);
+    return new StepTable(
+        null, null, firstSeries, firstSeries, processes, ownStep, origins, starts, ones);
   }
 }

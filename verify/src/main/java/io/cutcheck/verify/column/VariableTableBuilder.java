@@ -64,6 +64,7 @@ final class VariableTableBuilder {
     }
     var index = new StepIndex(run, firstStep, states);
     return new StepTable(
+        column,
         index,
         new int[] {0, processes.length},
         new int[] {0, steps},

@@ -58,7 +58,7 @@ final class AggregateExpansion {
     this.terms = grounding.terms;
     this.fold = aggregate.fold();
     List<Name> unbound = new ArrayList<>(aggregate.members().names());
-    List<JoinFormula> untested = new ArrayList<>(aggregate.members().conjuncts());
+    List<JoinFormula> untested = new ArrayList<>(aggregate.members().neededConjuncts());
     Set<Name> scope = new HashSet<>(outer);
     first = grounding.compileAll(takeReady(untested, unbound), outer);
     while (!unbound.isEmpty()) {

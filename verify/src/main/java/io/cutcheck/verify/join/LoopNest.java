@@ -51,7 +51,7 @@ abstract class LoopNest {
             context,
             it -> it instanceof Aggregate a ? new AggregateEvaluator(context, plan, a) : null);
     this.slot = context.newSlot();
-    List<JoinFormula> formulas = new ArrayList<>(new LinkedHashSet<>(block.conjuncts()));
+    List<JoinFormula> formulas = new ArrayList<>(new LinkedHashSet<>(block.neededConjuncts()));
     formulas.sort(Comparator.comparingInt(LoopNest::expense));
     if (formulas.size() > Integer.SIZE) {
       List<JoinFormula> surplus = formulas.subList(Integer.SIZE - 1, formulas.size());

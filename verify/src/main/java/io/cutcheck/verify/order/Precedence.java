@@ -89,11 +89,12 @@ public final class Precedence {
         return needs;
       }
     }
-    return chainsShow(process, state, other, otherState);
+    return chainsShow(finestChains(), process, state, other, otherState);
   }
 
-  private boolean chainsShow(int process, int state, int other, int otherState) {
-    for (ChainLabels chain : chains()) {
+  private boolean chainsShow(
+      ChainLabels[] asked, int process, int state, int other, int otherState) {
+    for (ChainLabels chain : asked) {
       if (chain.future().at(other, otherState) <= chain.past().at(process, state)) {
         return true;
       }
@@ -109,7 +110,7 @@ public final class Precedence {
     return groups.areGrouped(process, other)
             && groups.leastBeside(process, state, other) >= otherState
         || lastHeardOf(process, state, other) >= otherState
-        || chainsShow(process, state, other, otherState)
+        || chainsShow(chains(), process, state, other, otherState)
         || walk(order.first(other) + otherState - 1, order.first(process) + state - 1);
   }
 
