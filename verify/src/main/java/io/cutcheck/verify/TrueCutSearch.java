@@ -65,7 +65,9 @@ record TrueCutSearch(
   Optional<int[]> on(Schedule schedule, Expr predicate) {
     Attempt joining = share -> joins.trueCutOn(predicate, skew, schedule, share);
     Attempt grounding = share -> ground.trueCutOn(predicate, schedule, share);
-    return isRelational(predicate) ? either(joining, grounding) : either(grounding, joining);
+    return isRelational(predicate) && !isFlat(predicate)
+        ? either(joining, grounding)
+        : either(grounding, joining);
   }
 
   private Optional<int[]> either(Attempt first, Attempt second) {
@@ -90,6 +92,23 @@ record TrueCutSearch(
     return joins
         || expr instanceof Expr.Before
         || expr.children().stream().anyMatch(TrueCutSearch::isRelational);
+  }
+
+  /**
+   * Whether each aggregate is a single loop over processes or messages. Grounding then takes one
+   * pass, where the join would meet all members again in each stretch of a schedule.
+   */
+  private static boolean isFlat(Expr expr) {
+    if (!(expr instanceof Expr.Aggregate it)) {
+      return !(expr instanceof Expr.Before)
+          && expr.children().stream().allMatch(TrueCutSearch::isFlat);
+    }
+    Domain domain = it.clauses().getFirst().domain();
+    return it.clauses().size() == 1
+        && (domain instanceof Domain.Processes || domain instanceof Domain.MessageSet)
+        && it.children().stream()
+            .flatMap(Expr::descendants)
+            .noneMatch(part -> part instanceof Expr.Aggregate || part instanceof Expr.Before);
   }
 
   private static boolean isOfTheCut(Domain domain) {
