@@ -1,7 +1,6 @@
 package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.client.BatchUploader;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
 import io.cutcheck.cluster.client.ClusterClient;
@@ -147,7 +146,7 @@ final class SubmitCommand implements Callable<Integer> {
     try (ClusterClient client = servers.connect(servers.urls(), patience)) {
       cluster = client;
       declare();
-      suite = store(asked.toml());
+      suite = asked.store(cluster, suiteFile, suiteOptions.anyGiven());
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       return runs.isEmpty() ? print(asked.suite(), recheck()) : upload(asked.suite());
     } catch (ClusterException e) {
@@ -156,20 +155,6 @@ final class SubmitCommand implements Callable<Integer> {
       }
       throw e;
     }
-  }
-
-  /**
-   * Stores the questions, and returns the name of their version. The file as written may become the
-   * meaning of a free name. What the command line has altered is nobody else's idea of that file,
-   * so it is always a draft.
-   */
-  private String store(String toml) throws IOException, InterruptedException {
-    if (!suiteOptions.anyGiven()) {
-      return cluster.draftSuite(SuiteFile.nameOf(suiteFile), toml);
-    }
-    String draft = SuiteVersion.draft(SuiteFile.nameOf(suiteFile), toml).exactName();
-    cluster.putSuite(draft, toml);
-    return draft;
   }
 
   /** It comes before the uploads, so that a batch is short if they never all happen. */

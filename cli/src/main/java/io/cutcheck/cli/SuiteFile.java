@@ -2,6 +2,8 @@ package io.cutcheck.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.query.Suite;
@@ -41,6 +43,21 @@ record SuiteFile(Suite suite, String toml) {
             : legal.substring(0, Math.min(legal.length(), KEPT_CHARACTERS)))
         + "-"
         + Sha256.of(stem.getBytes(UTF_8)).hash().substring(0, HASH_DIGITS);
+  }
+
+  /**
+   * Stores the questions, and returns the name of their version. The file as written may become the
+   * meaning of a free name. What the command line has altered is nobody else's idea of that file,
+   * so it is always a draft.
+   */
+  String store(ClusterClient cluster, Path file, boolean altered)
+      throws IOException, InterruptedException {
+    if (!altered) {
+      return cluster.draftSuite(nameOf(file), toml);
+    }
+    String draft = SuiteVersion.draft(nameOf(file), toml).exactName();
+    cluster.putSuite(draft, toml);
+    return draft;
   }
 
   static SuiteFile read(Path file, Suite.Overrides overrides) throws IOException {

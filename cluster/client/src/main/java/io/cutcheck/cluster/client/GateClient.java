@@ -95,6 +95,26 @@ public record GateClient(ClusterClient cluster, String batch) {
     }
   }
 
+  /** One page of the batch's runs, with their tags and statuses. Any argument may be null. */
+  public JsonNode verdicts(String suite, String after, Integer limit)
+      throws IOException, InterruptedException {
+    var query = new QueryString().add("suite", suite).add("after", after).add("limit", limit);
+    return cluster.get(path() + "/verdicts" + query);
+  }
+
+  /** Waits until nothing is running, but for the jobs that are set aside. */
+  public void awaitVerdicts(String suite) throws IOException, InterruptedException {
+    for (int pauses = 1; ; pauses++) {
+      int running = cluster.get(path(suite) + "/results").path("running").asInt();
+      if (running == 0
+          || pauses % MOST_IDLE_PAUSES == 0
+              && running <= cluster.get(path(suite) + "?limit=1").path("set_aside").size()) {
+        return;
+      }
+      Thread.sleep(PAUSE);
+    }
+  }
+
   /** Says that the rest of its runs will not come. It is then short for good. */
   public void stop() throws IOException, InterruptedException {
     cluster.put(path() + "/stop", JsonNodeFactory.instance.objectNode());

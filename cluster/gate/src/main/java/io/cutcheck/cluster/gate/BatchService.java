@@ -77,6 +77,10 @@ public final class BatchService {
     return digests;
   }
 
+  public VerdictPager verdicts() {
+    return new VerdictPager(catalog, suites, reader);
+  }
+
   public IssueService issues() {
     return issues;
   }

@@ -17,6 +17,8 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Results;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One page of a batch's members, by name, each with what one version of a suite has found in it.
@@ -56,6 +58,12 @@ public record ReadMembers(
       Results results,
       boolean setAside,
       List<Failure> failures) {
+    Map<String, String> tagsByKey() {
+      var byKey = new TreeMap<String, String>();
+      tags.stream().map(tag -> tag.split("=", 2)).forEach(tag -> byKey.put(tag[0], tag[1]));
+      return byKey;
+    }
+
     /** Roughly. */
     int bytes() {
       int bytes = 250 + 300 * warnings.size();

@@ -9,7 +9,7 @@ public record RejectedUpload(String run, JsonNode problem) {
     return new RejectedUpload(rejection.name(), rejection.problem());
   }
 
-  String inWords() {
+  public String inWords() {
     String line = problem.has("line") ? ":" + problem.get("line").asText() : "";
     String place = problem.has("file") ? problem.get("file").asText() + line + ": " : "";
     return place + problem.path("message").asText() + " (" + problem.path("code").asText() + ")";

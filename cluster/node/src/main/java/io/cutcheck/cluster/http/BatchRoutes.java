@@ -23,9 +23,17 @@ record BatchRoutes(BatchService batches) {
     routes.get("/v1/batches", answering(this::list));
     routes.listing("/v1/batches/{batch}", answering(this::describe));
     routes.put("/v1/batches/{batch}", answering(this::declare));
+    routes.listing("/v1/batches/{batch}/verdicts", answering(this::verdicts));
     routes.listing("/v1/batches/{batch}/checks/{suite}", answering(this::summary));
     routes.get("/v1/batches/{batch}/checks/{suite}/failed", answering(this::failed));
     routes.put("/v1/batches/{batch}/stop", answering(this::stop));
+  }
+
+  private void verdicts(HttpCall call) throws IOException, InterruptedException {
+    String suite = call.nameParameter("suite").orElse(null);
+    String after = call.nameParameter("after").orElse(null);
+    int limit = call.limit(Integer.MAX_VALUE);
+    call.reply(200, batches.verdicts().page(call.name("batch"), suite, after, limit));
   }
 
   private void failed(HttpCall call) throws IOException {
