@@ -17,7 +17,7 @@ public final class Edges {
   }
 
   /** From each receive to its send. */
-  static Edges toSends(Messages messages) {
+  public static Edges toSends(Messages messages) {
     return new Edges(messages.firstReceipts(), messages.sendsReceived());
   }
 

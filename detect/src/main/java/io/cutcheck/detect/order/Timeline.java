@@ -106,13 +106,17 @@ public final class Timeline {
     Indexes known = indexes();
     Events events = order.events();
     for (int row = 0; row < size; row++) {
-      int undone = known.until.firstFrom(process[row], firstTick[row]) - events.first(process[row]);
-      from[row] = Math.max(from[row], Math.min(undone, to[row]));
+      int first = events.first(process[row]);
+      if (from[row] < to[row] && until[first + from[row]] < firstTick[row]) {
+        from[row] = Math.min(known.until.firstFrom(process[row], firstTick[row]) - first, to[row]);
+      }
     }
     for (int row = 0; row < size; row++) {
-      int next = Math.min(finalTick[row], lastTick) + 1;
-      int beyond = known.since.firstFrom(process[row], next) - events.first(process[row]);
-      to[row] = Math.min(to[row], Math.max(beyond, from[row]));
+      int first = events.first(process[row]);
+      if (from[row] < to[row] && since[first + to[row] - 1] > finalTick[row]) {
+        to[row] =
+            Math.max(known.since.firstFrom(process[row], finalTick[row] + 1) - first, from[row]);
+      }
     }
   }
 

@@ -1,7 +1,6 @@
 package io.cutcheck.detect.join.interval;
 
 import io.cutcheck.detect.order.ClusterClocks;
-import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.GroupClocks;
 import io.cutcheck.detect.order.Timeline;
@@ -22,9 +21,6 @@ public final class CutBounds {
 
   private static final int STEPS_PER_NARROWING = 4;
 
-  /** An answer often rests on several replies, as of a quorum, and not only on the last. */
-  private static final int RECENT_RECEIPTS = 16;
-
   private final EventOrder order;
   private final Events events;
   private final ClusterClocks clusters;
@@ -33,8 +29,7 @@ public final class CutBounds {
   private final int[] greatest;
   private final boolean singleCut;
 
-  private final int[] firstEdge = new int[Batch.CAPACITY];
-  private final int[] endEdge = new int[Batch.CAPACITY];
+  private final ReceiptTrail trail;
   private long requestsForTicks;
 
   /** By row, after {@link #findTicks}: every cut of the case has a tick in this range. */
@@ -48,6 +43,7 @@ public final class CutBounds {
     this.order = order;
     this.events = order.events();
     this.clusters = clusters;
+    this.trail = new ReceiptTrail(order);
     this.meter = meter;
     this.least = least;
     this.greatest = greatest;
@@ -89,7 +85,7 @@ public final class CutBounds {
     if (!singleCut) {
       boolean byClocks = true;
       for (int window : batch.windows()) {
-        byClocks &= narrowByWindow(batch, window, process, from, to, RECENT_RECEIPTS);
+        byClocks &= narrowByWindow(batch, window, process, from, to, ReceiptTrail.RECENT_RECEIPTS);
       }
       // Within a cluster the ticks add little, unless they follow the wall clocks.
       if ((!byClocks || order.trace().ticked().isPresent()) && findTicks(batch)) {
@@ -119,12 +115,17 @@ public final class CutBounds {
     int[] other = batch.column(window);
     int[] otherFrom = batch.column(window + 1);
     int[] otherTo = batch.column(window + 2);
+    GroupClocks group = null;
+    int owner = -1;
     for (int row = 0; row < size; row++) {
       if (other[row] == process[row]) {
         from[row] = Math.max(from[row], otherFrom[row]);
         to[row] = Math.min(to[row], otherTo[row]);
       } else if (receipts > 0 && clusters.areClustered(other[row], process[row])) {
-        GroupClocks group = clusters.clocksOf(other[row]);
+        if (other[row] != owner) {
+          owner = other[row];
+          group = clusters.clocksOf(owner);
+        }
         int member = clusters.positionOf(other[row]);
         int place = clusters.positionOf(process[row]);
         from[row] = Math.max(from[row], group.least(member, otherFrom[row], place));
@@ -134,30 +135,14 @@ public final class CutBounds {
       }
     }
     if (!byClocks) {
-      findReceipts(other, otherFrom, size, receipts);
-      raiseToSends(process, from, size);
+      meter.charge((long) size * trail.raise(other, otherFrom, process, from, size, receipts));
     }
     return byClocks;
   }
 
-  /** Apart from the next loop, so that the processor overlaps the misses of the cache. */
-  private void findReceipts(int[] process, int[] state, int size, int most) {
-    Edges needs = order.needs();
-    for (int row = 0; row < size; row++) {
-      int first = events.first(process[row]);
-      endEdge[row] = needs.first(first + Math.min(state[row], events.countOf(process[row])));
-      firstEdge[row] = Math.max(needs.first(first), endEdge[row] - most);
-    }
-  }
-
-  /** A state often follows a message from the very process that a condition asks about. */
-  private void raiseToSends(int[] process, int[] from, int size) {
-    Edges needs = order.needs();
-    for (int row = 0; row < size; row++) {
-      int send =
-          needs.greatestTargetBelow(firstEdge[row], endEdge[row], events.first(process[row] + 1));
-      from[row] = Math.max(from[row], send + 1 - events.first(process[row]));
-    }
+  /** Notes a case for which these bounds were too wide. After many they are made sharper. */
+  public void countMiss() {
+    trail.countMiss();
   }
 
   /** Counts these rows as having asked for the timeline, and says whether enough have. */

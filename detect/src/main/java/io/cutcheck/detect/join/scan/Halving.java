@@ -242,6 +242,7 @@ final class Halving implements Stage {
         }
       }
     }
+    context.bounds.countMiss();
     free = free < 0 ? addWindow(batch, splitCount) : free;
     openWindow(batch, free, row, process);
     return free;
