@@ -1,62 +1,95 @@
 package io.cutcheck.trace;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** A folder that has no log of its own, but a folder or a tar for each of several runs. */
+/** A folder that has no log or manifest of its own, but a folder or a tar for each of its runs. */
 public final class FolderOfRuns {
   private FolderOfRuns() {}
 
   /**
-   * Its runs, in the order of their names. Empty unless it surely has several. Subfolders in which
-   * no process occurs twice may be the hosts of one run, whose parts must not pass one by one.
+   * Its runs, in the order of their names. Empty unless one has all the processes of its neighbour,
+   * or there is only one tar. Otherwise they may be the hosts of one run, whose parts must not pass
+   * one by one.
    */
   public static List<Path> runsIn(Path folder) throws IOException {
-    if (!Files.isDirectory(folder) || !processesIn(folder).isEmpty() || !Files.isReadable(folder)) {
+    List<Path> children = childrenOf(folder);
+    if (children.stream().map(FolderOfRuns::nameOf).anyMatch(Archive::isNameOfAPart)) {
       return List.of();
     }
-    List<Path> runs;
-    try (Stream<Path> children = Files.list(folder)) {
-      runs = children.filter(FolderOfRuns::mayBeRun).sorted().toList();
-    }
-    var processes = new HashSet<String>();
-    for (Path run : runs) {
-      if (!processesIn(run).stream().allMatch(processes::add)) {
-        return runs;
+    var runs = new ArrayList<Path>();
+    for (Path child : children) {
+      if (mayBeRun(child)) {
+        runs.add(child);
       }
     }
-    return processes.isEmpty() && runs.stream().anyMatch(FolderOfRuns::isTar) ? runs : List.of();
-  }
-
-  /** A link that leads nowhere counts, so that it is missed. */
-  private static boolean mayBeRun(Path child) {
-    return !child.getFileName().toString().startsWith(".")
-        && (isTar(child) || !Files.isRegularFile(child));
-  }
-
-  private static boolean isTar(Path file) {
-    String name = file.getFileName().toString();
-    return Stream.of(".tar", ".tar.zst", ".tar.gz", ".tgz").anyMatch(name::endsWith);
-  }
-
-  private static Set<String> processesIn(Path folder) throws IOException {
-    var processes = new HashSet<String>();
-    if (Files.isDirectory(folder) && Files.isReadable(folder)) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
-        for (Path file : files) {
-          String name = file.getFileName().toString();
-          if (Compression.of(name) instanceof Compression kind) {
-            processes.add(kind.processOf(name));
-          }
+    Set<String> last = Set.of();
+    for (Path run : runs) {
+      Set<String> its = processesIn(run);
+      if (!its.isEmpty()) {
+        if (!last.isEmpty() && (its.containsAll(last) || last.containsAll(its))) {
+          return runs;
         }
+        last = its;
+      }
+    }
+    boolean isOneTar = runs.size() == 1 && !last.isEmpty() && Files.isRegularFile(runs.getFirst());
+    return isOneTar ? runs : List.of();
+  }
+
+  /** What is no proper run counts too, such as a link that leads nowhere, so that it is missed. */
+  private static boolean mayBeRun(Path child) throws IOException {
+    if (nameOf(child).startsWith(".")) {
+      return !processesIn(child).isEmpty();
+    }
+    if (!Files.isRegularFile(child) || PackedFiles.isNamedLikeARun(nameOf(child))) {
+      return true;
+    }
+    try (InputStream content = Files.newInputStream(child)) {
+      return PackedFiles.beginsLikeATar(content);
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  private static Set<String> processesIn(Path run) throws IOException {
+    var processes = new HashSet<String>();
+    for (String name : fileNamesIn(run)) {
+      if (Compression.of(name) instanceof Compression kind) {
+        processes.add(kind.processOf(name));
       }
     }
     return processes;
+  }
+
+  private static List<String> fileNamesIn(Path run) throws IOException {
+    if (!Files.isRegularFile(run)) {
+      return childrenOf(run).stream().map(FolderOfRuns::nameOf).toList();
+    }
+    try (Archive tar = TarArchive.open(run, Limits.DEFAULT)) {
+      return tar.entries().stream().map(Archive.Entry::name).toList();
+    } catch (IOException | RejectedRun _) {
+      return List.of(); // Its upload tells what is wrong.
+    }
+  }
+
+  private static List<Path> childrenOf(Path folder) throws IOException {
+    if (!Files.isDirectory(folder) || !Files.isReadable(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.sorted().toList();
+    }
+  }
+
+  private static String nameOf(Path file) {
+    return file.getFileName().toString();
   }
 }

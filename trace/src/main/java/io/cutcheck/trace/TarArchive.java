@@ -74,6 +74,7 @@ final class TarArchive {
         long start = position;
         TarArchiveEntry header = readHeaders();
         packingBytes += position - start;
+        header.setDataOffset(position);
         add(header);
         listener.accept(normalise(header.getName()), header);
         requireLittlePacking();

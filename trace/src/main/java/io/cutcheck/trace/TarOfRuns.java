@@ -79,11 +79,7 @@ public final class TarOfRuns implements Closeable {
       return;
     }
     if (run.equals(path) && !header.isDirectory()) {
-      boolean meant =
-          header.isSymbolicLink()
-              || Archive.matters(path)
-              || path.contains(".tar")
-              || path.endsWith(".tgz");
+      boolean meant = header.isSymbolicLink() || PackedFiles.isNamedLikeARun(path) || isTar(header);
       if (!meant || path.startsWith(AppleDouble.PREFIX)) {
         return;
       }
@@ -93,6 +89,14 @@ public final class TarOfRuns implements Closeable {
     int end = (header.isDirectory() ? path + "/" : path).indexOf('/', run.length() + 1);
     if (end > 0 && Archive.isNameOfAPart(path.substring(0, end))) {
       foldersLikeLogs.add("%.1024s".formatted(path.substring(0, end)) + Archive.LIKE_A_LOG);
+    }
+  }
+
+  private boolean isTar(TarArchiveEntry file) {
+    try (var content = RandomAccessBytes.of(channel).slice(file.getDataOffset(), file.getSize())) {
+      return PackedFiles.beginsLikeATar(content);
+    } catch (IOException _) {
+      return true;
     }
   }
 
