@@ -12,15 +12,19 @@ final class BatchSize {
 
   private BatchSize() {}
 
-  /** The pinned remains of a deleted batch are never whole, nor is one that was stopped. */
-  static Optional<Shortfall> shortfall(BatchRow batch, int runs, Stream<Night> latestFirst) {
+  /**
+   * The pinned remains of a deleted batch are never whole, and fill no place in the next of its
+   * name. Nor is one whole that was stopped.
+   */
+  static Optional<Shortfall> shortfall(BatchRow batch, int members, Stream<Night> latestFirst) {
+    int runs = members - batch.counts().leftOver();
     Integer declared = batch.declared().runs().value();
     if (batch.declared().stopped()) {
       int expected = declared == null ? runs : declared;
       return Optional.of(new Shortfall(runs, expected, declared != null, false, true));
     }
     return batch.formerRuns() > 0
-        ? Optional.of(new Shortfall(runs, batch.formerRuns(), false, true, false))
+        ? Optional.of(new Shortfall(members, batch.formerRuns(), false, true, false))
         : shortfall(runs, declared, latestFirst);
   }
 

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.Findings;
 import io.cutcheck.cluster.catalog.check.Publish;
@@ -43,7 +44,57 @@ class DeletedBatchTest {
     assertThat(played.gate("b", PlayedCatalog.MAIN)).isZero();
   }
 
-  private void uploadPassing(String run) throws Unavailable {
+  @Test
+  void aPinnedRunFillsNoPlaceInTheNextBatchOfItsName() throws Exception {
+    uploadPassing("kept");
+    pinAndDelete();
+
+    played.batches.declare(played.now(), "b", Baseline.NONE, 2);
+    uploadPassing("first");
+    assertThat(played.gate("b", Baseline.NONE)).isEqualTo(3);
+    uploadPassing("second");
+    assertThat(played.gate("b", Baseline.NONE)).isZero();
+  }
+
+  @Test
+  void theNextBatchOfItsNameIsTheLinesNextNight() throws Exception {
+    assertThat(played.night("broken", 10).gate("broken", PlayedCatalog.MAIN)).isOne();
+    uploadPassing("kept");
+    assertThat(played.night("b", 10).gate("b", PlayedCatalog.MAIN)).isZero();
+    assertThat(played.night("fixed", 0).gate("fixed", PlayedCatalog.MAIN)).isZero();
+    pinAndDelete();
+
+    uploadPassing("new");
+    assertThat(played.night("b", 10).gate("b", PlayedCatalog.MAIN)).isOne();
+  }
+
+  @Test
+  void theNextBatchOfItsNameIsNotStopped() throws Exception {
+    uploadPassing("kept");
+    played.catalog.execute(new StopBatch(played.now(), "b"));
+    pinAndDelete();
+
+    uploadPassing("new");
+    assertThat(played.gate("b", Baseline.NONE)).isZero();
+  }
+
+  @Test
+  void theNextBatchOfItsNameIsNotBoundToTheOldOnesDraft() throws Exception {
+    played.use(PlayedCatalog.SUITE.replace("p.y", "p.z"));
+    played.add("b", 1, "nn");
+    assertThat(uploadPassing("kept")).contains("draft");
+    pinAndDelete();
+
+    assertThat(List.of(uploadPassing("first"), uploadPassing("second"))).containsOnly("s@v1");
+  }
+
+  private void pinAndDelete() throws Unavailable {
+    played.catalog.execute(new Pin(played.now(), "kept", true));
+    played.catalog.execute(new StartOrder(played.now(), OrderRow.Kind.DELETE, "b", null));
+  }
+
+  /** Returns the version that it was asked. */
+  private String uploadPassing(String run) throws Unavailable {
     Blob blob = Sha256.of(new byte[1]);
     var file = new StoredFile(run, blob, List.of(), played.catalog.position());
     var upload =
@@ -67,5 +118,6 @@ class DeletedBatchTest {
     played.catalog.execute(
         new Publish(
             file, List.of(new Publish.Item(check.id(), null, file.whole(), passed, List.of()))));
+    return check.id().name();
   }
 }

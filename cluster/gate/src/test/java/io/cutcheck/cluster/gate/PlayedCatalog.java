@@ -92,7 +92,7 @@ final class PlayedCatalog {
           for (int made = 0; made < count; made++) {
             String run = "r" + runs++;
             MemberTable.put(
-                tx, batch, new MemberRow(run, runs, "", 1, false, 0, Tags.NONE, List.of()));
+                tx, batch, new MemberRow(run, runs, "", 1, false, false, 0, Tags.NONE, List.of()));
             ResultTable.put(
                 tx, batch, version, new ResultRow(run, results, false, prints), failures);
           }

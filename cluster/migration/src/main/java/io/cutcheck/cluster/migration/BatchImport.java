@@ -77,16 +77,15 @@ final class BatchImport {
   }
 
   void join(Transaction tx, RunRow run) {
-    MemberTable.put(
-        tx,
-        open(tx),
+    MemberRow member =
         member(
             run.name(),
             run.id(),
             run.facts().tar().hash(),
             run.facts().events(),
             run.tags(),
-            List.of()));
+            List.of());
+    MemberTable.put(tx, open(tx), old.deletion() == null ? member : member.afterDeletion());
     if (old.deletion() != null) {
       // As after a deletion of today's, what stays is only the batch's remains.
       BatchTable.put(tx, BatchTable.BATCHES.get(tx, old.name()).orElseThrow().asRemains());
@@ -95,7 +94,7 @@ final class BatchImport {
 
   private static MemberRow member(
       String run, long id, String hash, int events, Tags tags, List<String> warnings) {
-    return new MemberRow(run, id, hash, events, false, 0, tags, warnings);
+    return new MemberRow(run, id, hash, events, false, false, 0, tags, warnings);
   }
 
   void noteAsked(String version) {
@@ -146,7 +145,9 @@ final class BatchImport {
       if (mayHaveFailed(tx, entry.problem())) {
         // Neither their names nor their number is known. One that was never asked passes nothing.
         MemberTable.put(
-            tx, open(tx), new MemberRow(entry.run(), 0, "", 0, true, 0, Tags.NONE, List.of()));
+            tx,
+            open(tx),
+            new MemberRow(entry.run(), 0, "", 0, true, false, 0, Tags.NONE, List.of()));
       }
     } else if (member != null) {
       // A rejection of its name is mended.

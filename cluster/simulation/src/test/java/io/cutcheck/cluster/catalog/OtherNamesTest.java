@@ -35,7 +35,7 @@ class OtherNamesTest {
     client.run(client.upload("pinned", "logs", "b", null, Map.of()));
     client.run(new Pin(client.now(), "pinned", true));
     client.pass(Client.RETENTION.plusMinutes(1));
-    assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 1, 0));
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 1, 0, 0));
   }
 
   private BatchRow.Counts counts() {
@@ -48,7 +48,7 @@ class OtherNamesTest {
   void theSameLogsTakeItsPlaceAndAreAskedWhatItWas(String first, String second) {
     expire(first, "hn");
     client.run(client.upload(second, "logs", "b", null, Map.of()));
-    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 0));
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 0, 0));
     client.run(client.publish(client.checks().getFirst(), "hn"));
     assertThat(
             client.catalog.<List<String>>inspect(
@@ -65,7 +65,7 @@ class OtherNamesTest {
   void otherLogsDoNotHideItsFailure(String first, String second) {
     expire(first, "hn");
     client.run(client.upload(second, "other", "b", null, Map.of()));
-    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 1));
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 1, 0));
   }
 
   @Test
@@ -73,6 +73,6 @@ class OtherNamesTest {
     Upload heldBack = client.upload("r1@b", "b");
     client.run(client.upload("r1", "b"));
     assertThat(client.send(heldBack)).isEqualTo(UploadOutcome.Kind.REFUSED);
-    assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 0, 0));
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 0, 0, 0));
   }
 }

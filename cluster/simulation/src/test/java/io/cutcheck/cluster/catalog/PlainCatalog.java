@@ -40,6 +40,7 @@ final class PlainCatalog {
 
   private static final class Batch {
     String version;
+    boolean deleted;
     long minute;
     final SortedMap<String, Member> members = new TreeMap<>();
     final Set<String> rejections = new TreeSet<>();
@@ -71,6 +72,10 @@ final class PlainCatalog {
       return true;
     }
     Batch batch = open(batchName);
+    if (batch.deleted) {
+      batch.deleted = false;
+      batch.version = null;
+    }
     batch.rejections.removeAll(List.of(name, name + "+again"));
     if (batch.members.get(name) instanceof Member old && !old.logs.equals(logs)) {
       batch.members.remove(name);
@@ -172,6 +177,7 @@ final class PlainCatalog {
       }
     }
     if (kind == OrderRow.Kind.DELETE) {
+      batch.deleted = true;
       batch.rejections.clear();
       batches.remove(name, batch.members.isEmpty() ? batch : null);
     }

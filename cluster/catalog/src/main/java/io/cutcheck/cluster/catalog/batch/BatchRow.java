@@ -33,16 +33,20 @@ public record BatchRow(
    * @param line or null
    * @param base or null
    * @param runs how many it will have; the value is null if that is not declared
-   * @param stopped whether the rest of its runs will never be sent. Nothing takes that back
+   * @param stopped whether the rest of its runs will never be sent. Only a deletion takes that back
    */
   public record Declaration(String line, String base, Setting<Integer> runs, boolean stopped) {
     public static final Declaration NONE =
         new Declaration(null, null, Setting.initially(null), false);
   }
 
-  /** Of its members whose runs are stored or have expired, and of its rejections. */
-  public record Counts(int stored, int expired, int rejected) {
-    public static final Counts NONE = new Counts(0, 0, 0);
+  /**
+   * Of its members whose runs are stored or have expired, and of its rejections.
+   *
+   * @param leftOver those members that were sent only to a deleted batch of this name
+   */
+  public record Counts(int stored, int expired, int rejected, int leftOver) {
+    public static final Counts NONE = new Counts(0, 0, 0, 0);
   }
 
   /** What a reader calls first: no part of a batch that is going may pass for the whole. */
@@ -60,8 +64,12 @@ public record BatchRow(
 
   public BatchRow withOrder(long started, boolean deletes) {
     int former = deletes ? asRemains().formerRuns : formerRuns;
+    Declaration said =
+        deletes
+            ? new Declaration(declared.line, declared.base, Declaration.NONE.runs, false)
+            : declared;
     return new BatchRow(
-        name, id, created, setAt, clock, changed, declared, counts, started, deletes, former);
+        name, id, created, setAt, clock, changed, said, counts, started, deletes, former);
   }
 
   public BatchRow asRemains() {
@@ -76,9 +84,13 @@ public record BatchRow(
         name, id, created, setAt, clock, changed, declared, counts, order, deleting, 0);
   }
 
-  BatchRow plus(int stored, int expired, int rejected) {
+  BatchRow plus(int stored, int expired, int rejected, int leftOver) {
     var sum =
-        new Counts(counts.stored + stored, counts.expired + expired, counts.rejected + rejected);
+        new Counts(
+            counts.stored + stored,
+            counts.expired + expired,
+            counts.rejected + rejected,
+            counts.leftOver + leftOver);
     return new BatchRow(
         name, id, created, setAt, clock, changed, declared, sum, order, deleting, formerRuns);
   }

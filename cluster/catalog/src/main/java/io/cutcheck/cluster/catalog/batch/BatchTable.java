@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.gate.GateTable;
+import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
@@ -78,12 +79,23 @@ public final class BatchTable {
 
   /** For one that has an order, and neither members nor rejections. */
   public static void remove(Transaction tx, BatchRow batch) {
-    BINDINGS.scan(tx, batch.id()).toList().forEach(entry -> tx.write(entry.key(), null));
+    forget(tx, batch.id());
     BY_ID.delete(tx, batch.id());
-    GateTable.remove(tx, batch.id());
-    Announce.forget(tx, batch.id());
-    CostTable.remove(tx, batch.id());
     BATCHES.delete(tx, batch.name());
+  }
+
+  /** For the pinned remains of a deleted batch, when a run is uploaded to that name again. */
+  static void beginAnew(Transaction tx, BatchRow remains) {
+    forget(tx, remains.id());
+    put(tx, remains.uploadedTo());
+  }
+
+  private static void forget(Transaction tx, long id) {
+    BINDINGS.scan(tx, id).toList().forEach(entry -> tx.write(entry.key(), null));
+    GateTable.remove(tx, id);
+    NightTable.detach(tx, id);
+    Announce.forget(tx, id);
+    CostTable.remove(tx, id);
   }
 
   /** Those that store no run, and were last sent anything before that reading of the clock. */
@@ -107,6 +119,13 @@ public final class BatchTable {
         .flatMap(version)
         .or(() -> SuiteTable.resolve(rows, name))
         .or(() -> bound.flatMap(version));
+  }
+
+  /** The same for an upload, which begins a deleted batch anew. */
+  public static Optional<SuiteRow> suiteToUpload(Rows rows, String batch, String name) {
+    boolean isRemains =
+        batch != null && BATCHES.get(rows, batch).filter(it -> it.formerRuns() > 0).isPresent();
+    return suiteToAsk(rows, isRemains ? null : batch, name);
   }
 
   /** The exact name of the version that a reader of the batch means. Empty if none is bound. */

@@ -27,7 +27,7 @@ public final class MemberTable {
     String batch = upload.batch();
     BatchRow row = BatchTable.require(tx, batch);
     if (row.formerRuns() > 0) {
-      BatchTable.put(tx, row.uploadedTo());
+      BatchTable.beginAnew(tx, row);
     }
     MemberRow old =
         MEMBERS.get(tx, row.id(), run.name()).or(() -> expiredTwin(tx, row, upload)).orElse(null);
@@ -51,7 +51,8 @@ public final class MemberTable {
     put(
         tx,
         batch,
-        new MemberRow(run.name(), run.id(), hash, events, false, tx.position(), tags, warnings));
+        new MemberRow(
+            run.name(), run.id(), hash, events, false, false, tx.position(), tags, warnings));
   }
 
   /**
@@ -105,6 +106,7 @@ public final class MemberTable {
     if (member == null) {
       return batch;
     }
-    return member.expired() ? batch.plus(0, sign, 0) : batch.plus(sign, 0, 0);
+    int leftOver = member.leftOver() ? sign : 0;
+    return member.expired() ? batch.plus(0, sign, 0, leftOver) : batch.plus(sign, 0, 0, leftOver);
   }
 }

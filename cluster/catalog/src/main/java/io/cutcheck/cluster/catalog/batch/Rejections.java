@@ -42,13 +42,13 @@ public final class Rejections {
     BatchRow batch = BatchTable.require(tx, name);
     int added = REJECTIONS.has(tx, batch.id(), rejection.name()) ? 0 : 1;
     REJECTIONS.put(tx, rejection, batch.id(), rejection.name());
-    BatchTable.put(tx, batch.plus(0, 0, added));
+    BatchTable.put(tx, batch.plus(0, 0, added, 0));
   }
 
   public static void remove(Transaction tx, String name, String label) {
     BatchRow batch = BatchTable.require(tx, name);
     REJECTIONS.delete(tx, batch.id(), label);
-    BatchTable.put(tx, batch.plus(0, 0, -1));
+    BatchTable.put(tx, batch.plus(0, 0, -1, 0));
   }
 
   /** Removes those that the upload mends. It is late if its own name was rejected after it. */

@@ -22,6 +22,11 @@ public final class NightTable {
     return NIGHTS.after(rows, own, suite, line).map(Table.Entry::value);
   }
 
+  /** The batch's nights stay in their line, and its next gate appends another. */
+  public static void detach(Transaction tx, long batchId) {
+    NUMBERS.scan(tx, batchId).toList().forEach(entry -> tx.write(entry.key(), null));
+  }
+
   /** Appends it to the line, or adds it to the night that its batch has. Returns its number. */
   static long record(Transaction tx, String suite, String line, Night night) {
     Optional<Long> own = NUMBERS.get(tx, night.batchId(), suite);

@@ -101,6 +101,7 @@ final class OrderStep {
     if (run == null) {
       MemberTable.remove(tx, order.batch(), member.run());
     } else if (run.batches().size() == 1 && run.isPinned()) {
+      MemberTable.put(tx, order.batch(), member.afterDeletion());
       tally = tally.plusPinned(run.name());
     } else if (run.batches().size() == 1 && !order.call().isBefore(run.setAt())) {
       RunTable.delete(tx, run);

@@ -64,7 +64,8 @@ public record BatchEnds(long after) implements Query<BatchEnds.Page> {
     BatchRow.Counts counts = batch.counts();
     Integer size = batch.declared().runs().value();
     return batch.declared().stopped()
-        || size != null && counts.stored() + counts.expired() + counts.rejected() >= size;
+        || size != null
+            && counts.stored() + counts.expired() + counts.rejected() - counts.leftOver() >= size;
   }
 
   private static boolean anyRunning(Totals totals) {
