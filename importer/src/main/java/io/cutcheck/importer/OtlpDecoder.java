@@ -48,6 +48,15 @@ final class OtlpDecoder {
     return decoder.spans.all();
   }
 
+  /** Whether it is empty but for its compression, a byte order mark or a line break. */
+  static boolean isBlank(String source, byte[] input) throws ImportException, IOException {
+    if (input.length > SNIFFED_BYTES) {
+      return false;
+    }
+    byte[] bytes = new Decompressor(source, OtlpLimits.FILE.bytes()).decompress(input);
+    return new String(bytes, UTF_8).matches("\\uFEFF?\\s*");
+  }
+
   private void decodeFrames(ByteBuffer rest) throws ImportException, IOException {
     while (rest.hasRemaining()) {
       int at = rest.position();

@@ -48,7 +48,7 @@ public final class OtlpImporter {
       case SavedExports.LISTENING -> recordLoss("the listener died before the end of the run");
       default -> {
         byte[] exports = Files.readAllBytes(file);
-        if (exports.length == 0) {
+        if (OtlpDecoder.isBlank(file.toString(), exports)) {
           recordLoss(file + " is empty, as when its process has not flushed");
         }
         add(file.toString(), exports);

@@ -107,12 +107,16 @@ final class SpanReader {
   private OtlpSpan span(
       SpanOrigin origin, String id, String parent, Span span, Function<ByteString, String> idText) {
     Map<String, Object> attributes = attributes(span.getAttributesList());
-    boolean byState = SAMPLED.matcher(span.getTraceState()).find();
-    if (byState || namesASampler(attributes)) {
+    if (signOfSampling(span, attributes) instanceof String sign) {
       doubts.add(
           DoubtKind.LOST_EVENTS,
           "by its %s, %s samples its traces, so the run is not sealed; keep them all"
-              .formatted(byState ? "traceState" : "sampler.type", origin.service()));
+              .formatted(sign, origin.service()));
+    }
+    if (String.valueOf(attributes.get("@jaeger@warnings")).contains("spans, showing first")) {
+      doubts.add(
+          DoubtKind.LOST_EVENTS,
+          "Jaeger has cut a trace off at its limit on spans, so the run is not sealed");
     }
     StatusCode status = span.getStatus().getCode();
     return new OtlpSpan(
@@ -147,6 +151,17 @@ final class SpanReader {
             || span.getDroppedAttributesCount() != 0
             || span.getDroppedLinksCount() != 0
             || span.getEventsList().stream().anyMatch(it -> it.getDroppedAttributesCount() != 0));
+  }
+
+  /** The field that says so, or null. Honeycomb's samplers write a SampleRate. */
+  private static String signOfSampling(Span span, Map<String, Object> attributes) {
+    if (SAMPLED.matcher(span.getTraceState()).find()) {
+      return "traceState";
+    }
+    if (attributes.get("SampleRate") instanceof Long oneIn && oneIn > 1) {
+      return "SampleRate";
+    }
+    return namesASampler(attributes) ? "sampler.type" : null;
   }
 
   /** Whether one of Jaeger's clients says that it does not keep every trace. */

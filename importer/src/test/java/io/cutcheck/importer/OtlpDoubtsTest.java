@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever the importer doubts is a warning of the run that it writes. */
 class OtlpDoubtsTest {
@@ -36,6 +37,10 @@ class OtlpDoubtsTest {
         arguments(DoubtKind.LOST_EVENTS, with("", "1", ",'traceState':'ot=r:9;p:4'")),
         arguments(DoubtKind.LOST_EVENTS, sampled("probabilistic", "0.01")),
         arguments(DoubtKind.LOST_EVENTS, sampled("ratelimiting", "2")),
+        arguments(DoubtKind.LOST_EVENTS, marked("SampleRate", "int", "10")),
+        arguments(
+            DoubtKind.LOST_EVENTS,
+            warnedByJaeger("trace has more than 9 spans, showing first 9 spans only")),
         arguments(DoubtKind.LOST_EVENTS, "{\"status\":\"PARTIAL\",\"trace\":" + SOUND + "}"),
         arguments(DoubtKind.ABSENT_CALLERS, with("gone", "2", "")),
         arguments(DoubtKind.ABSENT_CALLERS, with("gone", "1", ",'flags':769")),
@@ -106,6 +111,8 @@ class OtlpDoubtsTest {
             SOUND,
             sampled("probabilistic", "1.0"),
             sampled("const", "1"),
+            marked("SampleRate", "int", "1"),
+            warnedByJaeger("clock skew adjustment disabled"),
             with("", "1", ",'traceState':'ot=p:0;r:9'"),
             with("0000000000000000", "2", ",'traceState':'ot=th:0','unknown':[]"),
             with("a", "1", "").replace("service.instance.id", "team"))) {
@@ -113,11 +120,12 @@ class OtlpDoubtsTest {
     }
   }
 
-  @Test
-  void anEmptyFileIsALoss(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "\uFEFF\r\n"})
+  void anEmptyFileIsALoss(String blank, @TempDir Path folder) throws Exception {
     OtlpImporter importer = new OtlpImporter();
     importer.add(Files.writeString(folder.resolve("a.json"), SOUND));
-    importer.add(Files.createFile(folder.resolve("b.json")));
+    importer.add(Files.writeString(folder.resolve("b.json"), blank));
     assertThat(trace(importer.finish(ImportOptions.NONE, TimestampUnit.MS)).sealed()).isFalse();
   }
 
@@ -182,6 +190,14 @@ class OtlpDoubtsTest {
 
   static String pair(String key, String type, String value) {
     return "{\"key\":\"%s\",\"value\":{\"%sValue\":%s}}".formatted(key, type, value);
+  }
+
+  private static String marked(String key, String type, String value) {
+    return with("", "1", ",'attributes':[" + pair(key, type, value) + "]");
+  }
+
+  private static String warnedByJaeger(String text) {
+    return marked("@jaeger@warnings", "array", "{'values':[{'stringValue':'" + text + "'}]}");
   }
 
   /** As Jaeger's clients mark the first span of a trace. */
