@@ -102,6 +102,31 @@ class GateBrowserTest {
   }
 
   @Test
+  void anExperimentOnAFailingNightLeavesItsTrendRed() throws IOException {
+    Team team = team("tried");
+    Path suite = folder.resolve("tried.toml");
+    Files.writeString(suite, "[kept]\nquery = 'possibly any(p.x for p in procs)'\n");
+    team.submit("mon", "x");
+    team.submit("tue", "x.");
+    Files.writeString(suite, "[kept]\nquery = 'possibly any(p.y for p in procs)'\n");
+    assertThat(team.submit("tue", "").exit()).isZero();
+
+    open("");
+    browser.awaitText(".trend.failed:has([aria-label^='Failures of kept'])", "1 of 2 in tried-tue");
+  }
+
+  @Test
+  void aSuiteWhoseNameBeginsLikeThePagesOwnCounts() throws IOException {
+    Path run = team("asked-by-ops").runs("x").getFirst();
+    team("asked-by-ops").submit("mon", "", run);
+    Path calm = Files.writeString(folder.resolve("calm.toml"), "[q]\nquery = 'possibly false'\n");
+    team("calm").command("submit", "--suite", calm, "--batch=asked-by-ops-mon", "--wait");
+
+    open("");
+    browser.awaitText(row("asked-by-ops-mon"), "1 issue new or back");
+  }
+
+  @Test
   void aBatchOrRunWithTwoSuitesOpensOnTheFailingOneAndMarksBoth() throws IOException {
     Team team = team("second");
     Path run = team.runs("x").getFirst();

@@ -60,9 +60,10 @@ const batchTable = (batches, cellsOf) => (batches.length
   ]))
   : html('p.card', 'None yet. Make one with ', html('code', 'cutcheck submit RUN… --server URL --suite FILE --batch NAME')));
 
-/** A mute or another batch's night may change what the gate says of a batch that has not changed. */
+/** A mute or another batch's night may change what the gate says of a batch that has not changed, so an excuse is never kept. */
 const isCurrent = (counted, batch) => counted?.of === JSON.stringify(batch) && !counted.error
-  && performance.now() - counted.at < LONGEST_KEPT_MILLIS && !counted.results.some(({ running }) => running);
+  && performance.now() - counted.at < LONGEST_KEPT_MILLIS
+  && !counted.results.some(({ running, gate }) => running || gate.state === 'excused');
 
 /** A batch that lacks runs, and has none that was checked, may have been meant for any suite. */
 const trendPoints = (batches, counted) => batches.slice(0, MOST_COUNTED).reverse().flatMap(({ name, rejected, short }) => {

@@ -6,7 +6,7 @@ import { warningNotes } from 'page/status.js';
 const TYPING_MILLIS = 400;
 
 /** Suites that the page has made of one query each. */
-const isAsked = (suite) => suite.startsWith('asked-');
+const isAsked = (suite) => /^asked-[0-9a-z]{11,13}(@|$)/.test(suite);
 
 /** A batch's own suites. Those that the page has made count only if there is no other. */
 export const ownSuites = (suites) => (suites.every(isAsked) ? suites : suites.filter((suite) => !isAsked(suite)));

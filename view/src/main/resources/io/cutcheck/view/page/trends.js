@@ -73,6 +73,17 @@ function plotCard(name, measure, batches, plots) {
   return card;
 }
 
+/** One point for each batch. A query's is from the version in which it failed most, so no experiment hides a failure. */
+const byBatch = (counted) => [...new Set(counted.map(({ batch }) => batch))].map((name) => {
+  const versions = counted.filter(({ batch }) => batch === name);
+  const gravity = ({ failed, unreached }) => failed || Number(Boolean(unreached));
+  const queries = new Map();
+  for (const query of versions.flatMap((version) => version.queries)) {
+    if (!queries.has(query.name) || gravity(query) > gravity(queries.get(query.name))) queries.set(query.name, query);
+  }
+  return { ...versions[0], queries: [...queries.values()] };
+});
+
 let stopEarlier = () => {};
 
 /** `counted` are the results of batches, oldest first. Each suite gets its own plots, and one without a suite is in all. */
@@ -81,7 +92,7 @@ export function drawTrends(element, counted, signal) {
   const makers = [];
   const bareName = ({ suite }) => suite?.replace(/@(v\d+|draft-[0-9a-f]+)$/, '');
   const suites = [...new Set(counted.map(bareName))].filter(Boolean)
-    .map((name) => [name, counted.filter((batch) => !batch.suite || bareName(batch) === name)]);
+    .map((name) => [name, byBatch(counted.filter((batch) => !batch.suite || bareName(batch) === name))]);
   refill(element, suites.filter(([, batches]) => batches.length > 1).reverse().map(([suite, batches]) => {
     const failures = (name, batch) => batch.queries.find((query) => query.name === name)?.failed ?? 0;
     const namesOf = (test) => [...new Set(batches.flatMap(({ queries }) => queries.filter(test).map(({ name }) => name)))];
