@@ -133,3 +133,30 @@ The copy in `open-bugs/lib` now takes longer names.
 | the races' `keeper_once_alone`, and the recipe `cluster_of_one_among_others`, waited for the lone node to be ready | the others tell it that there is a cluster, and it stops | it must be ready or name the rebuild, within the same time. The rest is unchanged |
 | the races' `edited_backup` edited lines of text | a backup is a snapshot | one from before the pins and the unmuting, with a suite's text edited, is given with `--force`. The same things must stay, and one more suite |
 | the recipe `two_gone_for_good` came back by itself, and a rebuild exited with 4, 0 and 0 | those two are holders | `/readyz` must say so. The rebuild exits with 2, with `--force` 0, again 0, and with `--accept` 0. Still nothing may be lost |
+
+## Second review
+
+Model-reviewed too, by somebody who wrote none of the above.
+
+**Where a script could be carried over, it was, and run on real nodes.** All 15 kept their promise ([commits](promise-checks.md#on-one-history-and-on-packs)).
+
+| reproduction | what had to change |
+| --- | --- |
+| the five that count files, `one-disk-counted-as-two-replicas`, `node-confirms-copy-for-another`, `last-copy-waits-behind-repair` | as in the first table |
+| `restore-forgets-renewed-retention`, `restore-overwrites-shared-records`, `rebuild-forgets-acknowledged-calls` | only their waits: for the advice to rebuild, for nothing, and for the run's file |
+| `rebuild-undoes-pin-and-renewal` | the pin before the rebuild must get 503. It is repeated, and a second rebuild follows |
+| `drain-releases-set-aside-runs` | it expects 503 where it expected 404, and does not wait for files to be set aside |
+| `sweep-deletes-run-being-rebuilt` | the slow or wrong answer is to a listing of `runs/`. It does not check that one was made in time |
+| `returning-keeper-splits-catalog` | `--force`, after a rebuild that exited with 2 |
+
+| entry | finding |
+| --- | --- |
+| the two about renewals | no replacement that is named lets a run expire after a rebuild, so those are **narrower**. Only the scripts above showed it |
+| `orphan-manifest-never-removed`, the two edited backups | can't arise: there are no manifests, and a cluster that serves reads no backup |
+| `read-mixes-two-runs` | its replacement does not ask for proofs or look at the alarms. It does show that a read keeps to one run's id, which is the cause |
+| `restored-store-never-binds` | **a real break, but no loss.** With `store` and a backup, which is what 2.1's manual asks for, the backup's runs come back. Later runs are only set aside, where 2.1 restored them. With `store` alone the rebuild exits with 2, also with `--force`, and removes nothing. The recipe that had replaced it [gave a false pass](promise-checks.md#on-one-history-and-on-packs) |
+| `keeper_once_alone`, `cluster_of_one_among_others`, `two_gone_for_good` | as strict. The last still allows no loss |
+| the races' `edited_backup` | as strict, and it adds `--force` |
+| `SpreadTest`'s case of reports | it names the refusal again, and now its words too |
+| the audit's forged backup | it is also restored on a lone node that has lost its archive. The forged suite must be there, and its verdict true |
+| the audit's count of runs that are set aside | it finds compressed and packed runs, and looks before the reads too. A run that was sent twice, or in a pack, counts if fewer than two copies are in use |
