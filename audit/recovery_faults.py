@@ -99,11 +99,15 @@ class RecoveryFaults(Faults):
         return _until(bool, all_ask)
 
     def _set_aside(self):
-        """The acknowledged runs whose logs are set aside. An upload that got no answer, or a pack's rewrite, may leave a spare copy there."""
-        tars, tried = self.clients.tars(), self._history().attempts
+        """The acknowledged runs whose logs are set aside.
+
+        An upload that got no answer, a pack's rewrite, or a deleted run of the same name and bytes may leave a spare copy there.
+        """
+        tars, history = self.clients.tars(), self._history()
+        tried, reused = history.attempts, {call["run"] for call in history.calls("former_upload")}
         aside = set().union(*(machine.digests_in((machine.data / "store/set-aside").glob("*/*")) for machine in self.lab.machines))
         suspects = {run: digests for run, digests in tars.items() if not aside.isdisjoint(digests)}
-        spare = {run for run in suspects if any(call["status"] != 201 or "among" in call for call in tried[run])}
+        spare = reused | {run for run in suspects if any(call["status"] != 201 or "among" in call for call in tried[run])}
         return {run for run, disks in self.lab.copies(suspects, in_use=True).items() if run not in spare or len(disks) < 2}
 
     def _delete_again(self, history):
