@@ -31,6 +31,7 @@ import io.cutcheck.cluster.store.RunStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -71,12 +72,15 @@ public record JobServices(
     var loader = new TraceLoader(store, settings.memoryBytes() / 7);
     var suites = new SuiteCache(catalog);
     var owners = new OwnerSelector(peers, store::nodesFor, tasks.random());
+    var dispatcher = new AtomicReference<JobDispatcher>();
     var reports =
         new ReportWriter(
             catalog,
             store,
             tasks,
-            () -> scheduler.has(WorkClass.UPLOAD) || scheduler.has(WorkClass.RECHECK));
+            () ->
+                dispatcher.get().waitingSmallCost() > 0
+                    || scheduler.waiting(WorkClass.RECHECK) > 0);
     var publisher = new VerdictPublisher(catalog, store, reports, metrics);
     // A node may have no temporary folder that it can write to.
     CheckOptions options =
@@ -96,13 +100,15 @@ public record JobServices(
         new SearchService(search, options, catalog, peers, checkpoints, scheduler, loader, tasks);
     var executor =
         new JobExecutor(catalog, peers, publisher, searches::optionsFor, owners, metrics, tasks);
+    dispatcher.set(
+        new JobDispatcher(catalog, peers, scheduler, loader, suites, executor, stages, tasks));
     return new JobServices(
         scheduler,
         stages,
         loader,
         suites,
         options,
-        new JobDispatcher(catalog, peers, scheduler, loader, suites, executor, stages, tasks),
+        dispatcher.get(),
         executor,
         new JobTakeover(catalog, peers, owners, metrics),
         new JobStealer(

@@ -21,6 +21,16 @@ record CatalogView(Rows rows, BlockId at) {
         : new Sighting(at.cluster(), at.position(), HistoryTable.openAt(rows, at.position()));
   }
 
+  /** The same, without a search if the rows are still where they were seen, which may be null. */
+  Sighting sighting(Sighting seen) {
+    boolean same =
+        seen != null
+            && at != null
+            && seen.cluster() == at.cluster()
+            && seen.position() == at.position();
+    return same ? seen : sighting();
+  }
+
   /**
    * Whether nothing that the node has heard of is missing here, but for what belongs to another
    * cluster or was dropped by force.

@@ -233,6 +233,35 @@ class RebuildTest {
         });
   }
 
+  @Test
+  void aRebuildFromABackupMayBeRepeatedThoughItHasLeftASnapshot() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          var bytes = new ByteArrayOutputStream();
+          log.cluster.node("n0").call(() -> backUp(log.service("n0"), bytes));
+          var backup =
+              Optional.of(
+                  Files.write(
+                      log.blankDisk().folder().resolveSibling("backup"), bytes.toByteArray()));
+          blank(log, log.nodes);
+          log.startAll();
+          log.awaitWhole();
+          log.arbiter.failNextWrite();
+
+          RebuildResult result;
+          try {
+            result = log.rebuild("n0", false, backup);
+          } catch (Unavailable interrupted) {
+            result = log.rebuild("n0", false, backup);
+          }
+
+          assertThat(result.message()).contains("not from the backup", "--accept");
+          assertThat(names(log, "n1")).containsExactly("a", "b");
+        });
+  }
+
   private static Void backUp(CatalogService service, OutputStream out) throws IOException {
     service.backup(out);
     return null;

@@ -34,6 +34,7 @@ final class SimulatedArbiter {
   private Versioned head = Versioned.ABSENT;
   private Link leader;
   private double lateCalls;
+  private boolean failsNextWrite;
 
   SimulatedArbiter(SimulatedCluster cluster, Set<PlantedBug> bugs) {
     this.cluster = cluster;
@@ -77,6 +78,11 @@ final class SimulatedArbiter {
 
   void delayCalls(double share) {
     lateCalls = share;
+  }
+
+  /** The session that next tries to replace the head ends instead. */
+  void failNextWrite() {
+    failsNextWrite = true;
   }
 
   void heal() {
@@ -225,6 +231,10 @@ final class SimulatedArbiter {
     @Override
     public Versioned replaceHead(Versioned expected, byte[] value)
         throws IOException, InterruptedException {
+      if (failsNextWrite) {
+        failsNextWrite = false;
+        expire();
+      }
       boolean blind = bugs.contains(PlantedBug.HEAD_IS_SET_BLINDLY);
       return call(
           () ->

@@ -20,7 +20,6 @@ import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.TarOfRuns;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,7 +49,7 @@ final class BulkUpload {
   private final ScratchFolder scratch;
   private final long mostBytesARun;
   private final Map<String, ObjectNode> answers = new ConcurrentHashMap<>();
-  private final Map<String, ReceivedUpload> tars = new HashMap<>();
+  private final RunTars tars = new RunTars();
   private final AtomicInteger problems = new AtomicInteger();
 
   BulkUpload(
@@ -76,20 +75,9 @@ final class BulkUpload {
   /** In the tar's order. */
   List<ObjectNode> answers(ResourceLookup lookup, ReceivedUpload body)
       throws IOException, InterruptedException {
-    try {
-      for (String run : tar.names()) {
-        if (tar.bytes(run) <= mostBytesARun) {
-          tars.put(run, scratch.upload(out -> tar.writeTar(run, out)));
-        }
-      }
-      // Only now, so that it vouches for all that was read of it. Each tar has its own checksum.
-      body.requireSound();
-      body.close();
+    try (tars) {
+      tars.cutOut(tar, body, scratch, mostBytesARun);
       return answers(lookup);
-    } finally {
-      for (ReceivedUpload logs : tars.values()) {
-        logs.close();
-      }
     }
   }
 
@@ -115,7 +103,7 @@ final class BulkUpload {
 
   /** Null if it is fit to be read. */
   private ObjectNode refuseIfUnfit(String run) throws IOException {
-    boolean tooLarge = !tars.containsKey(run);
+    boolean tooLarge = tars.get(run) == null;
     if (!NameRule.isValid(run)) {
       refusals.misnamed(sent, batch, run, tars.get(run));
       throw new HttpProblem(400, "the name of a run must match " + NameRule.RULE);

@@ -1,14 +1,9 @@
 package io.cutcheck.cluster.upload;
 
-import io.cutcheck.cluster.catalog.file.FileSlice;
-import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.run.RunUpload;
-import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobDispatcher.Reservation;
@@ -16,21 +11,13 @@ import io.cutcheck.cluster.jobs.JobRecord;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
-import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.Pack;
-import io.cutcheck.cluster.store.ScratchFolder;
-import io.cutcheck.cluster.store.SideBySide;
 import io.cutcheck.cluster.upload.PackValidator.Accepted;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 
 /**
  * Validates small uploads together, stores them, and records them. The order is that of a large
@@ -57,7 +44,7 @@ public record PackPipeline(
     if (oneFile) {
       awaitShortLine();
     }
-    var receipts = new ConcurrentHashMap<ArrivedUpload, PackReceipt>();
+    var receipts = new HashMap<ArrivedUpload, PackReceipt>();
 
     try (Permit permit = validator.request(uploads)) {
       queued.run();
@@ -68,22 +55,9 @@ public record PackPipeline(
       long validatedAt = stages.end(Stage.VALIDATING, admittedAt);
       List<Accepted> runs = newOrConfirmed(valid);
 
-      List<List<Accepted>> files =
-          oneFile && !runs.isEmpty() ? List.of(runs) : runs.stream().map(List::of).toList();
-      SideBySide.forEach(
-          tasks,
-          files.size(),
-          files,
-          some -> {
-            try {
-              receipts.putAll(record(some));
-            } catch (IOException e) {
-              some.forEach(
-                  run ->
-                      receipts.put(
-                          run.upload(), new PackReceipt(null, String.valueOf(e.getMessage()))));
-            }
-          });
+      if (!runs.isEmpty()) {
+        receipts.putAll(record(runs, oneFile));
+      }
       stages.end(Stage.STORING, validatedAt);
     }
     return uploads.stream().map(it -> receipts.getOrDefault(it, PackReceipt.LEFT_OUT)).toList();
@@ -120,81 +94,33 @@ public record PackPipeline(
         .toList();
   }
 
-  private Map<ArrivedUpload, PackReceipt> record(List<Accepted> runs)
+  private Map<ArrivedUpload, PackReceipt> record(List<Accepted> all, boolean oneFile)
       throws IOException, InterruptedException {
-    List<Reservation> jobs =
-        runs.stream().map(run -> dispatcher.reserve(run.upload().request().run())).toList();
+    var jobs = new HashMap<ArrivedUpload, Reservation>();
+    all.forEach(run -> jobs.put(run.upload(), dispatcher.reserve(run.upload().request().run())));
     try {
-      var stored = new AtomicReference<StoredFile>();
-      List<UploadOutcome> outcomes = store(runs, stored::set);
       var receipts = new HashMap<ArrivedUpload, PackReceipt>();
-      for (int at = 0; at < runs.size(); at++) {
-        receipts.put(
-            runs.get(at).upload(),
-            receipt(runs.get(at), outcomes.get(at), stored.get(), jobs.get(at)));
+      for (PackRecorder.Recorded run :
+          new PackRecorder(recorder, tasks.random()).record(all, oneFile)) {
+        ArrivedUpload upload = run.run().upload();
+        receipts.put(upload, receipt(run, jobs.get(upload)));
       }
       return receipts;
     } finally {
-      jobs.forEach(Reservation::close);
+      all.forEach(run -> jobs.get(run.upload()).close());
     }
   }
 
-  private List<UploadOutcome> store(List<Accepted> runs, Consumer<StoredFile> stored)
-      throws IOException, InterruptedException {
-    String self = recorder.peers().self().id();
-    List<Accepted> fresh = runs.stream().filter(run -> run.trace() != null).toList();
-    if (fresh.isEmpty()) {
-      return recorder.commit(new Upload(null, self, entries(runs, List.of())));
-    }
-    CrashPoint.UPLOAD_VALIDATED.reach();
-    var pack = new Pack();
-    fresh.forEach(run -> pack.add(run.tar(), run.blob()));
-    Accepted first = fresh.getFirst();
-    String folder = pack.folder(first.upload().request().run(), tasks.random());
-    ScratchFolder scratch = recorder.store().scratch();
-    try (HashedFile logs =
-        fresh.size() == 1 ? scratch.duplicate(first.file()) : scratch.write(pack::writeTo)) {
-      List<UploadOutcome> outcomes =
-          recorder.store(
-              folder,
-              logs,
-              null,
-              file -> {
-                stored.accept(file);
-                return new Upload(file, self, entries(runs, pack.slices(file)), true);
-              });
-      CrashPoint.UPLOAD_RECORDED.reach();
-      return outcomes;
-    }
-  }
-
-  /** The slices are those of the new runs. */
-  private List<RunUpload> entries(List<Accepted> runs, List<FileSlice> slices) {
-    Iterator<FileSlice> next = slices.iterator();
-    var entries = new ArrayList<RunUpload>();
-    for (Accepted run : runs) {
-      UploadRequest request = run.upload().request();
-      var content = new UploadRecorder.Content(run.blob().hash(), run.manifestTags(), List.of());
-      entries.add(
-          run.trace() == null
-              ? recorder.entry(request, run.upload().found().id(), null, null, content)
-              : recorder.entry(
-                  request, 0, next.next(), UploadRecorder.facts(run.blob(), run.trace()), content));
-    }
-    return entries;
-  }
-
-  private static PackReceipt receipt(
-      Accepted run, UploadOutcome outcome, StoredFile file, Reservation job) throws Unavailable {
+  private static PackReceipt receipt(PackRecorder.Recorded recorded, Reservation job)
+      throws Unavailable {
+    UploadOutcome outcome = recorded.outcome();
     if (!outcome.acknowledges()) {
       return new PackReceipt(null, outcome.why());
     }
-    if (run.trace() == null) {
-      UploadRecorder.logAcknowledgement(outcome, run.upload().found().logs());
-    } else if (outcome.check() != null) {
+    if (recorded.file() != null && outcome.check() != null) {
       job.begun(
-          new JobRecord(outcome.run(), file.row(), outcome.check(), outcome.suiteId()),
-          run.trace());
+          new JobRecord(outcome.run(), recorded.file().row(), outcome.check(), outcome.suiteId()),
+          recorded.run().trace());
     }
     return new PackReceipt(UploadPipeline.acknowledge(outcome, List.of()), null);
   }

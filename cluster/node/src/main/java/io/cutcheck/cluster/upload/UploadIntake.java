@@ -38,7 +38,9 @@ public final class UploadIntake {
     this.pipeline = pipeline;
     admission = router.admission();
     forwarder = new PackForwarder(peers);
-    groups = new GroupCommit<>(tasks, GROUP, () -> false, uploads -> route(uploads, false));
+    // While small runs wait for a core, it costs the next ones nothing to wait for company.
+    BooleanSupplier isBusy = () -> pipeline.dispatcher().waitingSmallCost() > 0;
+    groups = new GroupCommit<>(tasks, GROUP, isBusy, uploads -> route(uploads, false));
   }
 
   public BackgroundTasks tasks() {

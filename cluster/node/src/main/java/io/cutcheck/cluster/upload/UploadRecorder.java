@@ -28,7 +28,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * Makes uploads durable. A first upload and a repeated one keep the same order: the store confirms
@@ -59,29 +58,12 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
       throws RejectedRun, IOException, InterruptedException {
     RunFacts facts = facts(logs.stored().blob(), trace);
     var content = new Content(logs.receivedHash(), manifestTags(logs), logs.warnings());
-    Function<StoredFile, Upload> command =
-        file ->
-            new Upload(
-                file,
-                peers.self().id(),
-                List.of(entry(upload, sameAs, file.whole(), facts, content)));
-    return answered(
-        upload, store(upload.run(), logs.stored(), upload.hasBytes(), command).getFirst());
-  }
-
-  /**
-   * Stores a file of one or more runs' logs, and records those runs.
-   *
-   * @param hasBytes a node that has the file already, or null
-   */
-  List<UploadOutcome> store(
-      String folder, HashedFile logs, String hasBytes, Function<StoredFile, Upload> command)
-      throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
-      StoredFile file = store.storeTrace(folder, logs, Optional.ofNullable(hasBytes));
+      StoredFile file =
+          store.storeTrace(upload.run(), logs.stored(), Optional.ofNullable(upload.hasBytes()));
       CrashPoint.UPLOAD_REPLICATED.reach();
       try {
-        return commit(command.apply(file));
+        return commit(file, entry(upload, sameAs, file.whole(), facts, content), file.whole());
       } catch (Unavailable e) {
         store.discard(file);
         if (attempt == ATTEMPTS || !Refusal.is(Refusal.Kind.STALE_FILE, e)) {
@@ -101,13 +83,7 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
       confirmed = Repacker.rescue(catalog, store, run, logs.stored()).orElseThrow(() -> e);
     }
     var content = new Content(logs.receivedHash(), manifestTags(logs), logs.warnings());
-    UploadOutcome outcome =
-        commit(
-                new Upload(
-                    null, peers.self().id(), List.of(entry(upload, run.id(), null, null, content))))
-            .getFirst();
-    logAcknowledgement(outcome, confirmed);
-    return answered(upload, outcome);
+    return commit(null, entry(upload, run.id(), null, null, content), confirmed);
   }
 
   static RunFacts facts(Blob tar, Trace trace) {
@@ -141,17 +117,6 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
         content.warnings);
   }
 
-  List<UploadOutcome> commit(Upload command) throws Unavailable {
-    List<RunUpload> uploads = command.runs();
-    List<UploadOutcome> outcomes = catalog.execute(command);
-    for (int at = 0; at < uploads.size(); at++) {
-      if (uploads.get(at).logs() != null) {
-        logAcknowledgement(outcomes.get(at), uploads.get(at).logs());
-      }
-    }
-    return outcomes;
-  }
-
   /** That log knows files by folder and hash, and only those that this node has had confirmed. */
   static void logAcknowledgement(UploadOutcome outcome, FileSlice confirmed) {
     if (ProtocolLog.address() != null && outcome.acknowledges()) {
@@ -164,8 +129,11 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
   }
 
   /** An acknowledgement, or word that another run has the name. */
-  private static UploadOutcome answered(UploadRequest upload, UploadOutcome outcome)
+  private UploadOutcome commit(StoredFile file, RunUpload upload, FileSlice confirmed)
       throws Unavailable {
+    UploadOutcome outcome =
+        catalog.execute(new Upload(file, peers.self().id(), List.of(upload))).getFirst();
+    logAcknowledgement(outcome, confirmed);
     return switch (outcome.kind()) {
       case CREATED, SAME, NAME_TAKEN -> outcome;
       case NEEDS_LOGS ->

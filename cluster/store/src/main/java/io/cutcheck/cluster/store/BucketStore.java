@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -34,6 +35,8 @@ final class BucketStore implements RunStore {
 
   /** A run's jobs go to the same few nodes while they live, whose caches then have its trace. */
   private static final int PREFERRED_NODES = 3;
+
+  private static final int PUT_AT_ONCE = 32;
 
   private interface Put {
     void to(String key) throws IOException;
@@ -106,6 +109,22 @@ final class BucketStore implements RunStore {
     StoredFile file = store(run, trace.blob(), key -> bucket.put(key, trace.file(), trace.blob()));
     CrashPoint.UPLOAD_KEPT.reach();
     return file;
+  }
+
+  @Override
+  public List<StoredFile> storeTraces(List<NewFile> traces) throws IOException {
+    var files = new ConcurrentHashMap<NewFile, StoredFile>();
+    try {
+      SideBySide.forEach(
+          tasks,
+          PUT_AT_ONCE,
+          traces,
+          it -> files.put(it, storeTrace(it.folder(), it.content(), Optional.empty())));
+      return traces.stream().map(files::get).toList();
+    } catch (Unavailable e) {
+      files.values().forEach(this::discard);
+      throw e;
+    }
   }
 
   @Override

@@ -12,9 +12,17 @@ import java.util.List;
  * @param stamp clean-up leaves the copy alone until the fence is above it
  * @param sources the nodes that have the file, or are asked to hold it too; the likeliest first
  * @param replyTo the caller's name in the {@link ProtocolLog}, if it writes one
+ * @param enclosed small new files, this one first, that are all to be held. Or else none
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record Hold(FileName file, Blob blob, long stamp, List<String> sources, Mode mode, String replyTo) {
+record Hold(
+    FileName file,
+    Blob blob,
+    long stamp,
+    List<String> sources,
+    Mode mode,
+    String replyTo,
+    List<Enclosed> enclosed) {
   static final String PATH = "/peer/hold";
 
   /** What the node does about it. All but the first read a copy through, or else fetch one. */
@@ -27,6 +35,9 @@ record Hold(FileName file, Blob blob, long stamp, List<String> sources, Mode mod
     /** A writer does not wait for any one node, and may have no other, so it tries in any case. */
     WRITE
   }
+
+  /** A file that comes with the request, which saves fetching it. */
+  record Enclosed(FileName file, byte[] content) {}
 
   /** What the node has. */
   enum Copy {
@@ -46,7 +57,15 @@ record Hold(FileName file, Blob blob, long stamp, List<String> sources, Mode mod
 
   /** A request from this node. */
   static Hold of(FileName file, Blob blob, long stamp, List<String> sources, Mode mode) {
-    return new Hold(file, blob, stamp, sources, mode, ProtocolLog.address());
+    return new Hold(file, blob, stamp, sources, mode, ProtocolLog.address(), List.of());
+  }
+
+  Hold with(List<Enclosed> files) {
+    return new Hold(file, blob, stamp, sources, mode, replyTo, files);
+  }
+
+  List<FileName> files() {
+    return enclosed.isEmpty() ? List.of(file) : enclosed.stream().map(Enclosed::file).toList();
   }
 
   /** It has no stamp, since no command names a copy by it. */

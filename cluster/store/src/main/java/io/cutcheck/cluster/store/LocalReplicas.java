@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -68,28 +69,50 @@ final class LocalReplicas implements Collector.Place {
 
   /** Adds the scratch file, which its owner may then delete. Returns once it is all synced. */
   void keep(FileName file, HashedFile spool, long stamp) throws IOException {
-    try (var _ = stamps.use(file, stamp)) {
+    keep(Map.of(file, spool), stamp);
+  }
+
+  /** The same for several, whose new names then share a commit of the file system's journal. */
+  void keep(Map<FileName, HashedFile> spools, long stamp) throws IOException {
+    List<FileStamps.Use> uses =
+        spools.keySet().stream().map(file -> stamps.use(file, stamp)).toList();
+    try {
+      for (HashedFile spool : spools.values()) {
+        activity.during(
+            spool.blob().bytes(),
+            () -> {
+              // After a failed sync the kernel may drop the pages and report success the next time.
+              try {
+                sync(spool.file());
+              } catch (IOException e) {
+                spool.close();
+                throw e;
+              }
+              return null;
+            });
+      }
+      long bytes = spools.values().stream().mapToLong(spool -> spool.blob().bytes()).sum();
       activity.during(
-          spool.blob().bytes(),
+          bytes,
           () -> {
-            // After a failed sync the kernel may drop the pages and report success the next time.
-            try {
-              sync(spool.file());
-            } catch (IOException e) {
-              spool.close();
-              throw e;
-            }
-            link(file, spool.file(), spool.blob());
+            link(spools);
             return null;
           });
+    } finally {
+      uses.forEach(FileStamps.Use::close);
     }
   }
 
-  private void link(FileName file, Path synced, Blob blob) throws IOException {
-    stamps.exclusively(file, () -> folders.add(file, synced));
-    syncFolders(file);
-    ProtocolLog.synced(file.run(), blob);
-    forgetFaults(file);
+  private void link(Map<FileName, HashedFile> synced) throws IOException {
+    for (var file : synced.entrySet()) {
+      stamps.exclusively(file.getKey(), () -> folders.add(file.getKey(), file.getValue().file()));
+    }
+    syncFolders(synced.keySet());
+    synced.forEach(
+        (file, content) -> {
+          ProtocolLog.synced(file.run(), content.blob());
+          forgetFaults(file);
+        });
   }
 
   /** Whether it seems to be here, by its size and by what earlier reads have found. */
@@ -123,7 +146,7 @@ final class LocalReplicas implements Collector.Place {
             return restore(file, blob);
           }
           sync(folders.path(file));
-          syncFolders(file);
+          syncFolders(Set.of(file));
           ProtocolLog.synced(file.run(), blob);
           return true;
         });
@@ -133,7 +156,7 @@ final class LocalReplicas implements Collector.Place {
     for (Aside aside : setAside.of(file)) {
       if (Sha256.of(aside.path()).equals(blob)) {
         sync(aside.path());
-        link(file, aside.path(), blob);
+        link(Map.of(file, new HashedFile(aside.path(), blob)));
         stamps.exclusively(file, () -> setAside.delete(aside));
         return true;
       }
@@ -233,8 +256,10 @@ final class LocalReplicas implements Collector.Place {
     unreadableSinceNanos.remove(file);
   }
 
-  private void syncFolders(FileName file) throws IOException {
-    sync(folders.path(file).getParent());
+  private void syncFolders(Set<FileName> files) throws IOException {
+    for (FileName file : files) {
+      sync(folders.path(file).getParent());
+    }
     sync(folders.root());
   }
 }

@@ -51,7 +51,7 @@ public final class Pack {
     return parts.size() == 1 ? run : newFolder(random);
   }
 
-  static String newFolder(RandomGenerator random) {
+  public static String newFolder(RandomGenerator random) {
     return StoredFile.PACK + "%012x".formatted(random.nextLong() >>> 16);
   }
 

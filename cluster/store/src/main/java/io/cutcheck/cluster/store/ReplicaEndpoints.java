@@ -13,7 +13,7 @@ import java.util.function.Function;
 
 /** The calls that replicas make to each other. */
 record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle) {
-  private static final int MOST_BYTES = 2 << 20;
+  private static final int MOST_BYTES = 2 * Pack.MOST_BYTES;
 
   List<PeerEndpoint> all() {
     return List.of(

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,7 +61,9 @@ final class ReplicaFetcher {
   Held hold(Hold request) throws IOException, InterruptedException {
     FileName file = request.file();
     try (var _ = disk.stamps().use(file, request.stamp())) {
-      if (request.mode() != Mode.LOOK) {
+      if (!request.enclosed().isEmpty()) {
+        keepEnclosed(request);
+      } else if (request.mode() != Mode.LOOK) {
         confirmOrFetchOnce(request);
       } else if (!disk.confirm(file, request.blob(), false)) {
         return new Held(disk.isInDoubt(file) ? Copy.IN_DOUBT : Copy.ABSENT, null);
@@ -89,7 +92,25 @@ final class ReplicaFetcher {
     }
   }
 
-  private void fetch(Hold request, boolean paced) throws IOException, InterruptedException {
+  private void keepEnclosed(Hold request) throws IOException {
+    requireRoom(request);
+    var spools = new LinkedHashMap<FileName, HashedFile>();
+    try {
+      for (Hold.Enclosed sent : request.enclosed()) {
+        spools.put(sent.file(), scratch.write(out -> out.write(sent.content())));
+        if (!spools.get(sent.file()).blob().hash().equals(sent.file().hash())) {
+          throw new Unavailable(sent.file() + " was damaged on its way");
+        }
+      }
+      disk.keep(spools, request.stamp());
+    } finally {
+      for (HashedFile spool : spools.values()) {
+        spool.close();
+      }
+    }
+  }
+
+  private void requireRoom(Hold request) throws Unavailable {
     FileName file = request.file();
     boolean isNewHere = !Files.isDirectory(disk.folders().path(file).getParent());
     if (isNewHere && stopping && peers.workers().size() > request.sources().size()) {
@@ -99,6 +120,11 @@ final class ReplicaFetcher {
     if (isNewHere && scratch.freeBytes() < request.blob().bytes()) {
       throw new Unavailable("this node's disk is full");
     }
+  }
+
+  private void fetch(Hold request, boolean paced) throws IOException, InterruptedException {
+    FileName file = request.file();
+    requireRoom(request);
     if (paced) {
       throttle.awaitTurn(request.blob().bytes());
       if (disk.seemsSound(file, request.blob()) && disk.confirm(file, request.blob(), true)) {

@@ -11,11 +11,14 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,6 +30,8 @@ import java.util.stream.Stream;
  */
 final class ReplicaWriter {
   private static final Duration SPARE_FOR = Duration.ofSeconds(10);
+
+  private static final int MOST_BYTES_SENT_ALONG = 256 << 10;
 
   private final Peers peers;
   private final LocalReplicas disk;
@@ -60,7 +65,7 @@ final class ReplicaWriter {
    * This node comes first, and then the one that has the bytes already, unless that would waste a
    * zone or a machine.
    */
-  StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
+  List<StoredFile> storeTraces(List<RunStore.NewFile> traces, Optional<String> hasBytes)
       throws IOException, InterruptedException {
     StoreView view = terms.forWriter(null);
     if (view.drains(peers.self().id())) {
@@ -75,7 +80,7 @@ final class ReplicaWriter {
         .filter(node -> !peers.isSelf(node.id()))
         .filter(node -> !Spread.fallsShort(List.of(peers.self(), node), peers.workers(), 2))
         .ifPresent(first::add);
-    return store(run, trace, view, first, true);
+    return store(traces, view, first, true);
   }
 
   StoredFile save(String run, FileSlice logs, HashedFile file)
@@ -86,13 +91,21 @@ final class ReplicaWriter {
         peers.live(row == null ? List.of() : row.replicas()).stream()
             .sorted(Comparator.comparing(node -> !peers.isSelf(node.id())))
             .toList();
-    return store(run, file, view, near, false);
+    return store(List.of(new RunStore.NewFile(run, file)), view, near, false).getFirst();
   }
 
-  private StoredFile store(
-      String run, HashedFile file, StoreView view, List<Member> preferred, boolean isTrace)
+  /** Several files must be small. They get the same replicas, and go there in one call. */
+  private List<StoredFile> store(
+      List<RunStore.NewFile> all, StoreView view, List<Member> preferred, boolean isTrace)
       throws IOException, InterruptedException {
-    var name = FileName.create(run, file.blob(), view.stamp(), tasks.random());
+    var files = new LinkedHashMap<FileName, HashedFile>();
+    all.forEach(
+        it ->
+            files.put(
+                FileName.create(it.folder(), it.content().blob(), view.stamp(), tasks.random()),
+                it.content()));
+    FileName name = files.firstEntry().getKey();
+    String run = name.run();
     List<Member> first = staying(view, preferred);
     var nodes = new ArrayList<>(first);
     Set<String> busy = Set.copyOf(spared.asMap().keySet());
@@ -102,10 +115,12 @@ final class ReplicaWriter {
         Stream.concat(Stream.of(self), nodes.stream().limit(terms.copies()).map(Member::id))
             .distinct()
             .toList();
-    var request = Hold.of(name, file.blob(), view.stamp(), sources, Hold.Mode.WRITE);
+    var request =
+        Hold.of(name, files.get(name).blob(), view.stamp(), sources, Hold.Mode.WRITE)
+            .with(enclosed(files));
     var unneeded = new LinkedHashSet<>(List.of(self));
     try (var _ = fence.hold(view.stamp())) {
-      keep(name, file);
+      keep(files, name);
       if (isTrace) {
         CrashPoint.UPLOAD_KEPT.reach();
       }
@@ -123,18 +138,33 @@ final class ReplicaWriter {
       replicas.forEach(unneeded::remove);
       List<String> ownFirst =
           replicas.stream().sorted(Comparator.comparing(node -> !peers.isSelf(node))).toList();
-      return new StoredFile(name.toString(), file.blob(), ownFirst, view.stamp());
+      return files.entrySet().stream()
+          .map(
+              it ->
+                  new StoredFile(
+                      it.getKey().toString(), it.getValue().blob(), ownFirst, view.stamp()))
+          .toList();
     } finally {
       if (unneeded.contains(self) && disk.unchecked(name).isEmpty()) {
         unneeded.remove(self);
       }
-      fence.discard(name, file.blob(), List.copyOf(unneeded));
+      files.forEach((each, file) -> fence.discard(each, file.blob(), List.copyOf(unneeded)));
     }
   }
 
-  private void keep(FileName name, HashedFile file) throws Unavailable {
+  private static List<Hold.Enclosed> enclosed(Map<FileName, HashedFile> files) throws IOException {
+    var enclosed = new ArrayList<Hold.Enclosed>();
+    for (var file : files.entrySet()) {
+      if (files.size() > 1 || file.getValue().blob().bytes() <= MOST_BYTES_SENT_ALONG) {
+        enclosed.add(new Hold.Enclosed(file.getKey(), Files.readAllBytes(file.getValue().file())));
+      }
+    }
+    return enclosed;
+  }
+
+  private void keep(Map<FileName, HashedFile> files, FileName name) throws Unavailable {
     try {
-      disk.keep(name, file, name.stamp());
+      disk.keep(files, name.stamp());
     } catch (IOException e) {
       throw new Unavailable("this node can't store " + name.run() + ": " + e.getMessage(), e);
     }

@@ -98,7 +98,13 @@ final class ReplicatedStore implements RunStore {
   @Override
   public StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException, InterruptedException {
-    return writer.storeTrace(run, trace, hasBytes);
+    return writer.storeTraces(List.of(new NewFile(run, trace)), hasBytes).getFirst();
+  }
+
+  @Override
+  public List<StoredFile> storeTraces(List<NewFile> traces)
+      throws IOException, InterruptedException {
+    return writer.storeTraces(traces, Optional.empty());
   }
 
   @Override

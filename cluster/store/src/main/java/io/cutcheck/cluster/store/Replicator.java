@@ -82,7 +82,7 @@ record Replicator(
         }
       }
       if (suffice.test(confirmed)) {
-        return replicas(request.file(), confirmed, pending, wanted);
+        return replicas(request, confirmed, pending, wanted);
       }
       if (!suffice.test(asked)) {
         String what =
@@ -118,13 +118,13 @@ record Replicator(
   }
 
   private List<String> replicas(
-      FileName file, List<Member> confirmed, List<Member> pending, int wanted) {
+      Hold request, List<Member> confirmed, List<Member> pending, int wanted) {
     var widest = new ArrayList<>(ReplicaPlacement.candidates(List.of(), confirmed));
     widest.addAll(ReplicaPlacement.candidates(List.copyOf(widest), pending));
     List<Member> chosen = widest.subList(0, Math.min(wanted, widest.size()));
     if (chosen.size() < wanted
-        || !ReplicaPlacement.fartherApart(peers, file.run(), chosen, wanted).isEmpty()) {
-      repairs.lackingOnceNamed(file);
+        || !ReplicaPlacement.fartherApart(peers, request.file().run(), chosen, wanted).isEmpty()) {
+      request.files().forEach(repairs::lackingOnceNamed);
     }
     return chosen.stream().map(Member::id).toList();
   }
@@ -133,7 +133,7 @@ record Replicator(
     try {
       return new Answer(node, holders.ask(node, request), null);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
-      repairs.lackingOnceNamed(request.file());
+      request.files().forEach(repairs::lackingOnceNamed);
       return new Answer(node, null, e);
     }
   }

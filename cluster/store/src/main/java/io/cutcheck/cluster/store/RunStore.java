@@ -51,6 +51,15 @@ public interface RunStore {
   StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException, InterruptedException;
 
+  /** A scratch file, and the run or pack in whose folder it is to lie. */
+  record NewFile(String folder, HashedFile content) {}
+
+  /**
+   * As {@link #storeTrace}, for small ones that would fit one {@link Pack}. All are stored, or
+   * none.
+   */
+  List<StoredFile> storeTraces(List<NewFile> traces) throws IOException, InterruptedException;
+
   /** Stores a small file of a run durably, on the replicas of its logs as far as they can. */
   StoredFile save(String run, FileSlice logs, byte[] bytes)
       throws IOException, InterruptedException;

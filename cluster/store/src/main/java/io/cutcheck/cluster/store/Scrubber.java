@@ -12,6 +12,10 @@ import java.util.List;
 final class Scrubber {
   private static final long BYTES_A_SECOND = 8 << 20;
   private static final long BYTES_A_SECOND_IN_A_HURRY = 64 << 20;
+
+  /** Finding and opening a file costs about as much as reading so many bytes. */
+  private static final long BYTES_A_FILE = 128 << 10;
+
   private static final Duration HURRY = Duration.ofMinutes(1);
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
 
@@ -49,7 +53,9 @@ final class Scrubber {
       long start = tasks.clock().nanoTime();
       disk.sound(file);
       long restMillis = 1000 * bytes / bytesASecond() - tasks.clock().since(start).toMillis();
-      tasks.clock().sleep(Duration.ofMillis(Math.max(1, restMillis)));
+      tasks
+          .clock()
+          .sleep(Duration.ofMillis(Math.max(1000 * BYTES_A_FILE / bytesASecond(), restMillis)));
     }
   }
 

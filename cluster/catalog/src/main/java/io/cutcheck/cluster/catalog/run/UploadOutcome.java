@@ -33,7 +33,7 @@ public record UploadOutcome(Kind kind, RunRow run, CheckRow check, long suiteId,
     return new UploadOutcome(kind, run, null, 0, null);
   }
 
-  public static UploadOutcome refused(String why) {
+  static UploadOutcome refused(String why) {
     return new UploadOutcome(Kind.REFUSED, null, null, 0, why);
   }
 }
