@@ -169,7 +169,7 @@ final class LogBenchmark implements Origin {
     }
   }
 
-  private static StoredFile file(String run, String kind, long stamp) {
+  static StoredFile file(String run, String kind, long stamp) {
     Blob blob = Sha256.of((run + kind).getBytes(UTF_8));
     return new StoredFile(
         "runs/%s/%s-%d.%s".formatted(run, blob.hash(), stamp, blob.hash().substring(50)),

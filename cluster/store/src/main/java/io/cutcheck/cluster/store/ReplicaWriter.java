@@ -65,7 +65,8 @@ final class ReplicaWriter {
    * This node comes first, and then the one that has the bytes already, unless that would waste a
    * zone or a machine.
    */
-  List<StoredFile> storeTraces(List<RunStore.NewFile> traces, Optional<String> hasBytes)
+  List<StoredFile> storeTraces(
+      List<RunStore.NewFile> traces, Optional<String> hasBytes, boolean small)
       throws IOException, InterruptedException {
     StoreView view = terms.forWriter(null);
     if (view.drains(peers.self().id())) {
@@ -80,7 +81,7 @@ final class ReplicaWriter {
         .filter(node -> !peers.isSelf(node.id()))
         .filter(node -> !Spread.fallsShort(List.of(peers.self(), node), peers.workers(), 2))
         .ifPresent(first::add);
-    return store(traces, view, first, true);
+    return store(traces, view, first, true, small);
   }
 
   StoredFile save(String run, FileSlice logs, HashedFile file)
@@ -91,12 +92,22 @@ final class ReplicaWriter {
         peers.live(row == null ? List.of() : row.replicas()).stream()
             .sorted(Comparator.comparing(node -> !peers.isSelf(node.id())))
             .toList();
-    return store(List.of(new RunStore.NewFile(run, file)), view, near, false).getFirst();
+    return store(
+            List.of(new RunStore.NewFile(run, file)),
+            view,
+            near,
+            false,
+            file.blob().bytes() <= MOST_BYTES_SENT_ALONG)
+        .getFirst();
   }
 
   /** Several files must be small. They get the same replicas, and go there in one call. */
   private List<StoredFile> store(
-      List<RunStore.NewFile> all, StoreView view, List<Member> preferred, boolean isTrace)
+      List<RunStore.NewFile> all,
+      StoreView view,
+      List<Member> preferred,
+      boolean isTrace,
+      boolean small)
       throws IOException, InterruptedException {
     var files = new LinkedHashMap<FileName, HashedFile>();
     all.forEach(
@@ -117,7 +128,7 @@ final class ReplicaWriter {
             .toList();
     var request =
         Hold.of(name, files.get(name).blob(), view.stamp(), sources, Hold.Mode.WRITE)
-            .with(enclosed(files));
+            .with(small ? enclosed(files) : List.of());
     var unneeded = new LinkedHashSet<>(List.of(self));
     try (var _ = fence.hold(view.stamp())) {
       keep(files, name);
@@ -155,9 +166,8 @@ final class ReplicaWriter {
   private static List<Hold.Enclosed> enclosed(Map<FileName, HashedFile> files) throws IOException {
     var enclosed = new ArrayList<Hold.Enclosed>();
     for (var file : files.entrySet()) {
-      if (files.size() > 1 || file.getValue().blob().bytes() <= MOST_BYTES_SENT_ALONG) {
-        enclosed.add(new Hold.Enclosed(file.getKey(), Files.readAllBytes(file.getValue().file())));
-      }
+
+      enclosed.add(new Hold.Enclosed(file.getKey(), Files.readAllBytes(file.getValue().file())));
     }
     return enclosed;
   }

@@ -98,13 +98,13 @@ final class ReplicatedStore implements RunStore {
   @Override
   public StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException, InterruptedException {
-    return writer.storeTraces(List.of(new NewFile(run, trace)), hasBytes).getFirst();
+    return writer.storeTraces(List.of(new NewFile(run, trace)), hasBytes, false).getFirst();
   }
 
   @Override
   public List<StoredFile> storeTraces(List<NewFile> traces)
       throws IOException, InterruptedException {
-    return writer.storeTraces(traces, Optional.empty());
+    return writer.storeTraces(traces, Optional.empty(), true);
   }
 
   @Override

@@ -27,6 +27,12 @@ import java.util.stream.Stream;
  */
 public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tags, Boolean pinned) {
   long count(Rows rows) {
+    if (batch != null && prefixes.equals(Prefixes.ANY) && tags.isEmpty() && pinned == null) {
+      return BatchTable.BATCHES
+          .get(rows, batch)
+          .map(row -> row.readable().counts().stored())
+          .orElse(0);
+    }
     if (batch != null
         || !prefixes.equals(Prefixes.ANY)
         || !tags.isEmpty()
