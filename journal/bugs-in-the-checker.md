@@ -66,6 +66,7 @@ times the usual effort, and then CI's eight. It also deletes the files whose pro
 | 60000, on a partly rewritten checker | 4,713 | 914 | 4 |
 | 70000, beside the last | 4,713 | 914 | 3, of which 1 is the same |
 | 80000, with grounding and induction rewritten | 4,465 | 866 | 1 |
+| 110000, with graphs and the checker's own lookups | 6,325 | 1,172 | 6 |
 
 From the second row on, an off-by-one is tried only on the claims at which it changes its comparison's outcome, so that the effort is not spent far from the edge.
 
@@ -73,7 +74,7 @@ From the second row on, an off-by-one is tried only on the claims at which it ch
 
 Escapes fall as claims are kept, but there is no last one. Two campaigns on the same code found 8 and 6, with 3 in common, so about five more, or likely still more, were there to be found. Every bug that was ever
 *seen* to confirm a false claim fails a committed test; that is not every bug that *can*. "No harm seen" is not "harmless": most of those only make the checker slower or weaker, but nobody has
-read them all. And a harmless change can still bring out an escape on CI's rounds. The test then fails every time, until the script has been run.
+read them all. No bug is planted in a mask or a shift, by which several hot loops now choose. And a harmless change can still bring out an escape on CI's rounds. The test then fails every time, until the script has been run.
 
 ## Options that lost
 
