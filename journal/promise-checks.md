@@ -448,3 +448,47 @@ The cases by hand had real nodes on disks. Most ran under uploads, and then read
 | one node with one copy is killed, and bits flip in its archive | it refuses, and `--force` loses calls: `rows` lagged by 41 blocks. One copy promises no more |
 
 Not tried: a bucket, expiry, and the recipes `unreadable_disk`, `lastingly_unreadable_disk` and `exhausted_heap`. No run has had all the races' faults, and none of these came after the last fixes.
+
+## On one history, and on packs
+
+Somebody who wrote none of the product made these, on eight cores of a shared machine. Two audits side by side gave a load near 70, so the later ones ran alone. The list now has P115 to P124 too.
+A run that was stopped is **no pass**. Its record was judged for all but the last reads.
+
+| commit | command | load | calls, faults | result |
+| --- | --- | --- | --- | --- |
+| `22d54e97` | `run --deck second --seed 81502` | 70 | 3,051, 3 | stopped for the load |
+| `22d54e97` | `run --deck third --seed 81503` | 35 to 70 | 21,824, 3 | 37 of 37 |
+| `22d54e97` | `run --deck second --seed 81504` | 20 to 45 | 29,790, 17 | **37 of 38**: late verdicts after reboots |
+| just before `9eaf6e34` | `run --short --recovery --seed 81506` | 40 | | 31 of 31 |
+| the same | `run --short --seed 81507` | 40 | 4,023, 5 | **27 of 28**: an interrupted restore |
+| `22d54e97` | `run --ceph --deck all --recovery --seed 81505` | 27 | | stopped, unjudged, to take in three fixes |
+| `9eaf6e34` | `run --ceph --deck all --recovery --seed 81508` | 30 to 65 | 20,830, 38 | stopped for the load. Nothing was broken until then |
+| just before `9ef42a7f` | `run --short --seed 81509`, with four faults of the bursts | 50 | 15,094, 4 | **27 of 28**, by the audit's fault: it did not know that readers may `POST` for reports |
+| `9eaf6e34` | `recover --seed 81510`, with the nine recipes of 60207, `unreadable_disk`, `lastingly_unreadable_disk` and `exhausted_heap` | 20 to 65 | 42,196, 12 | 31 of 31. So each recipe has now passed once |
+| `50ddae28` | `run --deck bursts --seed 81511` | 30 to 50 | 54,020, 11 | 34 of 34, with 11,114 runs |
+| `54d93ca9` | `run --recovery --expiry --seed 81512` | 30 to 65 | 34,987, 31 | the first deck kept 34 of 34. **The recovery deck broke two**: late copies, and the count of set-aside runs. It was stopped after three of its six faults, before the expiry |
+| `aa642a85` | `check --seed 81521` | 27 to 113 | 10,015, 16 | none broken |
+
+| found | cause | state |
+| --- | --- | --- |
+| **a false pass**, by hand. Copies of `store` and `archive` were restored as the manual said. The rebuild claimed every acknowledged call, and a batch passed whose failing run had come after the copy | only a node that had heard of a later position could raise a doubt | fixed in `f7323047`, and tried again on three nodes |
+| **changed logs got 201**, by reading and then by hand. A byte flipped in the scratch file of a call with many runs. Another flip got sound logs rejected | the body's checksum was checked before the runs were cut out, and each cut got a new one | fixed in `395be70d`, and tried again. No test has it |
+| **a pinned run could not be read after a restore**, by hand. A neighbour in its pack had been deleted since the backup | the backup named the old pack, and nothing tied the new one to that | fixed in `73b115a5`, and tried again on disks |
+| for 15 s after four of five nodes had rebooted, no client saw a new run decided | repair's share counted only bytes. The cold nodes repaired 750 files and did 18 checks in 11 s | changed in `8ff805db`. **The deck has not run since** |
+| a `rebuild --backup` was interrupted by a stall of the machine, and its repetition was refused | by reading: its own snapshot passed for an archive | changed in `9ef42a7f`; not tried again |
+| with 8,618 runs, three copies were not back 120 s after a machine was lost | about 15,000 small files moved one at a time: 50 to 70 a second beside the clients, and up to 200 without them | **open**. It costs only time, but that grows with the number of small runs that came by `PUT` |
+| an acknowledged run seemed to be set aside | the audit's fault. An old disk had brought back the file of a deleted run with the same name and bytes | such a name now counts only if fewer than two copies are in use |
+
+These cases by hand found nothing:
+
+| case | result |
+| --- | --- |
+| tars of many runs that are cut off, or joined end to end | 422, and the gate exits with 2 |
+| 400 folders with odd names, links and manifests, each also sent by `PUT` | the same status, verdict and number of warnings |
+| three copies of a pack, each damaged in another run, and all in a fourth | all but the fourth were read, and a repeated upload mended that |
+| a token is revoked while a node is paused, for each of three nodes; a token with a prefix sends and reads others' names among many | 401; 403 |
+| a hook's receiver fails, all nodes are killed, and the keepers' folders are lost | both events came after the rebuild, signed, under one id each. Tokens and the trail were as before |
+
+The three worst bugs came from reading a change beside the manual's promises, and none from random faults. One guess was wrong: that a tar which is cut off between two folders would pass for whole.
+
+Not tried: any whole deck on a bucket, packs on a bucket, the audit's expiry, `large`, and the races.
