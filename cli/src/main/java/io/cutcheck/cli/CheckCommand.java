@@ -118,6 +118,7 @@ final class CheckCommand implements Callable<Integer> {
             RunLabels.of(runs),
             suite,
             new SavedPage(suite, limits.limits()));
+    results.showTags(TagSource.ofManifests(limits.limits()));
     batch.check(sources, results);
     return results.finish(_ -> Optional.empty());
   }

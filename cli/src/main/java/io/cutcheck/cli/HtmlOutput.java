@@ -19,7 +19,7 @@ record HtmlOutput(Path file, SavedPage attachment) implements ResultPrinter.Sink
   }
 
   @Override
-  public void add(RunResult result, Optional<RunSource> logs) {
+  public void add(RunResult result, Optional<RunSource> logs, RunOrigin origin) {
     attachment.add(result, logs);
   }
 

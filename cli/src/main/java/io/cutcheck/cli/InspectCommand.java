@@ -49,7 +49,10 @@ final class InspectCommand implements Callable<Integer> {
     } catch (RejectedRun rejected) {
       if (json) {
         new JsonLinesOutput(out, spec.commandLine().getErr())
-            .add(new Rejection(source.name(), rejected.problems()), Optional.empty());
+            .add(
+                new Rejection(source.name(), rejected.problems()),
+                Optional.empty(),
+                RunOrigin.NONE);
       }
       throw rejected;
     }

@@ -2,6 +2,7 @@ package io.cutcheck.cli;
 
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One test case of a JUnit file.
@@ -24,6 +25,15 @@ record JUnitCase(
 
   static JUnitCase of(String run, String name, ExitCode code, String message, List<String> text) {
     return new JUnitCase(run, name, 0, code, message, text, null, code, null);
+  }
+
+  /** In the text, and not as properties, which few CI servers show. */
+  JUnitCase from(RunOrigin origin) {
+    if (code == ExitCode.OK) {
+      return this;
+    }
+    List<String> lines = Stream.concat(text.stream(), origin.lines().stream()).toList();
+    return new JUnitCase(run, name, millis, code, message, lines, print, ifExcused, excuse);
   }
 
   JUnitCase excusedBy(String why) {

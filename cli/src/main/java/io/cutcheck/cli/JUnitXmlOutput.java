@@ -53,18 +53,21 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
   }
 
   @Override
-  public void add(RunResult result, Optional<RunSource> logs) {
+  public void add(RunResult result, Optional<RunSource> logs, RunOrigin origin) {
     switch (result) {
       case Rejection rejection -> {
         List<String> problems = rejection.problems().stream().map(Problem::toString).toList();
-        cases.add(JUnitCase.of(result.run(), "logs", ExitCode.INVALID, "rejected", problems));
+        cases.add(
+            JUnitCase.of(result.run(), "logs", ExitCode.INVALID, "rejected", problems)
+                .from(origin));
       }
       case Report report -> {
         if (!report.warnings().isEmpty()) {
           ExitCode code = strict ? ExitCode.INVALID : ExitCode.OK;
-          cases.add(JUnitCase.of(result.run(), "logs", code, "warnings", report.warnings()));
+          cases.add(
+              JUnitCase.of(result.run(), "logs", code, "warnings", report.warnings()).from(origin));
         }
-        report.verdicts().forEach(verdict -> cases.add(caseOf(result.run(), verdict)));
+        report.verdicts().forEach(verdict -> cases.add(caseOf(result.run(), verdict).from(origin)));
       }
     }
   }

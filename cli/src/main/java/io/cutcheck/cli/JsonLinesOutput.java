@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.trace.RunSource;
@@ -12,16 +13,42 @@ import java.util.Optional;
 /** Results for programs: one report a line. */
 record JsonLinesOutput(PrintWriter out, PrintWriter err) implements ResultPrinter.Sink {
   @Override
-  public void add(RunResult result, Optional<RunSource> logs) throws IOException {
+  public void add(RunResult result, Optional<RunSource> logs, RunOrigin origin) throws IOException {
     try (JsonGenerator json = Json.FACTORY.createGenerator(out)) {
-      result.write(json);
+      result.write(adding(origin, json));
     }
     out.println();
   }
 
+  /** Appends to the outermost object, without holding a report and its proofs in memory twice. */
+  private static JsonGenerator adding(RunOrigin origin, JsonGenerator json) {
+    return new JsonGeneratorDelegate(json) {
+      @Override
+      public void writeEndObject() throws IOException {
+        if (json.getOutputContext().getParent().inRoot()) {
+          write(origin, json);
+        }
+        json.writeEndObject();
+      }
+    };
+  }
+
+  private static void write(RunOrigin origin, JsonGenerator json) throws IOException {
+    if (!origin.tags().isEmpty()) {
+      json.writeObjectFieldStart("tags");
+      for (var tag : origin.tags().entrySet()) {
+        json.writeStringField(tag.getKey(), tag.getValue());
+      }
+      json.writeEndObject();
+    }
+    if (origin.command().orElse(null) instanceof String command) {
+      json.writeStringField("reproduce", command);
+    }
+  }
+
   @Override
   public void addStored(RunResult result) throws IOException {
-    add(result, Optional.empty());
+    add(result, Optional.empty(), RunOrigin.NONE);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.check.Batch;
+import io.cutcheck.query.CommandTemplate;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Suite;
@@ -8,6 +9,7 @@ import io.cutcheck.trace.RunSource;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Passes each run's result to every output as it comes, and works out the exit code. */
@@ -15,7 +17,7 @@ final class ResultPrinter implements Batch.Listener {
   /** One form of output. */
   interface Sink {
     /** {@code logs} are the run's, where they are at hand. */
-    void add(RunResult result, Optional<RunSource> logs) throws IOException;
+    void add(RunResult result, Optional<RunSource> logs, RunOrigin origin) throws IOException;
 
     /** A run that a cluster has stored, with its verdicts so far. Nobody waits for the rest. */
     default void addStored(RunResult result) throws IOException {}
@@ -58,6 +60,8 @@ final class ResultPrinter implements Batch.Listener {
   private final RunLabels labels;
   private final Coverage coverage;
   private final ExitTally exit = new ExitTally();
+  private final Optional<CommandTemplate> reproduce;
+  private TagSource tags = (_, _) -> Map.of();
   private boolean judgesCoverage;
 
   ResultPrinter(List<Sink> sinks, boolean strict, PrintWriter err, Suite suite, RunLabels labels) {
@@ -65,10 +69,16 @@ final class ResultPrinter implements Batch.Listener {
     this.labels = labels;
     this.sinks = sinks;
     this.strict = strict;
+    this.reproduce = suite.reproduce();
     this.err = err;
     this.progress = new ProgressLine(err, runs, "run");
     this.coverage = new Coverage(suite, runs);
     this.judgesCoverage = runs > 1;
+  }
+
+  /** Has each run that does not pass shown with its tags. Finding them is a further read. */
+  synchronized void showTags(TagSource source) {
+    tags = source;
   }
 
   /** Says that the runs are a whole batch, which is judged as one even if it has a single run. */
@@ -97,10 +107,14 @@ final class ResultPrinter implements Batch.Listener {
     if (result instanceof Report report) {
       coverage.add(report);
     }
+    RunOrigin origin =
+        ExitCode.gravest(ExitCode.allOf(result, strict)) == ExitCode.OK
+            ? RunOrigin.NONE
+            : new RunOrigin(tags.tagsOf(result.run(), logs), reproduce);
     progress.hide();
     RunResult labelled = labels.next(result);
     for (Sink sink : sinks) {
-      sink.add(sink.isForPeople() ? labelled : result, logs);
+      sink.add(sink.isForPeople() ? labelled : result, logs, origin);
     }
     progress.advance();
   }

@@ -282,6 +282,7 @@ final class SubmitCommand implements Callable<Integer> {
     page.describe(batch, suite, tags.tags());
     RunLabels labels = RunLabels.of(items.stream().map(Delivery::path).toList());
     ResultPrinter results = output.open(out, spec.commandLine().getErr(), labels, questions, page);
+    results.showTags(TagSource.ofUploads(cluster, batch, tags.tags(), TraceLoader.ADMITTED));
     if (runs.isEmpty()) {
       results.judgeAsBatch();
     }

@@ -29,7 +29,7 @@ final class TerminalOutput implements ResultPrinter.Sink {
   }
 
   @Override
-  public void add(RunResult result, Optional<RunSource> logs) {
+  public void add(RunResult result, Optional<RunSource> logs, RunOrigin origin) {
     runs++;
     String run = colors.strong(TextFormat.printable(result.run())) + ": ";
     switch (result) {
@@ -52,6 +52,7 @@ final class TerminalOutput implements ResultPrinter.Sink {
         }
       }
     }
+    origin.lines().forEach(line -> print(2, line));
     out.println();
   }
 

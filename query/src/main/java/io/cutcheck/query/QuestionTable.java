@@ -35,7 +35,7 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
     throw new SuiteError(
         name
             + ": must be a table: write [name], and under it query = 'possibly ...'"
-            + SpellingHint.among(name, List.of("include", "unset", "skew")));
+            + SpellingHint.among(name, List.of("include", "unset", "skew", "reproduce")));
   }
 
   Question question(Definitions definitions, Optional<ClockSkew> commandLineSkew)
@@ -46,8 +46,8 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
     }
     for (String key : keys.keySet()) {
       String hint =
-          key.equals("include")
-              ? "; include belongs at the top of the file, before any [table]"
+          key.equals("include") || key.equals("reproduce")
+              ? "; " + key + " belongs at the top of the file, before any [table]"
               : SpellingHint.among(key, KEYS);
       require(KEYS.contains(key), "unknown key " + Json.quote(key) + hint);
     }

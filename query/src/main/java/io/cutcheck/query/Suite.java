@@ -5,8 +5,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The questions that are asked of a run, in the order in which they are answered. */
-public record Suite(List<Question> questions) {
+/**
+ * The questions that are asked of a run, in the order in which they are answered.
+ *
+ * @param reproduce how a run is made again. It bears on no verdict
+ */
+public record Suite(List<Question> questions, Optional<CommandTemplate> reproduce) {
   /** The longest suite, in characters: all its files together, and all its expanded queries. */
   public static final int MAX_LENGTH = 1 << 22;
 
@@ -26,6 +30,10 @@ public record Suite(List<Question> questions) {
     questions = List.copyOf(questions);
   }
 
+  public Suite(List<Question> questions) {
+    this(questions, Optional.empty());
+  }
+
   /** Parses a self-contained suite. One fault anywhere refuses all of it. */
   public static Suite parse(String toml) throws SuiteError {
     return new SuiteReader(Overrides.NONE).read(toml, null);
@@ -34,6 +42,7 @@ public record Suite(List<Question> questions) {
   /** A self-contained text that parses to this suite, but for the paths of {@code fails_on}. */
   public String toToml() {
     StringBuilder toml = new StringBuilder();
+    reproduce.ifPresent(command -> set(toml, "reproduce", command.text()));
     Definitions shared = questions.getFirst().query().source().definitions();
     toml.append(shared.parameters().isEmpty() ? "" : "[params]\n");
     shared.parameters().forEach((name, value) -> set(toml, Toml.quote(name), value));

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -41,6 +42,7 @@ public final class SuiteReader {
   private long parts;
   private long length;
   private boolean selfContained = true;
+  private Optional<CommandTemplate> reproduce = Optional.empty();
 
   public SuiteReader(Suite.Overrides overrides) {
     this(overrides, Suite.MAX_LENGTH);
@@ -80,6 +82,9 @@ public final class SuiteReader {
         || entries.containsKey("define") && !definitions.isEmpty()) {
       throw new SuiteError("a question is named like the table [params] or [define]; rename it");
     }
+    if (entries.containsKey("reproduce") && reproduce.isPresent()) {
+      throw new SuiteError("a question is named like the setting reproduce; rename it");
+    }
     List<Question> questions = new ArrayList<>();
     long expanded = 0;
     for (Entry entry : entries.values()) {
@@ -105,7 +110,7 @@ public final class SuiteReader {
     if (!stored) {
       UnusedDefinitions.requireSound(shared, questions);
     }
-    return new Suite(chosen(questions));
+    return new Suite(chosen(questions), reproduce);
   }
 
   /**
@@ -144,11 +149,15 @@ public final class SuiteReader {
     }
     Map<String, Object> top = new LinkedHashMap<>(Toml.parse(toml).entries());
     Map<String, Object> settings = new HashMap<>();
-    for (String key : List.of("include", "params", "define", "unset", "skew")) {
+    for (String key : List.of("include", "params", "define", "unset", "skew", "reproduce")) {
       if (top.containsKey(key)
           && !(top.get(key) instanceof Table table && table.entries().containsKey("query"))) {
         settings.put(key, top.remove(key));
       }
+    }
+    if (settings.containsKey("reproduce")) {
+      CommandTemplate own = CommandTemplate.parse(settings.get("reproduce"));
+      reproduce = Optional.of(reproduce.orElse(own));
     }
     Path identity = identity(file);
     included.put(identity, null);

@@ -1,0 +1,86 @@
+package io.cutcheck.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.peer.HttpJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** From a failure to the command that repeats it, with tokens that have prefixes. */
+@Execution(ExecutionMode.SAME_THREAD)
+class ReproductionTest {
+  private static final String SUITE =
+      """
+      reproduce = "ledger --seed {seed} --at {commit}"
+      [x]
+      query = 'possibly any(p.x for p in procs)'
+      owner = 'ledger'
+      [y]
+      query = 'possibly any(p.y for p in procs)'
+      owner = 'cards'
+      """;
+
+  @TempDir private static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.secured(folder.resolve("cluster"), 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aFailingRunShowsItsTagsAndItsCommandInEveryOutput() throws IOException {
+    SeededTeam pay = team("pay");
+    Path junit = folder.resolve("pay.xml");
+    Ran sent = pay.submit("1", ".x", "--junit", junit);
+    Ran stored = pay.team().submit("1", "");
+    for (String text : new String[] {sent.out(), stored.out(), Files.readString(junit)}) {
+      assertThat(text)
+          .containsOnlyOnce("tags: ")
+          .contains("tags: commit=c1 seed=1\n", "reproduce: ledger --seed 1 --at c1");
+    }
+    assertThat(pay.team().submit("1", "", "--json").out().lines())
+        .filteredOn(line -> line.contains("\"tags\""))
+        .singleElement()
+        .asString()
+        .endsWith(
+            ",\"tags\":{\"commit\":\"c1\",\"seed\":\"1\"},\"reproduce\":\"ledger --seed 1 --at"
+                + " c1\"}");
+    assertThat(pay.submit("2", "!").out()).contains("reproduce: ledger --seed 0 --at c2");
+    assertThat(pay.team().submit("3", "x").out()).contains("it needs the tag seed and commit");
+  }
+
+  @Test
+  void checkPrintsWhatSubmitDoesAndVerifyReadsIt() throws IOException {
+    Team shop = team("shop").team();
+    Path run = shop.runs("x").getFirst();
+    Files.writeString(
+        run.resolve("manifest.json"),
+        "{\"processes\": {\"a\": 1}, \"tags\": {\"seed\": 7, \"commit\": \"a; b\"}}");
+    String local = Ran.cutcheck("check", run, "--suite", shop.suite(), "--json", "--proofs").out();
+    JsonNode report = HttpJson.MAPPER.readTree(local);
+    JsonNode remote = HttpJson.MAPPER.readTree(shop.submit("1", "", run, "--json").out());
+    assertThat(report.get("reproduce").asText()).isEqualTo("ledger --seed 7 --at 'a; b'");
+    assertThat(remote.get("reproduce")).isEqualTo(report.get("reproduce"));
+    assertThat(remote.get("tags")).isEqualTo(report.get("tags"));
+    Path file = Files.writeString(folder.resolve("report.json"), local);
+    assertThat(Ran.cutcheck("verify", run, file).exit()).isZero();
+  }
+
+  private static SeededTeam team(String name) throws IOException {
+    return SeededTeam.of(cluster, folder, name, SUITE);
+  }
+}
