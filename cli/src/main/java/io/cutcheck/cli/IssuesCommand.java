@@ -2,6 +2,8 @@ package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.gate.IssueOrigin;
+import io.cutcheck.cluster.peer.HttpJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.stream.Collectors;
@@ -12,7 +14,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "issues",
-    description = "List a suite's issues over all the nights kept, or mute or merge one.",
+    description = "List a suite's issues over all the nights kept, or show, mute or merge one.",
     customSynopsis = "cutcheck issues SUITE --server URL[,URL...] [OPTIONS]",
     sortOptions = false,
     footerHeading = "%nExample:%n",
@@ -30,6 +32,12 @@ final class IssuesCommand extends ClientCommand {
   private String note;
 
   private static final class Change {
+    @Option(
+        names = "--show",
+        paramLabel = "ID",
+        description = "Name its last good and first bad night, and its failing runs.")
+    private String show;
+
     @Option(
         names = "--mute",
         paramLabel = "ID",
@@ -52,6 +60,12 @@ final class IssuesCommand extends ClientCommand {
         || note != null && change.mute == null && into == null) {
       throw new UsageError(
           "cutcheck: --merge and --into go together, and --note with those or --mute");
+    }
+    if (change.show != null) {
+      JsonNode origin = cluster.issueOrigin(suite, change.show);
+      IssueOriginText.lines(HttpJson.MAPPER.treeToValue(origin, IssueOrigin.class))
+          .forEach(out::println);
+      return;
     }
     if (change.mute != null || change.unmute != null) {
       cluster.setMuted(

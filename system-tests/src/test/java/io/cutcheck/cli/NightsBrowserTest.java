@@ -108,6 +108,9 @@ class NightsBrowserTest {
     browser.awaitText("h1", "Issue " + ids.getFirst());
     browser.open(browser.address());
 
+    browser.awaitText(".origin td", "First bad");
+    browser.find(".origin a[href*='/runs/']");
+
     browser.find("[name=note]").sendKeys("<b>PAY-412</b>");
     browser.evaluate(
         "void (fetch = (real => (url, call) => (call.method == 'PUT' && (self.sent = call.headers),"

@@ -80,6 +80,23 @@ class ReproductionTest {
     assertThat(Ran.cutcheck("verify", run, file).exit()).isZero();
   }
 
+  @Test
+  void anIssueNamesItsNightsWithTheirCommitsAndOnlyItsOwnRuns() throws IOException {
+    SeededTeam bank = team("bank");
+    bank.submit("1", "...", "--line=main", "--fail-on-new");
+    String issue = Team.issueOf(bank.submit("2", "x..", "--line=main", "--fail-on-new"));
+    bank.submit("3", "yxx", "--line=main", "--fail-on-new");
+    assertThat(bank.command("issues", "bank", "--show", issue).out())
+        .startsWith(
+            """
+            last good: bank-1, in 0 of 3 runs, commit c1
+            first bad: bank-2, in 1 of 3 runs, commit c2
+            last bad:  bank-3, in 2 of 3 runs, commit c3
+            """)
+        .contains("commit=c3 seed=1\n    reproduce: ledger --seed 1 --at c3", "--seed 2")
+        .hasLineCount(7);
+  }
+
   private static SeededTeam team(String name) throws IOException {
     return SeededTeam.of(cluster, folder, name, SUITE);
   }

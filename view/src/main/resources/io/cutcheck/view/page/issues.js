@@ -5,6 +5,7 @@ import { badge } from 'page/status.js';
 
 const STATES = ['new', 'back', 'ongoing', 'gone'];
 const MOST_BARS = 30;
+const MOST_RUNS = 50;
 
 const bareName = (suite) => suite.replace(/@(v\d+|draft-[0-9a-f]+)$/, '');
 const issuesLink = (suite, ...rest) => link('suites', bareName(suite), 'issues', ...rest);
@@ -81,17 +82,32 @@ function triageForm(issue, change) {
     into, button('Merge into it', () => change('PUT', issue.id, 'merge', { ...said(), into: into.value.trim() }), { id: 'merge' }));
 }
 
+/** Between which nights it began, and the runs to repeat. */
+function originTables({ last_good: good, first_bad: bad, latest, runs }) {
+  const night = (title, one) => (one
+    ? [title, batchLink(one.batch), `${number(one.failed)} of ${number(one.runs)}`, one.commits.join(', ')]
+    : [title, 'none is kept', '', '']);
+  return html('section.origin', html('h2', 'When it began'),
+    table(['Night', 'Batch', 'Runs with it', 'Commit'], [night('Last good', good), night('First bad', bad), night('Last bad', latest)]),
+    html('h2', `${runs.length < latest.failed ? `The first ${runs.length} failing` : 'Failing'} runs of ${latest.batch}`),
+    table(['Run', 'Tags', 'To reproduce it'], runs.map(({ run, suite, tags, reproduce }) => [
+      html('a', { href: inBatch(latest.batch, link('runs', run, 'checks', suite)) }, run),
+      Object.entries(tags).map((tag) => tag.join('=')).join(' '), reproduce ? html('code', { style: { whiteSpace: 'pre-wrap' } }, reproduce) : ''])));
+}
+
 export async function issueScreen({ show, signal }, suite, id) {
   const [body, refusal] = [html('div'), html('div')];
 
   async function draw() {
     const issue = await load(path('v1', 'suites', suite, 'issues', id), { signal });
+    const origin = await load(`${path('v1', 'suites', suite, 'issues', id, 'origin')}?limit=${MOST_RUNS}`, { signal }).then(originTables, errorNote);
     refill(body, html('h1', `Issue ${issue.id}`), html('h2', 'As of the latest batch'), issueCard(issue, suite),
       triageForm(issue, change), refill(refusal),
       issue.merged.map((part) => html('p.merged', html('code', part.id), ' is merged into this', part.note && `: ${part.note}`, ' ',
         button('Undo', () => change('DELETE', part.id, 'merge'), { class: 'plain' }))),
       table(['Question', 'How it fails', 'Runs', 'First seen', 'Latest example'], issue.symptoms.map((one) =>
-        [one.question, one.key, number(one.runs), batchLink(one.first_seen), exampleLink(one, issue)])));
+        [one.question, one.key, number(one.runs), batchLink(one.first_seen), exampleLink(one, issue)])),
+      origin);
   }
 
   function change(method, which, action, said) {

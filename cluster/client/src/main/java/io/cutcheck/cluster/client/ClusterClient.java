@@ -299,6 +299,12 @@ public final class ClusterClient implements AutoCloseable {
     return get(issuesPath(suite));
   }
 
+  /** An issue's last good and first bad night, and its failing runs. */
+  public ObjectNode issueOrigin(String suite, String issue)
+      throws IOException, InterruptedException {
+    return get(issuesPath(suite) + "/" + escape(issue) + "/origin");
+  }
+
   /** The note may be null. */
   public void setMuted(String suite, String issue, boolean muted, String note)
       throws IOException, InterruptedException {

@@ -70,7 +70,11 @@ public final class BatchService {
     this.clock = clock;
     reader = new BatchReader(catalog, clock);
     digests = new DigestService(catalog, suites, reader);
-    issues = new IssueService(catalog, new IssueLister(catalog, suites, reader, digests));
+    issues =
+        new IssueService(
+            catalog,
+            new IssueLister(catalog, suites, reader, digests),
+            new IssueTracer(catalog, suites, reader));
   }
 
   public DigestService digests() {

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.catalog.gate.MergeIssue;
 import io.cutcheck.cluster.catalog.gate.MuteIssue;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.IssueLister.Listing;
 import io.cutcheck.view.issues.Fingerprint;
@@ -49,10 +50,12 @@ public final class IssueService {
 
   private final Catalog catalog;
   private final IssueLister lister;
+  private final IssueTracer tracer;
 
-  IssueService(Catalog catalog, IssueLister lister) {
+  IssueService(Catalog catalog, IssueLister lister, IssueTracer tracer) {
     this.catalog = catalog;
     this.lister = lister;
+    this.tracer = tracer;
   }
 
   public Issues list(String suite, int limit) throws Unavailable, InterruptedException {
@@ -63,7 +66,17 @@ public final class IssueService {
 
   /** The issue as a part of which that one, or a fingerprint with that id, is shown. */
   public Issue describe(String suite, String id) throws Unavailable, InterruptedException {
+    return describe(lister.list(suite), id);
+  }
+
+  /** It lists so many runs, and only looks at the batches that are readable. */
+  public IssueOrigin origin(String suite, String id, Prefixes readable, int limit)
+      throws Unavailable, InterruptedException {
     Listing listing = lister.list(suite);
+    return tracer.trace(suite, listing, describe(listing, id), readable, limit);
+  }
+
+  private static Issue describe(Listing listing, String id) {
     String shown = listing.known().shownAs(find(listing, id));
     return listing.issues().stream()
         .filter(issue -> issue.id().equals(shown))

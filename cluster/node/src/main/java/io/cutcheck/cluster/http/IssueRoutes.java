@@ -11,6 +11,7 @@ record IssueRoutes(IssueService issues) {
   private static final String LIST = "/v1/suites/{suite}/issues";
   private static final String ONE = LIST + "/{issue}";
   private static final int LONGEST_NOTE = 1000;
+  private static final int MOST_RUNS = 1000;
   private static final int MOST_BYTES = 16 << 10;
 
   /** What a person sends. Only a merge has {@code into}. */
@@ -21,10 +22,17 @@ record IssueRoutes(IssueService issues) {
         LIST, answering(call -> call.reply(200, issues.list(suite(call), call.limit(500)))));
     routes.listing(
         ONE, answering(call -> call.reply(200, issues.describe(suite(call), call.name("issue")))));
+    routes.listing(ONE + "/origin", answering(this::origin));
     routes.put(ONE + "/mute", answering(this::mute));
     routes.delete(ONE + "/mute", answering(this::unmute));
     routes.put(ONE + "/merge", answering(this::merge));
     routes.delete(ONE + "/merge", answering(this::unmerge));
+  }
+
+  private void origin(HttpCall call) throws IOException, InterruptedException {
+    int limit = Math.min(MOST_RUNS, call.limit(MOST_RUNS));
+    call.reply(
+        200, issues.origin(suite(call), call.name("issue"), call.caller().prefixes(), limit));
   }
 
   private void mute(HttpCall call) throws IOException, InterruptedException {
