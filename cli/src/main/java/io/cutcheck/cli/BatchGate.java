@@ -1,7 +1,6 @@
 package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
 import io.cutcheck.cluster.client.GateClient;
 import io.cutcheck.cluster.client.GateClient.Reference;
@@ -20,8 +19,8 @@ final class BatchGate {
   /** By suite, what has been reported and is yet to be recorded. */
   private final Map<String, JsonNode> nights = new LinkedHashMap<>();
 
-  BatchGate(ClusterClient cluster, String batch, PrintWriter err) {
-    this.client = new GateClient(cluster, batch);
+  BatchGate(GateClient client, PrintWriter err) {
+    this.client = client;
     this.err = err;
   }
 

@@ -30,12 +30,18 @@ final class DigestCommand extends ClientCommand {
       description = "A stored suite (default: each that the batch was checked against).")
   private String suite;
 
+  @Option(
+      names = "--owner",
+      paramLabel = "NAME",
+      description = "List only this owner's issues and questions. The gate still judges all.")
+  private String owner;
+
   @Mixin private GateOptions options;
 
   @Override
   void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
     options.check(batch);
-    var client = new GateClient(cluster, batch);
+    var client = new GateClient(cluster, batch, owner);
     JsonNode about = client.describe();
     List<String> suites =
         suite == null
@@ -46,7 +52,7 @@ final class DigestCommand extends ClientCommand {
       return;
     }
     if (options.failOnNew()) {
-      gate(cluster, suites, out);
+      gate(client, suites, out);
     } else {
       Reference reference = options.referenceToRead(about.has("line") || about.has("base"));
       for (String name : suites) {
@@ -66,9 +72,9 @@ final class DigestCommand extends ClientCommand {
     exitWith(ExitCode.INCOMPLETE);
   }
 
-  private void gate(ClusterClient cluster, List<String> suites, PrintWriter out)
+  private void gate(GateClient client, List<String> suites, PrintWriter out)
       throws IOException, InterruptedException {
-    var gate = new BatchGate(cluster, batch, err());
+    var gate = new BatchGate(client, err());
     ExitCode all = ExitCode.OK;
     for (String name : suites) {
       var exit = new ExitTally();

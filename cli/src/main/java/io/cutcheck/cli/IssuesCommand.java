@@ -6,6 +6,8 @@ import io.cutcheck.cluster.gate.IssueOrigin;
 import io.cutcheck.cluster.peer.HttpJson;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -22,6 +24,12 @@ import picocli.CommandLine.Parameters;
 final class IssuesCommand extends ClientCommand {
   @Parameters(paramLabel = "SUITE", description = "A stored suite's name.")
   private String suite;
+
+  @Option(
+      names = "--owner",
+      paramLabel = "NAME",
+      description = "List only the issues of this owner's questions.")
+  private String owner;
 
   @ArgGroup private Change change = new Change();
 
@@ -74,28 +82,53 @@ final class IssuesCommand extends ClientCommand {
       cluster.setMerged(suite, change.merge == null ? change.unmerge : change.merge, into, note);
     }
     JsonNode answer = cluster.issues(suite);
-    answer.path("issues").forEach(issue -> out.println(line(issue)));
+    list(answer.path("issues"), out);
     if (answer.path("ungrouped").asInt() > 0) {
       err().println("cutcheck: some failures are not yet grouped; ask again for those");
     }
+  }
+
+  private void list(JsonNode issues, PrintWriter out) {
+    var others = new ArrayList<JsonNode>();
+    for (JsonNode issue : issues) {
+      if (owner == null || owners(issue).contains(owner)) {
+        out.println(line(issue));
+      } else {
+        others.add(issue);
+      }
+    }
+    if (!others.isEmpty()) {
+      err()
+          .println(
+              "cutcheck: --owner leaves out %s, %d alarming"
+                  .formatted(
+                      TextFormat.count(others.size(), "issue"),
+                      others.stream().filter(it -> it.path("alarming").asBoolean()).count()));
+    }
+  }
+
+  private static List<String> owners(JsonNode issue) {
+    return issue.path("owners").valueStream().map(JsonNode::asText).toList();
   }
 
   /** As in {@code 1f0c9a33 new, in 4 runs (mon to mon): vote_once, as in seed-7: "restart" ...}. */
   static String line(JsonNode issue) {
     JsonNode lead = issue.path("symptoms").path(0);
     return TextFormat.printable(
-        "%s %s%s%s, in %s (%s to %s): %s, as in %s: %s%s"
+        "%s %s%s%s%s, in %s (%s to %s): %s%s, as in %s: %s%s"
             .formatted(
                 issue.path("id").asText(),
                 issue.path("state").asText(),
                 issue.path("escalating").asBoolean() ? ", escalating" : "",
                 issue.path("muted").asBoolean() ? ", muted" : "",
+                issue.hasNonNull("muted_by") ? " by " + issue.get("muted_by").asText() : "",
                 TextFormat.count(issue.path("runs").asInt(), "run"),
                 issue.path("first_seen").asText(),
                 issue.path("last_seen").asText(),
                 issue.path("symptoms").findValuesAsText("question").stream()
                     .distinct()
                     .collect(Collectors.joining(", ")),
+                owners(issue).isEmpty() ? "" : " (owner: " + String.join(", ", owners(issue)) + ")",
                 lead.path("run").asText(),
                 lead.path("key").asText(),
                 issue.hasNonNull("note") ? " [" + issue.get("note").asText() + "]" : ""));

@@ -303,7 +303,7 @@ final class SubmitCommand implements Callable<Integer> {
         }
       }
     }
-    var gate = new BatchGate(cluster, batch, spec.commandLine().getErr());
+    var gate = new BatchGate(new GateClient(cluster, batch), spec.commandLine().getErr());
     int code = results.finish(exit -> judge(gate, exit));
     gate.record(ExitCode.numbered(code), out);
     return code;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** From a failure to the command that repeats it, with tokens that have prefixes. */
+/** From a failure to its owner and the command that repeats it, with tokens that have prefixes. */
 @Execution(ExecutionMode.SAME_THREAD)
 class ReproductionTest {
   private static final String SUITE =
@@ -95,6 +95,40 @@ class ReproductionTest {
             """)
         .contains("commit=c3 seed=1\n    reproduce: ledger --seed 1 --at c3", "--seed 2")
         .hasLineCount(7);
+  }
+
+  @Test
+  void anOwnersViewSaysWhatItLeavesOutAndTheGateJudgesAll() throws IOException {
+    SeededTeam till = team("till");
+    Ran gated = till.submit("1", "x..", "--line=main", "--fail-on-new");
+    String issue = Team.issueOf(gated);
+    assertThat(gated.err()).contains("x (owner: ledger)");
+    assertThat(till.command("issues", "till", "--owner=ledger").out())
+        .contains(issue, "(owner: ledger)");
+    Ran foreign = till.command("issues", "till", "--owner=cards");
+    assertThat(foreign.out()).isEmpty();
+    assertThat(foreign.err()).contains("leaves out 1 issue, 1 alarming");
+
+    assertThat(till.command("digest", "till-1", "--owner=ledger").out())
+        .contains(issue, "(owner: `ledger`)", "## `x`")
+        .doesNotContain("- `y`:");
+    assertThat(till.command("digest", "till-1", "--owner=legder").out())
+        .contains("no question has that owner");
+    Ran cards = till.command("digest", "till-1", "--owner=cards", "--fail-on-new");
+    assertThat(cards.exit()).isEqualTo(1);
+    assertThat(cards.err()).contains(issue);
+    assertThat(cards.out())
+        .contains(
+            "**1 failed**", "exits with 1", "Other issues: 1, of which 1 fail the gate", "- `y`:")
+        .doesNotContain(issue, "## `x`");
+  }
+
+  @Test
+  void aMuteShowsItsAuthor() throws IOException {
+    SeededTeam loan = team("loan");
+    String issue = Team.issueOf(loan.submit("1", "x", "--fail-on-new"));
+    assertThat(loan.command("issues", "loan", "--mute", issue).out()).contains("muted by loan-ci,");
+    assertThat(loan.command("digest", "loan-1").out()).contains("muted by `loan-ci`");
   }
 
   private static SeededTeam team(String name) throws IOException {

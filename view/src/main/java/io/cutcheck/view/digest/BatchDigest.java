@@ -203,6 +203,11 @@ public record BatchDigest(
 
   /** For a chat or a ticket. Runs link to the page at {@code site}, unless that is empty. */
   public String markdown(String site) {
-    return new DigestMarkdown(this, site).text();
+    return markdown(site, null);
+  }
+
+  /** The same, listing only one owner's issues and questions, unless that is null. */
+  public String markdown(String site, String owner) {
+    return new DigestMarkdown(this, site, owner).text();
   }
 }

@@ -8,8 +8,13 @@ import java.net.URLEncoder;
 import java.util.List;
 import java.util.Locale;
 
-/** A digest as Markdown. What came from logs or suites is only ever written in code spans. */
-record DigestMarkdown(BatchDigest digest, String site) {
+/**
+ * A digest as Markdown. What came from logs or suites is only ever written in code spans.
+ *
+ * @param owner null, or whose issues and questions are listed. The counts and the gate's answer are
+ *     always the whole batch's
+ */
+record DigestMarkdown(BatchDigest digest, String site, String owner) {
   String text() {
     StringBuilder text = new StringBuilder();
     text.append("# Batch %s against %s\n\n".formatted(code(digest.batch()), code(digest.suite())));
@@ -23,7 +28,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
             digest.doubtful(),
             digest.passed(),
             digest.running()));
-    text.append(standing());
+    text.append(standing()).append(owner == null ? "" : leftOut());
     long unreached = digest.queries().stream().filter(BatchDigest.Row::unreached).count();
     if (unreached > 0) {
       text.append(
@@ -47,7 +52,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
       text.append(issues());
     }
     for (BatchDigest.Row row : digest.queries()) {
-      if (row.needsAttention()) {
+      if (row.needsAttention() && shows(row)) {
         text.append("\n## %s\n\n%s\n\n".formatted(code(row.name()), code(row.query())));
         text.append(row.description().isEmpty() ? "" : code(row.description()) + "\n\n");
         text.append(row.owner().isEmpty() ? "" : "Owner: " + code(row.owner()) + ". ");
@@ -61,12 +66,33 @@ record DigestMarkdown(BatchDigest digest, String site) {
       digest.notices().forEach(group -> text.append(item(group, "")));
     }
     List<BatchDigest.Row> quiet =
-        digest.queries().stream().filter(row -> !row.needsAttention()).toList();
+        digest.queries().stream().filter(row -> !row.needsAttention() && shows(row)).toList();
     if (!quiet.isEmpty()) {
       text.append("\n## ").append(quietTitle()).append("\n\n");
       quiet.forEach(row -> text.append("- %s: %s\n".formatted(code(row.name()), counts(row))));
     }
     return text.append(costs()).toString();
+  }
+
+  private boolean shows(BatchDigest.Row row) {
+    return owner == null || owner.equals(row.owner());
+  }
+
+  private boolean shows(Issue issue) {
+    return owner == null || issue.owners().contains(owner);
+  }
+
+  private String leftOut() {
+    List<Issue> others = digest.issues().stream().filter(issue -> !shows(issue)).toList();
+    return "\n**Only what %s owns is listed%s.** Other issues: %d, of which %d fail the gate. Other questions in trouble: %d.\n"
+        .formatted(
+            code(owner),
+            digest.queries().stream().anyMatch(this::shows)
+                ? ""
+                : ", and no question has that owner",
+            others.size(),
+            others.stream().filter(Issue::alarming).count(),
+            digest.queries().stream().filter(row -> row.needsAttention() && !shows(row)).count());
   }
 
   private String costs() {
@@ -129,7 +155,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
                         + " "
                         + state)
             .collect(joining(", ", "", ".\n\n")));
-    digest.issues().forEach(issue -> text.append(item(issue)));
+    digest.issues().stream().filter(this::shows).forEach(issue -> text.append(item(issue)));
     return text.toString();
   }
 
@@ -137,7 +163,8 @@ record DigestMarkdown(BatchDigest digest, String site) {
     String state =
         issue.state()
             + (issue.escalating() ? ", escalating" : "")
-            + (issue.muted() ? ", muted" : "");
+            + (issue.muted() ? ", muted" : "")
+            + (issue.mutedBy() == null ? "" : " by " + code(issue.mutedBy()));
     String seen =
         issue.runs() == 0
             ? "last seen in " + code(issue.lastSeen())
@@ -145,7 +172,7 @@ record DigestMarkdown(BatchDigest digest, String site) {
                 + runs(issue.runs())
                 + (issue.state().equals("new") ? "" : ", first seen in " + code(issue.firstSeen()));
     Issue.Symptom lead = issue.symptoms().getFirst();
-    return "- %s %s, %s: %s, as by %s%s\n"
+    return "- %s %s, %s: %s%s, as by %s%s\n"
             .formatted(
                 issue.alarming() ? "**" + state + "**" : state,
                 link(issue),
@@ -155,6 +182,11 @@ record DigestMarkdown(BatchDigest digest, String site) {
                     .distinct()
                     .map(DigestMarkdown::code)
                     .collect(joining(", ")),
+                issue.owners().isEmpty()
+                    ? ""
+                    : issue.owners().stream()
+                        .map(DigestMarkdown::code)
+                        .collect(joining(", ", " (owner: ", ")")),
                 code(lead.key()),
                 issue.note() == null ? "" : ". Note: " + code(issue.note()))
         + variants(issue);

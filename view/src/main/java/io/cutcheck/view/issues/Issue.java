@@ -12,6 +12,8 @@ import java.util.List;
  * @param state "new", "back", "ongoing" or "gone"
  * @param escalating whether one of its symptoms has suddenly become far commoner
  * @param alarming whether {@code --fail-on-new} fails on it
+ * @param mutedBy the name of the token that muted it, or null
+ * @param owners those of its questions
  * @param runs how many runs of the last night have it
  * @param firstSeen a batch's name, as {@code lastSeen} is
  * @param symptoms the commonest of the last night first
@@ -25,6 +27,8 @@ public record Issue(
     boolean alarming,
     boolean muted,
     String note,
+    String mutedBy,
+    List<String> owners,
     int runs,
     String firstSeen,
     String lastSeen,
@@ -37,6 +41,24 @@ public record Issue(
   /** Its address on the page at {@code site}. The suite's name may be that of a version. */
   public static String link(String site, String suite, String id) {
     return "%s/#/suites/%s/issues/%s".formatted(site, URLEncoder.encode(suite, UTF_8), id);
+  }
+
+  public Issue ownedBy(List<String> names) {
+    return new Issue(
+        id,
+        state,
+        escalating,
+        alarming,
+        muted,
+        note,
+        mutedBy,
+        names,
+        runs,
+        firstSeen,
+        lastSeen,
+        symptoms,
+        nights,
+        merged);
   }
 
   /** Whether the last night or the one before has it. */

@@ -120,6 +120,8 @@ class DigestAccumulatorTest {
             true,
             false,
             null,
+            null,
+            List.of(),
             4,
             "b",
             "b",

@@ -6,8 +6,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 
-/** The calls that declare a batch, judge it, and record its night. */
-public record GateClient(ClusterClient cluster, String batch) {
+/**
+ * The calls that declare a batch, judge it, and record its night.
+ *
+ * @param owner null, or whose issues a report's Markdown lists
+ */
+public record GateClient(ClusterClient cluster, String batch, String owner) {
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final int MOST_IDLE_PAUSES = 30;
   private static final int FORBIDDEN = 403;
@@ -30,6 +34,10 @@ public record GateClient(ClusterClient cluster, String batch) {
     JsonNode send() throws IOException, InterruptedException;
   }
 
+  public GateClient(ClusterClient cluster, String batch) {
+    this(cluster, batch, null);
+  }
+
   /** The batch with at most one run and one rejection: its suites, and what it has declared. */
   public JsonNode describe() throws IOException, InterruptedException {
     return cluster.get(path() + "?limit=1");
@@ -44,7 +52,7 @@ public record GateClient(ClusterClient cluster, String batch) {
 
   /** What a reader is shown. Without a {@code since}, that is the gravest of the batch's gates. */
   public JsonNode read(String suite, Reference reference) throws IOException, InterruptedException {
-    return onceGrouped(() -> cluster.get(path(suite) + "/gate" + reference.asQuery()));
+    return onceGrouped(() -> cluster.get(path(suite) + "/gate" + query(reference)));
   }
 
   /** What a gate says. The batch keeps its {@code since}, unless the token may only read. */
@@ -53,12 +61,12 @@ public record GateClient(ClusterClient cluster, String batch) {
     String gate = path(suite) + "/gate";
     try {
       return onceGrouped(
-          () -> cluster.put(gate + reference.asQuery(), JsonNodeFactory.instance.objectNode()));
+          () -> cluster.put(gate + query(reference), JsonNodeFactory.instance.objectNode()));
     } catch (ClusterException e) {
       if (e.status() != FORBIDDEN) {
         throw e;
       }
-      return onceGrouped(() -> cluster.get(gate + reference.asQuery().add("alone", "true")));
+      return onceGrouped(() -> cluster.get(gate + query(reference).add("alone", "true")));
     }
   }
 
@@ -118,6 +126,10 @@ public record GateClient(ClusterClient cluster, String batch) {
   /** Says that the rest of its runs will not come. It is then short for good. */
   public void stop() throws IOException, InterruptedException {
     cluster.put(path() + "/stop", JsonNodeFactory.instance.objectNode());
+  }
+
+  private QueryString query(Reference reference) {
+    return reference.asQuery().add("owner", owner);
   }
 
   private String path() {

@@ -170,7 +170,8 @@ public final class DigestService {
     Optional<Night> since = Optional.ofNullable(against.since());
     var used = new Baseline(baseline.line(), baseline.base(), since.map(Night::batch).orElse(null));
     Gate gate = Gate.of(tonight, records.nights(), since, known);
-    List<Issue> issues = gate.answer().issues();
+    List<Issue> issues =
+        QuestionOwners.of(counted.digest()).assign(gate.answer().issues(), gate.answer());
     var judgement =
         new Judgement(
             BatchState.of(counted.digest(), shortfall.isPresent(), gate.hasUnexcused()),

@@ -26,4 +26,9 @@ public record GateReport(
    */
   public record Excuse(
       String question, String key, String issue, boolean muted, String note, String link) {}
+
+  /** Only its text changes, so the gate's answer can't. */
+  public GateReport forOwner(String owner, String site) {
+    return new GateReport(digest, digest.markdown(site, owner), excused, night, stored, link);
+  }
 }

@@ -100,7 +100,8 @@ final class IssueLister {
     return new Listing(
         known,
         all,
-        all.issues(marks(heads.getLast(), suite, all.marks())),
+        QuestionOwners.ofLatest(suite, heads, suites, all)
+            .assign(all.issues(marks(heads.getLast(), suite, all.marks())), all),
         versions,
         heads.stream()
             .map(BatchHead::row)

@@ -89,7 +89,7 @@ public final class IssueService {
       throws Unavailable, InterruptedException {
     Listing listing = lister.list(suite);
     String shown = listing.known().shownAs(find(listing, id));
-    IssueRow.Mute mute = measure(listing, shown, note);
+    IssueRow.Mute mute = measure(listing, shown, note, call.actor());
     if (mute.failures().isEmpty() && listing.known().mute(shown).isEmpty()) {
       throw missing(listing, "batch with the issue " + shown + " any more");
     }
@@ -97,13 +97,14 @@ public final class IssueService {
   }
 
   /** What an earlier mute has, and no batch has any more, stays. */
-  private static IssueRow.Mute measure(Listing listing, String shown, String note) {
+  private static IssueRow.Mute measure(Listing listing, String shown, String note, String actor) {
     var failures = new LinkedHashMap<List<String>, IssueRow.MutedFailure>();
     Stream.concat(
             listing.known().mute(shown).stream().flatMap(old -> old.failures().stream()),
             MuteRates.measure(prints(listing, shown), listing.batches()).stream())
         .forEach(it -> failures.put(List.of(it.question(), it.wording(), it.key()), it));
-    return new IssueRow.Mute(note, List.copyOf(failures.values()), null);
+    return new IssueRow.Mute(
+        note, List.copyOf(failures.values()), null, actor.isEmpty() ? null : actor);
   }
 
   public void unmute(Call call, String suite, String id) throws Unavailable, InterruptedException {

@@ -179,6 +179,8 @@ final class NightComparison {
         now.stream().anyMatch(marks.alarming()::contains),
         known.mute(id).isPresent(),
         known.mute(id).map(IssueRow.Mute::note).orElse(null),
+        known.mute(id).map(IssueRow.Mute::author).orElse(null),
+        List.of(),
         tonight.runs().runsOf(now).cardinality(),
         having.getFirst().batch(),
         having.getLast().batch(),

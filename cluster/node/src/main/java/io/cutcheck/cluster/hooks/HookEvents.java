@@ -54,13 +54,7 @@ public final class HookEvents {
     String suite = SuiteVersion.bareName(digest.suite());
     List<String> questions =
         issue.symptoms().stream().map(Issue.Symptom::question).distinct().toList();
-    List<String> owners =
-        digest.queries().stream()
-            .filter(row -> questions.contains(row.name()))
-            .map(BatchDigest.Row::owner)
-            .filter(owner -> owner != null && !owner.isEmpty())
-            .distinct()
-            .toList();
+    List<String> owners = issue.owners();
     String state = issue.escalating() ? "escalating" : issue.state();
     String text =
         "%s: issue %s of %s is %s%s: %s%s"

@@ -36,7 +36,10 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   }
 
   private void markdown(HttpCall call) throws IOException, InterruptedException {
-    call.reply(200, "text/markdown; charset=utf-8", digest(call).markdown(site).getBytes(UTF_8));
+    call.reply(
+        200,
+        "text/markdown; charset=utf-8",
+        digest(call).markdown(site, call.parameter("owner").orElse(null)).getBytes(UTF_8));
   }
 
   private void results(HttpCall call) throws IOException, InterruptedException {
@@ -44,9 +47,8 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   }
 
   private void report(HttpCall call) throws IOException, InterruptedException {
-
-    call.reply(
-        200,
+    reply(
+        call,
         batches
             .digests()
             .report(
@@ -70,7 +72,12 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
                 names(call),
                 site);
     HookEvents.announce(catalog, report.digest(), site);
-    call.reply(200, report);
+    reply(call, report);
+  }
+
+  private void reply(HttpCall call, GateReport report) throws IOException {
+    call.reply(
+        200, call.parameter("owner").map(owner -> report.forOwner(owner, site)).orElse(report));
   }
 
   private void record(HttpCall call) throws IOException {

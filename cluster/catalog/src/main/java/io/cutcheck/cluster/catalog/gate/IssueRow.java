@@ -19,8 +19,15 @@ public record IssueRow(
    *
    * @param note may be null
    * @param unratedSince when an older version stored it, with no failures; null once it has them
+   * @param author the name of the token that made it; null if that is not known
    */
-  public record Mute(String note, List<MutedFailure> failures, Instant unratedSince) {}
+  public record Mute(
+      String note, List<MutedFailure> failures, Instant unratedSince, String author) {
+    /** One whose author is not known. */
+    public Mute(String note, List<MutedFailure> failures, Instant unratedSince) {
+      this(note, failures, unratedSince, null);
+    }
+  }
 
   /** One fingerprint of one wording of its question, which {@code failed} of so many runs had. */
   public record MutedFailure(String question, String wording, String key, int failed, int runs) {}
