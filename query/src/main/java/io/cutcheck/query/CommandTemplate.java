@@ -33,7 +33,7 @@ public record CommandTemplate(String text) {
     for (Matcher found = PLACEHOLDER.matcher(text); found.find(); ) {
       if (isQuotedAt(text, found.start())) {
         throw new SuiteError(
-            "reproduce: write %s outside any quotes; its value is quoted for you"
+            "reproduce: write %s outside quotes and arithmetic; its value is quoted for you"
                 .formatted(found.group()));
       }
     }
@@ -42,18 +42,22 @@ public record CommandTemplate(String text) {
 
   /** There, a value's own quotes would not protect it. */
   private static boolean isQuotedAt(String text, int place) {
-    char open = ' ';
-    boolean escaped = false;
-    for (char next : text.substring(0, place).toCharArray()) {
-      if (escaped) {
-        escaped = false;
-      } else if (next == '\\' && open != '\'') {
-        escaped = true;
-      } else if ("'\"`".indexOf(next) >= 0 && (open == ' ' || open == next)) {
-        open = open == next ? ' ' : next;
+    var open = new StringBuilder();
+    int at = 0;
+    while (at < place) {
+      char next = text.charAt(at);
+      char inner = open.isEmpty() ? ')' : open.charAt(open.length() - 1);
+      if (next == inner && !open.isEmpty()) {
+        open.setLength(open.length() - 1);
+      } else if (inner != '\'' && (next == '`' || inner == ')' && "'\"".indexOf(next) >= 0)) {
+        open.append(next);
+      } else if (next == '(' && (inner == ')' || inner != '\'' && text.startsWith("$", at - 1))) {
+        open.append(')');
       }
+      at += next == '\\' && inner != '\'' ? 2 : 1;
     }
-    return escaped || open != ' ';
+    // Two parentheses may be arithmetic, which evaluates quoted text too.
+    return at > place || !open.toString().matches("\\)?");
   }
 
   /** The keys that it needs, and these tags lack. */

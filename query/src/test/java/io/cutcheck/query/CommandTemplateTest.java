@@ -47,18 +47,28 @@ class CommandTemplateTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"a '{seed}'", "sh -c \"a {seed}\"", "a `b {seed}`", "a \\{seed}", "a\nb", " "})
+      strings = {
+        "a '{seed}'",
+        "sh -c \"a {seed}\"",
+        "a `b {seed}`",
+        "a \"$(b \"{seed}\")\"",
+        "a $((1 + {seed}))",
+        "a \\{seed}",
+        "a\nb",
+        " "
+      })
   void aTemplateThatWouldUndoTheQuotingIsRefused(String text) {
     assertThatThrownBy(() -> CommandTemplate.parse(text)).hasMessageStartingWith("reproduce");
   }
 
   @Test
   void thereIsNoCommandWithoutAllItsTags() throws SuiteError {
-    CommandTemplate template = CommandTemplate.parse("${BIN}/a {1..3} {} {seed} {commit}");
+    CommandTemplate template =
+        CommandTemplate.parse("${BIN}/a {1..3} {} \"$(b \"(\")\" {seed} $(c {commit})");
     assertThat(template.missingFrom(Map.of("seed", "1"))).containsExactly("commit");
     assertThat(template.commandFor(Map.of("seed", "1"))).isEmpty();
     assertThat(template.commandFor(Map.of("seed", "1", "commit", "c")))
-        .contains("${BIN}/a {1..3} {} 1 c");
+        .contains("${BIN}/a {1..3} {} \"$(b \"(\")\" 1 $(c c)");
   }
 
   @Test
