@@ -1,4 +1,4 @@
-# Tokens, hooks and a chart
+# Tokens, hooks, a chart, exports and reproduction
 
 **Problem.** One write token could delete or mute anything, and nothing said who had. Nobody was told of a red night. And a default StatefulSet hung.
 
@@ -31,3 +31,34 @@ A new pod has an empty `/dev/shm`, so its keeper must hear from the others befor
 So the chart has five keepers instead, and its test replaces four pods in turn while the fifth is down.
 
 Keepers and other nodes are one StatefulSet. Two would roll out side by side, and take two copies of a run away at once.
+
+## An export that DuckDB reads
+
+DuckDB 1.5.1 guesses types from a file's first rows. I had expected quotes to keep a text a text. In files of 100,000 rows it instead failed on a batch `pr-1` after batches named like dates, in CSV and in JSON Lines, and on a tag that only a later row had. A small file shows none of this.
+
+| option | why not |
+| --- | --- |
+| tell users to pass `sample_size = -1` | it must be read as it is |
+| a column for each tag | takes a second pass, and a commit such as `1234567` would be guessed a number |
+| **a row for each batch comes first, and tags are JSON text** | chosen. That row was needed anyway, to say that a batch is short. The price is `where run != '(all)'`, and `fromjson` in jq |
+
+The node serves pages, and the command makes the rows. One streamed answer could not have gone on at another node after a crash, and a cut-off CSV looks whole.
+`recheck` is a command of its own because `submit` already gives `--line` and `--tag` other meanings. It waits only if asked, as `submit` does.
+
+## What counts as fixed, and as good
+
+A rejected run has no tags in the catalog, so its seed can't be told from one that was never sent. Both are "missing". Where several runs share a seed, the missing one may be the one that failed, so a fix needs as many runs as before.
+A pass with a warning is no fix either: renaming a variable would otherwise fix every seed.
+
+The plain "last night without it" would blame a bug that fails one run in 200 on a new commit every few nights. So clean nights between two bad ones count only if chance explains them less than once in 100 times. That bound is the gate's, and was not tuned.
+
+## Tags and `reproduce`
+
+Tags are not in the stored report: one report serves every batch that has the run, and each batch has its own tags. The commands add them as they print, and only for a run that does not pass, so that a green night pays no further read.
+
+Quoting a value is not enough if the suite says `"{seed}"`, since the outer quotes undo the inner. Closing and reopening them would still be wrong for `sh -c "…"`. So such a suite is refused.
+My first scanner kept one open quote, and so let `"$(a "{seed}")"` through. It now keeps a stack.
+
+## Owners
+
+`--owner` changes only the Markdown. Filtering the digest itself would have given the gate a second input, which could have made it pass.
