@@ -3,13 +3,15 @@ package io.cutcheck.verify;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
-import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.MessageStage;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.JoinPlan;
+import io.cutcheck.verify.formula.FormulaBuilder;
+import io.cutcheck.verify.formula.JoinFormula;
+import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.SearchTooLong;
@@ -84,14 +86,15 @@ record TrueCutSearch(
    * Whether it joins pairs, keys, earlier states or several clauses, which grounding writes out at
    * length.
    */
-  private static boolean isRelational(Expr expr) {
-    boolean joins =
-        expr instanceof Expr.Aggregate it
-            && (it.fold() == Fold.ANY || it.fold() == Fold.ALL)
-            && (it.clauses().size() > 1 || !isOfTheCut(it.clauses().getFirst().domain()));
-    return joins
-        || expr instanceof Expr.Before
-        || expr.children().stream().anyMatch(TrueCutSearch::isRelational);
+  private boolean isRelational(Expr predicate) {
+    return new FormulaBuilder(joins.columns(), meter)
+        .of(predicate)
+        .contains(
+            it ->
+                it instanceof JoinFormula.Before
+                    || it instanceof JoinFormula.Aggregate any
+                        && any.fold() == JoinFormula.Fold.ANY
+                        && !isOfTheCut(any.members().names()));
   }
 
   /**
@@ -111,8 +114,10 @@ record TrueCutSearch(
             .noneMatch(part -> part instanceof Expr.Aggregate || part instanceof Expr.Before);
   }
 
-  private static boolean isOfTheCut(Domain domain) {
-    return domain instanceof Domain.Processes
-        || domain instanceof Domain.MessageSet set && set.stage() == MessageStage.IN_FLIGHT;
+  private static boolean isOfTheCut(List<Name> names) {
+    return names.size() == 1
+        && (names.getFirst() instanceof Name.States states && states.isCurrent()
+            || names.getFirst() instanceof Name.Messages set
+                && set.stage() == MessageStage.IN_FLIGHT);
   }
 }
