@@ -70,7 +70,7 @@ class LargeBucketsTest {
 
   @Test
   void aJoinThatIsQuadraticCanBeLimitedAndCancelled() {
-    String predicate = "count((m.k + n.k) % 7 == 0 for m in sent for n in sent) > 0 + 0";
+    String predicate = "count((m.k + n.k) % 7 == 0 for m in sent for n in sent) > 1";
     assertThatThrownBy(() -> falseAtTheEnd(predicate, Meter.of(10_000_000, SafePoint.ON_INTERRUPT)))
         .isInstanceOf(OutOfSteps.class);
     int[] safePoints = {0};
