@@ -18,15 +18,21 @@ import org.apache.zookeeper.client.HostProvider;
  * cluster is, so that servers which are starting see the same few attempts a second from any number
  * of nodes.
  *
- * <p>A client with a session also passes over servers whose machines do not answer at once, unless
- * none does. An attempt on a leader whose machine has died would cost a third of the session, and
- * outlast the election.
+ * <p>A client with a session also passes over servers that do not answer at once, unless none does.
+ * An attempt on a leader that is frozen, or whose machine has died, would cost a third of the
+ * session, and outlast the election.
  */
 final class ReconnectBackoff implements HostProvider {
   private static final int MILLIS_A_NODE = 8;
   private static final int MILLIS_A_FAILURE = 250;
   private static final int LONGEST_MILLIS = 8000;
   private static final int PROBE_MILLIS = 250;
+
+  private enum Reaction {
+    NONE,
+    ACCEPTS,
+    ANSWERS
+  }
 
   private final HostProvider servers;
   private final IntSupplier crowd;
@@ -57,20 +63,36 @@ final class ReconnectBackoff implements HostProvider {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    InetSocketAddress server = servers.next(0);
-    for (int tried = 1; hasSession && tried <= servers.size() && !accepts(server); tried++) {
-      server = servers.next(0);
-    }
-    return server;
+    return hasSession ? nextLively() : servers.next(0);
   }
 
-  /** Its kernel answers, however busy the server is. */
-  private static boolean accepts(InetSocketAddress server) {
-    try (var probe = new Socket()) {
+  private InetSocketAddress nextLively() {
+    InetSocketAddress perhapsBusy = null;
+    InetSocketAddress server = servers.next(0);
+    for (int tried = 0; tried < servers.size(); tried++) {
+      Reaction reaction = probe(server);
+      if (reaction == Reaction.ANSWERS) {
+        return server;
+      }
+      if (reaction == Reaction.ACCEPTS && perhapsBusy == null) {
+        perhapsBusy = server;
+      }
+      server = servers.next(0);
+    }
+    return perhapsBusy == null ? server : perhapsBusy;
+  }
+
+  /** A frozen server's kernel still accepts a caller, but only a live one hangs up in turn. */
+  private static Reaction probe(InetSocketAddress server) {
+    var probe = new Socket();
+    try (probe) {
       probe.connect(server, PROBE_MILLIS);
-      return true;
+      probe.setSoTimeout(PROBE_MILLIS);
+      probe.shutdownOutput();
+      probe.getInputStream().readNBytes(1);
+      return Reaction.ANSWERS;
     } catch (IOException e) {
-      return false;
+      return probe.isConnected() ? Reaction.ACCEPTS : Reaction.NONE;
     }
   }
 

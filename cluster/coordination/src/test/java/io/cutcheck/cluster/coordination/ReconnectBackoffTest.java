@@ -2,11 +2,13 @@ package io.cutcheck.cluster.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +31,26 @@ class ReconnectBackoffTest {
       assertThat(nextPorts(backoff)).containsOnly(first);
     }
     assertThat(nextPorts(backoff)).containsAll(ports);
+  }
+
+  @Test
+  void itPassesOverAFrozenServer() throws IOException {
+    try (var frozen = new ServerSocket(0, 50, HERE);
+        var live = new ServerSocket(0, 50, HERE);
+        var tasks = new BackgroundTasks()) {
+      tasks.repeat("hanging up", Duration.ZERO, () -> live.accept().close());
+      var addresses =
+          Stream.of(frozen, live)
+              .map(it -> new InetSocketAddress(HERE, it.getLocalPort()))
+              .toList();
+      var backoff = new ReconnectBackoff(new StaticHostProvider(addresses), () -> 1);
+      backoff.onConnected();
+
+      // A busy machine may make the live one seem frozen once. Taking turns would give three.
+      assertThat(nextPorts(backoff))
+          .filteredOn(port -> port == frozen.getLocalPort())
+          .hasSizeLessThan(3);
+    }
   }
 
   private static List<Integer> nextPorts(ReconnectBackoff backoff) {
