@@ -43,6 +43,7 @@ DuckDB 1.5.1 guesses types from a file's first rows. I had expected quotes to ke
 | **a row for each batch comes first, and tags are JSON text** | chosen. That row was needed anyway, to say that a batch is short. The price is `where run != '(all)'`, and `fromjson` in jq |
 
 The node serves pages, and the command makes the rows. One streamed answer could not have gone on at another node after a crash, and a cut-off CSV looks whole.
+With one node and the command on four busy cores, 100,000 runs of two questions took 5.6 s as CSV and 4.9 s as JSON Lines, in a heap of 48 MiB, and DuckDB read both. `compare` took 4.5 s in 128 MiB. Each was timed once.
 `recheck` is a command of its own because `submit` already gives `--line` and `--tag` other meanings. It waits only if asked, as `submit` does.
 
 ## What counts as fixed, and as good
