@@ -34,6 +34,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [counters](counters.md) | a flow network with a node for each change of the sum |
 | | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
 | | [beyond the classes](beyond-the-classes.md) | bottlenecks that every schedule passes, schedules led by flows, and splits by value |
+| | [engine-passes](engine-passes.md) | 20 million events; sweeps by rank, trails of receipts, and what did not make the engine faster |
 | | [joins](joins.md) | invariants about one shard, key or message, decided as a database would |
 | | [pruning](pruning.md) | which rules stay, and why none counts on its place in the table |
 | | [writing-out-history](writing-out-history.md) | maps and earlier states as step functions, and sums whose products cancel |
