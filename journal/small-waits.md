@@ -12,7 +12,7 @@ Uploads had one place a core for validating and one for checking, in order of ar
 | a class of work of their own | a dozen places ask whether work is an upload's |
 | **places and a line of their own, and every other slice of the uploads' time** | each kind keeps half, and takes what the other leaves |
 
-Three nodes, nine payments runs open, five small runs a second. The slowest 1% waited 5.4 s with this, and 2.1 s once small runs were also packed and the engine was quicker. The bar is 5.
+Three nodes, nine payments runs open, five small runs a second. The slowest 1% waited 48 s before, 5.4 s with this, and 2.1 s once small runs were also packed and the engine was quicker. The bar is 5.
 Those were single uploads. A pack of more than 16 runs is validated as a large run is, and waits for room on a full node.
 
 ## A frozen node
