@@ -465,7 +465,7 @@ A run that was stopped is **no pass**. Its record was judged for all but the las
 | `9eaf6e34` | `run --ceph --deck all --recovery --seed 81508` | 30 to 65 | 20,830, 38 | stopped for the load. Nothing was broken until then |
 | just before `9ef42a7f` | `run --short --seed 81509`, with four faults of the bursts | 50 | 15,094, 4 | **27 of 28**, by the audit's fault: it did not know that readers may `POST` for reports |
 | `9eaf6e34` | `recover --seed 81510`, with the nine recipes of 60207, `unreadable_disk`, `lastingly_unreadable_disk` and `exhausted_heap` | 20 to 65 | 42,196, 12 | 31 of 31. So each recipe has now passed once |
-| `50ddae28` | `run --deck bursts --seed 81511` | 30 to 50 | 54,020, 11 | 34 of 34, with 11,114 runs |
+| `4404ea42` | `run --deck bursts --seed 81511` | 30 to 50 | 54,020, 11 | 34 of 34, with 11,114 runs |
 | `54d93ca9` | `run --recovery --expiry --seed 81512` | 30 to 65 | 34,987, 31 | the first deck kept 34 of 34. **The recovery deck broke two**: late copies, and the count of set-aside runs. It was stopped after three of its six faults, before the expiry |
 | `aa642a85` | `check --seed 81521` | 27 to 113 | 10,015, 16 | none broken |
 
