@@ -468,6 +468,11 @@ A run that was stopped is **no pass**. Its record was judged for all but the las
 | `4404ea42` | `run --deck bursts --seed 81511` | 30 to 50 | 54,020, 11 | 34 of 34, with 11,114 runs |
 | `54d93ca9` | `run --recovery --expiry --seed 81512` | 30 to 65 | 34,987, 31 | the first deck kept 34 of 34. **The recovery deck broke two**: late copies, and the count of set-aside runs. It was stopped after three of its six faults, before the expiry |
 | `aa642a85` | `check --seed 81521` | 27 to 113 | 10,015, 16 | none broken |
+| `33908fa7` | `check --seed 81522` | 18 to 69 | 10,608, 16 | none broken |
+| `33908fa7` | `check --seed 81523` | 39 to 69 | 10,470, 16 | none broken |
+| `33908fa7` | `race --seed 81524 --only power_loss_of_all empty_disk` | 40 | 531, 2 | none broken |
+| `22d54e97` to `33908fa7` | the 19 reproductions about acknowledged data | | | 9 kept as they are, and 8 once [carried over](retired-reproductions.md#second-review). `read-mixes-two-runs` can't set up, and one has no script |
+| `22d54e97`, `4404ea42` | 7 of the 26 about recovery, carried over | | | all kept |
 
 | found | cause | state |
 | --- | --- | --- |
@@ -486,9 +491,10 @@ These cases by hand found nothing:
 | tars of many runs that are cut off, or joined end to end | 422, and the gate exits with 2 |
 | 400 folders with odd names, links and manifests, each also sent by `PUT` | the same status, verdict and number of warnings |
 | three copies of a pack, each damaged in another run, and all in a fourth | all but the fourth were read, and a repeated upload mended that |
+| 300 packed runs expire but for two pinned ones, and a disk is emptied | 26 s later only those two had logs on the disks, and every node gave them and their verdicts |
 | a token is revoked while a node is paused, for each of three nodes; a token with a prefix sends and reads others' names among many | 401; 403 |
 | a hook's receiver fails, all nodes are killed, and the keepers' folders are lost | both events came after the rebuild, signed, under one id each. Tokens and the trail were as before |
 
 The three worst bugs came from reading a change beside the manual's promises, and none from random faults. One guess was wrong: that a tar which is cut off between two folders would pass for whole.
 
-Not tried: any whole deck on a bucket, packs on a bucket, the audit's expiry, `large`, and the races.
+Not tried: any whole deck on a bucket, rewritten packs on a bucket, the audit's expiry, `large`, most of the races, and the other reproductions of recovery and jobs.
