@@ -66,7 +66,7 @@ times the usual effort, and then CI's eight. It also deletes the files whose pro
 | 60000, on a partly rewritten checker | 4,713 | 914 | 4 |
 | 70000, beside the last | 4,713 | 914 | 3, of which 1 is the same |
 | 80000, with grounding and induction rewritten | 4,465 | 866 | 1 |
-| 110000, with graphs and the checker's own lookups | 6,325 | 1,172 | 6 |
+| 110000, with graphs and the checker's own lookups | 6,325 | 1,172 | 6, and 1 more on CI's rounds |
 
 From the second row on, an off-by-one is tried only on the claims at which it changes its comparison's outcome, so that the effort is not spent far from the edge.
 
