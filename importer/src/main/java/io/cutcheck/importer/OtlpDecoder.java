@@ -45,16 +45,17 @@ final class OtlpDecoder {
     } else {
       decoder.decodeRequests(bytes);
     }
-    return decoder.spans.all();
-  }
-
-  /** Whether it is empty but for its compression, a byte order mark or a line break. */
-  static boolean isBlank(String source, byte[] input) throws ImportException, IOException {
-    if (input.length > SNIFFED_BYTES) {
-      return false;
+    // A listener may be sent an empty export, but a file was meant to have something.
+    if (limits.equals(OtlpLimits.FILE)
+        && decoder.spans.all().isEmpty()
+        && !decoder.json.hasOtherSignals()) {
+      doubts.add(
+          DoubtKind.LOST_EVENTS,
+          source
+              + " has no span, as when its process has not flushed or a store has not found its"
+              + " trace, so the run is not sealed");
     }
-    byte[] bytes = new Decompressor(source, OtlpLimits.FILE.bytes()).decompress(input);
-    return new String(bytes, UTF_8).matches("\\uFEFF?\\s*");
+    return decoder.spans.all();
   }
 
   private void decodeFrames(ByteBuffer rest) throws ImportException, IOException {

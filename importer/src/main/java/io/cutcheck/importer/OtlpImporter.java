@@ -46,13 +46,7 @@ public final class OtlpImporter {
       case SavedExports.LOSS -> recordLoss(Files.readString(file));
       case SavedExports.UNFINISHED -> recordLoss("the listener could not save an export");
       case SavedExports.LISTENING -> recordLoss("the listener died before the end of the run");
-      default -> {
-        byte[] exports = Files.readAllBytes(file);
-        if (OtlpDecoder.isBlank(file.toString(), exports)) {
-          recordLoss(file + " is empty, as when its process has not flushed");
-        }
-        add(file.toString(), exports);
-      }
+      default -> add(file.toString(), Files.readAllBytes(file));
     }
   }
 

@@ -27,12 +27,18 @@ final class OtlpJsonDecoder {
   private final SpanReader spans;
   private final ImportDoubts doubts;
   private long tokens;
+  private boolean otherSignals;
 
   OtlpJsonDecoder(String source, OtlpLimits limits, SpanReader spans, ImportDoubts doubts) {
     this.source = source;
     this.limits = limits;
     this.spans = spans;
     this.doubts = doubts;
+  }
+
+  /** Whether it has passed over metrics, logs or profiles. */
+  boolean hasOtherSignals() {
+    return otherSignals;
   }
 
   void decode(String text) throws ImportException, IOException {
@@ -88,7 +94,8 @@ final class OtlpJsonDecoder {
       switch (JsonMessageReader.plainName(entry.getKey())) {
         case "resourcespans", "batches" -> addResources(place, value, below);
         case "result", "trace" -> addRequest(place, value, below);
-        case "resourcemetrics", "resourcelogs", "resourceprofiles", "dictionary", "metrics" -> {}
+        case "resourcemetrics", "resourcelogs", "resourceprofiles" -> otherSignals = true;
+        case "dictionary", "metrics" -> {}
         case "status", "message" -> doubtPartial(place, request);
         default -> skip(place, request, entry.getKey());
       }

@@ -121,12 +121,20 @@ class OtlpDoubtsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "\n", "\uFEFF\r\n"})
+  @ValueSource(strings = {"", "\n", "\uFEFF\r\n", "[]", "{\"trace\":{},\"metrics\":{}}"})
   void anEmptyFileIsALoss(String blank, @TempDir Path folder) throws Exception {
     OtlpImporter importer = new OtlpImporter();
     importer.add(Files.writeString(folder.resolve("a.json"), SOUND));
     importer.add(Files.writeString(folder.resolve("b.json"), blank));
     assertThat(trace(importer.finish(ImportOptions.NONE, TimestampUnit.MS)).sealed()).isFalse();
+  }
+
+  @Test
+  void aFileOfMetricsIsNoLoss(@TempDir Path folder) throws Exception {
+    OtlpImporter importer = new OtlpImporter();
+    importer.add(Files.writeString(folder.resolve("a.json"), SOUND));
+    importer.add(Files.writeString(folder.resolve("b.json"), "{\"resourceMetrics\":[{}]}"));
+    assertThat(trace(importer.finish(ImportOptions.NONE, TimestampUnit.MS)).sealed()).isTrue();
   }
 
   @Test
