@@ -4,7 +4,6 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
@@ -70,7 +69,7 @@ public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfal
                 !BatchTable.suiteToRead(rows, row, SuiteVersion.bareName(exact))
                     .equals(Optional.of(exact)));
     List<Version> versions =
-        ResultTable.versions(rows, row.id()).stream()
+        BatchTable.versions(rows, row.id())
             .sorted(
                 unboundLast.thenComparingLong(
                     exact -> SuiteTable.resolve(rows, exact).map(SuiteRow::id).orElse(0L)))

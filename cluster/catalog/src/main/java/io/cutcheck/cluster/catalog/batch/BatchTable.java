@@ -37,6 +37,12 @@ public final class BatchTable {
   /** The names of those that store no run and have no order, by clock and id. */
   private static final Table<String> EMPTY = new Table<>("batch-age", String.class);
 
+  /**
+   * The versions that a batch was asked when all its runs had expired, by its id and themselves. No
+   * result tells of those.
+   */
+  private static final Table<String> UNANSWERED = new Table<>("unanswered", String.class);
+
   private BatchTable() {}
 
   /** The batch to which a client sends something. It is made if need be. */
@@ -92,6 +98,7 @@ public final class BatchTable {
 
   private static void forget(Transaction tx, long id) {
     BINDINGS.scan(tx, id).toList().forEach(entry -> tx.write(entry.key(), null));
+    UNANSWERED.scan(tx, id).toList().forEach(entry -> tx.write(entry.key(), null));
     GateTable.remove(tx, id);
     NightTable.detach(tx, id);
     Announce.forget(tx, id);
@@ -142,6 +149,16 @@ public final class BatchTable {
       BINDINGS.put(tx, new Binding(suite.version(), altered), batch.id(), bare);
       put(tx, batch);
     }
+    if (batch.counts().stored() == 0 && batch.counts().expired() > 0) {
+      UNANSWERED.put(tx, suite.version(), batch.id(), suite.version());
+      put(tx, batch);
+    }
+  }
+
+  /** Those that the batch was asked. */
+  public static Stream<String> versions(Rows rows, long id) {
+    return Stream.concat(ResultTable.versions(rows, id).stream(), UNANSWERED.values(rows, id))
+        .distinct();
   }
 
   static BatchRow require(Rows rows, String name) {
