@@ -1,7 +1,7 @@
 # Trying to get past the gate
 
 **The problem.** [The gate](gate.md) and [the importers' doubts](../docs/importing.md#doubts) were tested by those who wrote them. Somebody who wrote neither tried for exit code 0 where it is not due.
-That took about half an hour, and not the hour that was meant: a third of it reading the documents and the code, a fifth on the importers. All clusters had one node. The live page was not opened.
+That took about half an hour, and not the hour that was meant: a third of it reading the documents and the code, a fifth on the importers. All clusters had one node. The live page was not opened. [A second attempt](#the-second-attempt) made up for that.
 
 ## What was tried
 
@@ -42,3 +42,41 @@ These follow from the rule, but may surprise, and [the rule](../docs/issues.md) 
 
 Their inputs changed where the old ones are now read, such as keys in snake case and pods with one id, and other tests cover those. Notes became warnings.
 Two assertions on a swallowed entry had gone from "the only warning" to "the first". They now name both warnings.
+
+## The second attempt
+
+Somebody else who wrote none of it, for 72 minutes by the clock. Those include reading, fixing, and about 20 minutes of interruptions and waiting for a busy machine.
+
+| how | on what | how much |
+| --- | --- | --- |
+| scripts, three nodes | folders and tars of runs, `--max-failures`, `--retention-passed`, JUnit files and saved pages, a forced rebuild from restored copies, two shards of 400 runs while nodes were killed | about 75 commands |
+| scripts, one node | tokens with prefixes, and a mute that 2.1 had stored before an escalation | 19 commands; no false pass |
+| random histories over HTTP against a model of sets, three nodes | many runs in one call, recurring names with `qualify`, three versions, lines, bases, `since`, pins, deletions, cancellations, stops, and passing runs that expire in 10 s. After each gate the digest and the results were read from random nodes. No mutes and no statistics | 71 histories before the fixes: 12 differed, all through pins. 127 after them, with 15 kills and 6 pauses: no false pass and no stale digest. The model then knew that remains keep their line, and took no batch with pinned leftovers for `since` |
+| Chromium, one node | the home page and a batch's while they stay open, trends, two suites, stored gates, a stop, a deletion, the dearest questions. Cancelling, merging, an invalid query and saved pages only through `GateBrowserTest`; the list of undecided questions not at all | 20 looks |
+| inputs | 76 by hand, and 54 generated variants of three files | |
+
+Each finding in the gate and the page was again first guessed from the code.
+
+| what passed | cause |
+| --- | --- |
+| a folder or tar of runs, whose failing run was a zip, a `.tzst`, or a tar without a suffix | two lists of suffixes said what may be a run, and the rest was ignored. There is now one, and a tar is known by its content |
+| one run with a tar for each host, or whose hosts share one log's name, or with a manifest on top: it was checked host by host | one repeated process was taken for proof of several runs, and tars needed none |
+| a batch that lacked a run, or had a bug that was back, or was never asked the edited suite, if a pin had kept a run of a deleted batch of its name | the new batch was the old one's row, with its count, its place among the nights and its version |
+| the digest and the page of a wholly expired batch, whose gate had exited with 3 for a new suite | a batch's versions were inferred from its results, and there were none |
+| a failing night's trend, after an experiment with another wording | each version was a point, and the last gave the colour |
+| the home page, for a failing suite called `asked-by-ops` | it was taken for one of the page's own |
+| the home page, for 24 s after an unmute | it kept a batch's answer for 30 s. It no longer keeps an excuse. This alone has no test, which would have to be timed |
+| OTLP with a file that is blank or a store's empty answer, with `SampleRate`, or with a trace that Jaeger has cut off | only a file of no bytes was empty, and the two marks were not read. My first fix looked for blank text, and missed `{"trace":{}}` |
+
+For the pins I first made the remains leave when their name is used again. That is simpler, but a pinned run would lose a batch that it was acknowledged in, which the audit checks. They now stay, and are marked.
+
+The new tests fail with their fixes taken out, except that the expired batch's and the two last empty files' were not run so; those bugs were seen on the command line.
+So do the tests of stored gates, old mutes and short batches' files, but for `aMuteCountsAtOnce`, which guards against storing an answer.
+
+**Left as it is:**
+
+- Hosts whose logs all have the same names can't be told from runs. `submit` says how many runs it has found.
+- A run's folder and its tar beside it are two runs.
+- A pinned leftover's verdicts still count in the new batch. So it can meet a `sometimes`, and excuse a failure through `--since`.
+- `digest --fail-on-new` judges the suites that "Ask the batch" has made, and the home page leaves them out.
+- A ShiViz event keeps trailing spaces and colour codes, so `"enter "` is not `"enter"`.
