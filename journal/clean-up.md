@@ -45,6 +45,6 @@ history of its own in `CleanUpTest`, as do a restart that forgets the stamps and
 
 ## Not built
 
-- Nothing packs small runs into one file yet. Slices can be read, but a remote one is reached by skipping what comes before it, which will need ranged reads. Nor is a pinned run copied out of a shared file.
+- Files that small runs share came later: see [packs](packs.md).
 - A starting node still lists its own folder once, for its figures, and reads its own index for as long as it finds something to fetch, or 15 s.
 - The speed of repair was not measured on real machines. It has the same throttle as before, and a probe and a command for each file instead of each run.

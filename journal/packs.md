@@ -24,3 +24,40 @@ These were weighed on paper.
 - A pack with one bad byte on every copy was lost whole, since no part of a copy that was known to be bad was read. Parts are now read from any copy, and such a pack is written again before it is given up (`PackTest`).
 - An independent check flipped a byte of the call's tar while its runs were being cut out, and a changed run got 201. The tar had been checked only before.
 - The same check restored a backup from before a pack was written again. It named the old pack, so **the runs that had stayed were lost**, while their bytes were set aside. A successor now lies in the same folder and ends with its parts' lengths, and no pack is given up before that folder has been searched.
+
+## What a run costs
+
+`bench/farm.py`: three one-core nodes, runs with a median of 1,000 events and 11 questions, every verdict checked. **Each figure is from one run, on a machine at a load of 20 to 60,**
+and includes the nodes' warming up, which is much of a short run. So only large differences mean anything, and the changes could not be measured one by one.
+
+| runs | how | version | ms of the nodes' CPU a run |
+| --- | --- | --- | --- |
+| 8,000 | a `PUT` each | 5939ae0c | 105 |
+| 8,000 | a `PUT` each | with all that follows | 61 |
+| 12,000 | a `PUT` each | before a group shared its calls to replicas and its command | 56 |
+| 20,000 | `submit` | with the launcher's old thresholds | 34 |
+
+**The largest gain was a flag.** On one core the launcher kept all but the hottest methods from the optimising compiler, which suits a few large runs. A small run is in thousands of lukewarm methods.
+Three nodes of one cluster, side by side, in their fourth and fifth half minute:
+
+| the node's compilers | ms a run |
+| --- | --- |
+| as they were | 31.5, 26.4 |
+| with the JVM's own thresholds, as nodes now have | 15.1, 13.8 |
+| only the quick one | 37.3, 37.7 |
+
+By [hot-node](hot-node.md) that costs a new node about 2 s over its first six full-size runs. It was not measured again.
+
+| change | what the profile had shown |
+| --- | --- |
+| the upload's command counts the first attempt, and hands the job its rows. A whole result is published without a read | a command and three reads a run. The read before a job starts was 4% |
+| a pack waits while 128 small runs do | looking again at a long line of jobs was 7%. Such jobs are no longer looked at either |
+| a command decodes and encodes each row once | JSON was 36% of [a leader](catalog-log.md). Encoding is now an eighth of the commands, and the leader's loop 1% of a night |
+| a block remembers its short scans | asking whether a pack has any use left was 57% of a deletion |
+| small files travel with the request to hold them, a group's in one call | the leader's blocks fell from 3.3 to 2.1% of a night of `PUT`s, and parking threads from 11 to 7%. Syncs stayed at 3% |
+| the scrubber rests 15 ms after each file | walking the store was 5% of a night of `PUT`s, and is 1% |
+
+I had expected the catalog to be the limit. Through `submit`, half of all CPU is now in the engine and the checker. A `PUT` still costs three calls of its client, a barrier for each, and a file and a folder on three disks.
+Packing those tars too would save about a tenth, by the profile.
+
+A wrong guess: that a handed-over job starts within 10 s. In a burst it did not, and every job read its rows again. It is trusted for a minute now; at worst a cancelled small run is checked in vain.
