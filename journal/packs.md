@@ -61,3 +61,22 @@ I had expected the catalog to be the limit. Through `submit`, half of all CPU is
 Packing those tars too would save about a tenth, by the profile.
 
 A wrong guess: that a handed-over job starts within 10 s. In a burst it did not, and every job read its rows again. It is trusted for a minute now; at worst a cancelled small run is checked in vain.
+
+## The bars
+
+[The figures](../docs/performance.md#small-runs) are from one run each.
+
+| bar | result |
+| --- | --- |
+| 100,000 runs through `submit` in 10 minutes, or 18 ms each | met. The goal of 8 ms is not |
+| a `PUT` 2.5 times as cheap | **missed** at 1.7 times, on new nodes |
+| deleting 100,000 in 30 s | **missed** at 42 s, just after one keeper's restart. Uploads went on. A run is about a dozen rows, two scans, and two new rows that note its absence |
+| repair bound by bytes | in part: 590 runs or 20 MB a second with the node's start, where 5939ae0c had 97 runs. That was while reports were packed for only 250 ms. Runs that were `PUT` are still repaired one by one |
+| 6 million stored | **not shown on a cluster**, for want of disk; see below |
+| a bucket with 30 ms added | not measured |
+
+`RowsBenchmark` filled one keeper's RocksDB with 6 million runs through `Upload` and `Publish`, on one core, with no log or archive. They took 3.5 GB, and the process 0.7 GiB at most.
+A run cost it 0.13 to 0.15 ms of CPU up to 400,000, about 0.2 at a million, and 0.3 at 6 million; one batch cost 0.77. That is twice as much, but only 1% more of what a run costs in all.
+The rows opened in 45 ms after a clean close. Deleting a batch of 100,000 among them took 43 s.
+
+The count of a listing by batch comes from the batch's row. One by tag, prefix or pin still walks all matches.
