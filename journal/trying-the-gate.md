@@ -70,7 +70,7 @@ Each finding in the gate and the page was again first guessed from the code.
 
 For the pins I first made the remains leave when their name is used again. That is simpler, but a pinned run would lose a batch that it was acknowledged in, which the audit checks. They now stay, and are marked.
 
-The new tests fail with their fixes taken out, except that the expired batch's and the two last empty files' were not run so; those bugs were seen on the command line.
+The new tests fail with their fixes taken out, except that the expired batch's, `asked-by-ops`'s and the two last empty files' were not run so; those bugs were seen on the command line.
 So do the tests of stored gates, old mutes and short batches' files, but for `aMuteCountsAtOnce`, which guards against storing an answer.
 
 **Left as it is:**
