@@ -30,3 +30,10 @@ Not built: a parser generated as bytecode for each graph of shapes. It might hal
 - A query's contradictions with itself depend on its text alone, but were found again for each run, by lexing its parts. That was 2.6 of the 15 ms in the profile, and now happens once.
 - Whether a filter on several names ever selects anything was searched for up to eight terms an event, and only then left to the engine. For one question about serializability that search took 6.4 s, and the engine's join 1.2.
   Now the search first gets a 64th of that. If the engine then finds a selection, there is no warning either way. Otherwise the long search runs as before, so that no question gains a warning.
+
+That was not enough for serializability: in a later profile of 24 s, fitting and the engine's settling of its doubts still took 8. Neither change was timed by itself.
+
+## The whole, so far
+
+At `b2856c4a`, [six nodes](../docs/performance.md#a-night-on-six-nodes) decided 1.24 times as many payments runs as 2.1, where the bar is 1.6: 7.5 s of CPU a run against 9.1.
+That commit has the first of the changes to [the engine](engine-passes.md) and the checker, but not their last ones, nor the nodes' new compiler thresholds. Reading and the upload path have gained nothing.
