@@ -33,7 +33,7 @@ and includes the nodes' warming up, which is much of a short run. So only large 
 | runs | how | version | ms of the nodes' CPU a run |
 | --- | --- | --- | --- |
 | 8,000 | a `PUT` each | 5939ae0c | 105 |
-| 8,000 | a `PUT` each | with all that follows | 61 |
+| 8,000 | a `PUT` each | with all that follows | 61, and in another run 63. The next 8,000 cost those nodes 39 |
 | 12,000 | a `PUT` each | before a group shared its calls to replicas and its command | 56 |
 | 20,000 | `submit` | with the launcher's old thresholds | 34 |
 
@@ -69,7 +69,7 @@ A wrong guess: that a handed-over job starts within 10 s. In a burst it did not,
 | bar | result |
 | --- | --- |
 | 100,000 runs through `submit` in 10 minutes, or 18 ms each | met. The goal of 8 ms is not |
-| a `PUT` 2.5 times as cheap | **missed** at 1.7 times, on new nodes |
+| a `PUT` 2.5 times as cheap | **missed** at 1.7 times on new nodes. Warm ones come to about 2, against the last minute of 5939ae0c's run |
 | deleting 100,000 in 30 s | **missed** at 42 s, just after one keeper's restart. Uploads went on. A run is about a dozen rows, two scans, and two new rows that note its absence |
 | repair bound by bytes | in part: 590 runs or 20 MB a second with the node's start, where 5939ae0c had 97 runs. That was while reports were packed for only 250 ms. Runs that were `PUT` are still repaired one by one |
 | 6 million stored | **not shown on a cluster**, for want of disk; see below |
