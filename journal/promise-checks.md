@@ -498,3 +498,21 @@ These cases by hand found nothing:
 The three worst bugs came from reading a change beside the manual's promises, and none from random faults. One guess was wrong: that a tar which is cut off between two folders would pass for whole.
 
 Not tried: any whole deck on a bucket, rewritten packs on a bucket, the audit's expiry, `large`, most of the races, and the other reproductions of recovery and jobs.
+
+## A deletion beside a repeated upload
+
+The author of the catalog ran `check --seed 930501` at `a87ca1d1`, on twelve cores at a load of 13 to 35: 11,050 calls and 16 faults. **One of its checks broke, in 1 case of 28,927**, which it counts against P49, P56, P57 and P61. It is not mended, and was not run again.
+
+A run's only batch was deleted while the run was uploaded again, without a batch. The upload began first, and got 200. It was stored after the deletion's position, so the run survived and left the batch,
+as `LateCallsRuleTest.aRunThatWasSentAgainSurvivesItsBatchButLeavesIt` wants. But no order of the two calls explains that: had the upload come first the run would be gone, and otherwise the upload would have got 201.
+Nothing is lost and no verdict changes. A run stays that should perhaps have gone, and the deletion counts it under `in_other_batches`.
+
+The likely cure has two halves: refuse such a deletion before it begins, as is done where its position is a guess; and let an upload wait while its run's only batch is being deleted.
+
+| changed test | read by somebody who did not write it |
+| --- | --- |
+| the audit's packs and many runs (`9eaf6e34`, `e2b88ea3`, `67782e0b`, `2ff1ed55`), and `4e57a34d` | as strict, or stricter |
+| the count of set-aside runs (`aa642a85`) | it spares a reused name only while two copies are in use, which is right |
+| `PlainCatalog` (`db122e22`) | the model follows the new rule, and compares as much as before |
+| `FaultyIndexesTest` | as strict in that no slip may give a false verdict |
+| `ThresholdsTest`, `LargeBucketsTest` | one query of each is respelled to stay hard, and the assertions are the same |
