@@ -13,7 +13,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-GATEWAY = "10.77.0.1"
+GATEWAY = "198.51.100.1"
 PATIENCE_SECONDS = 240
 SMALL_JVM = "-Xmx384m -XX:ActiveProcessorCount=1 -XX:TieredStopAtLevel=1 -XX:+UseSerialGC"
 
@@ -58,7 +58,7 @@ class Pods:
     def start(self, name: str) -> None:
         """Makes a new pod: it has its name and its volume, but another address and an empty /dev/shm."""
         life = next(self.lives)
-        self.addresses[name] = f"10.77.0.{life}"
+        self.addresses[name] = f"198.51.100.{life}"
         hosts = [f"{address} {pod}.{self.domain}\n" for pod, address in self.addresses.items()]
         Path("/etc/hosts").write_text(f"127.0.0.1 localhost {os.uname().nodename}\n" + "".join(hosts))
         link = f"v{os.urandom(4).hex()}"
