@@ -42,6 +42,12 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
       Pattern.compile(
           "(?<pattern>[ \\t]*)\\n(?<delimiter>.*\\(\\?P?<trace>.*)\\n", Pattern.UNIX_LINES);
 
+  /** What a terminal obeys and does not show, such as a colour. */
+  private static final Pattern TERMINAL_CODE = Pattern.compile("\\e(\\[[0-?]*[ -/]*[@-~]|\\(B)");
+
+  private static final Pattern ESCAPE_IN_PATTERN =
+      Pattern.compile("\\e|\\\\(x1[bB]|u001[bB]|033|e)");
+
   static ShiVizFile read(
       String name,
       byte[] content,
@@ -50,7 +56,9 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
       Collection<String> notes)
       throws ImportException {
     String raw = LosslessText.of(new Decompressor(name, MOST_BYTES).decompress(content));
-    String text = raw.contains("\n") ? raw.replaceAll("\r(\n|\\z)", "\n") : raw.replace('\r', '\n');
+    String lines =
+        raw.contains("\n") ? raw.replaceAll("\r(\n|\\z)", "\n") : raw.replace('\r', '\n');
+    String text = withoutTerminalCodes(lines, pattern);
     Matcher settings = SETTINGS.matcher(text);
     boolean hasSettings = settings.lookingAt() || settings.usePattern(DELIMITER_ALONE).lookingAt();
     String ownPattern = hasSettings ? settings.group("pattern") : "";
@@ -82,6 +90,15 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
             ownDelimiter.isEmpty() ? ShiVizImporter.USUAL_DELIMITER : anchored(ownDelimiter));
     return new ShiVizFile(
         bestReading(name, text, start, patterns, divider, notes), origin, text.contains("\0\0"));
+  }
+
+  /** A pattern is written for the text that its author saw, unless it names the codes itself. */
+  private static String withoutTerminalCodes(String text, Optional<String> pattern) {
+    Matcher settings = SETTINGS.matcher(text);
+    String stated = pattern.orElse(settings.lookingAt() ? settings.group("pattern") : "");
+    return ESCAPE_IN_PATTERN.matcher(stated).find()
+        ? text
+        : TERMINAL_CODE.matcher(text).replaceAll("");
   }
 
   /** By the first of the patterns that fit best. */

@@ -117,11 +117,11 @@ final class ShiVizParser {
       MatchResult found = candidates.get(at);
       int end = at + 1 < candidates.size() ? candidates.get(at + 1).start() : text.length();
       for (; hasEvent && event.end() <= found.start(); hasEvent = event.find()) {
-        hosts.add(pattern.group(event, "host"));
+        hosts.add(captured(event, "host"));
       }
       boolean isInEvent = hasEvent && event.start() < found.end() && hasClock(event);
       if (isInEvent && event.start() < found.start()) {
-        hosts.add(pattern.group(event, "host"));
+        hosts.add(captured(event, "host"));
       }
       if (!isInEvent || beginsAgain(found.end(), end, hosts)) {
         delimiters.add(found);
@@ -228,18 +228,24 @@ final class ShiVizParser {
     int line = lineAt(match.start());
     Map<String, Object> variables = new LinkedHashMap<>();
     for (String name : pattern.groupNames()) {
-      String value = pattern.group(match, name);
+      String value = captured(match, name);
       if (value != null && !name.equals("host") && !name.equals("clock")) {
         variables.put(name, new CapturedText(value));
       }
     }
-    String host = pattern.group(match, "host");
+    String host = captured(match, "host");
     String clock = pattern.group(match, "clock");
     if (host == null || clock == null) {
       throw new ImportException(file, line, "the pattern matches here without a host or a clock");
     }
     return new ClockedEvent(
-        host, clock(clock, line), file, line, pattern.group(match, "event"), variables);
+        host, clock(clock, line), file, line, captured(match, "event"), variables);
+  }
+
+  /** Without the padding around it, which nobody sees in a log and a query would have to repeat. */
+  private String captured(MatchResult match, String group) {
+    String value = pattern.group(match, group);
+    return value == null ? null : value.strip();
   }
 
   private Map<String, Long> clock(String source, int line) throws ImportException {

@@ -35,6 +35,10 @@ class ShiVizFilesTest {
         "enter\na {'a':1}\nleave\nb {'b':1}",
         "a {'a':1}\r\nenter\r\nb {'b':1}\r\nleave\r",
         A + B + "  ",
+        "a {'a':1}\nenter \t\nb {'b':1}\n  leave\n",
+        "\033[32ma {'a':1}\033[0m\n\033[1;31menter\033(B\033[m \nb {'b':1}\nleave\033[K\n",
+        "(?<host>\\w) (?<clock>{.*}) \\x1b\\[1m(?<event>.*)\n\n"
+            + "a {'a':1} \033[1menter\nb {'b':1} \033[1mleave\n",
         "17 a {'a':1}\nenter\n18 b {'b':1}\nleave\n",
         MARK + A + MARK + B,
         "a {'a':1} \renter\rb {'b':1}\rleave\r",
