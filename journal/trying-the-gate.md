@@ -75,8 +75,6 @@ So do the tests of stored gates, old mutes and short batches' files, but for `aM
 
 **Left as it is:**
 
-- Hosts whose logs all have the same names can't be told from runs. `submit` says how many runs it has found.
-- A run's folder and its tar beside it are two runs.
 - A pinned leftover's verdicts still count in the new batch. So it can meet a `sometimes`, and excuse a failure through `--since`.
 - `digest --fail-on-new` judges the suites that "Ask the batch" has made, and the home page leaves them out.
 - A ShiViz event keeps trailing spaces and colour codes, so `"enter "` is not `"enter"`.

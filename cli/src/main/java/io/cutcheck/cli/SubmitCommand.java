@@ -14,7 +14,6 @@ import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Suite;
-import io.cutcheck.trace.FolderOfRuns;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.view.SavedPage;
 import java.io.IOException;
@@ -177,12 +176,18 @@ final class SubmitCommand implements Callable<Integer> {
         new BatchUploader(
             cluster, new UploadOptions(suite, batch, tags.tags(), suiteOptions.anyGiven()));
     try (var sender = new RunSender(uploader, parallel > 0 ? parallel : usualParallel())) {
+      var inBuckets = new ArrayList<S3Location>();
       for (String argument : runs) {
         if (S3Location.isOne(argument)) {
-          BucketRuns.expand(argument, cluster).forEach(sender::add);
+          List<S3Location> named = BucketRuns.expand(argument, cluster);
+          named.forEach(sender::add);
+          inBuckets.addAll(named);
         } else {
           localRuns.get(argument).forEach(run -> sender.add(nameOf(run), run));
         }
+      }
+      if (batch != null) {
+        BucketRuns.requireNoCopies(inBuckets);
       }
       failureLimit.watch(cluster, batch, suite, sender::stop);
       return print(questions, sender.start());
@@ -235,19 +240,8 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private void findRuns() throws IOException {
-    for (String argument : runs.stream().filter(run -> !S3Location.isOne(run)).toList()) {
-      Path path = Path.of(argument);
-      InputFiles.run(path);
-      List<Path> inside = FolderOfRuns.runsIn(path);
-      localRuns.put(argument, inside.isEmpty() ? List.of(path) : inside);
-      if (!inside.isEmpty()) {
-        spec.commandLine()
-            .getErr()
-            .println(
-                TextFormat.printable(
-                    "cutcheck: " + argument + " has " + TextFormat.count(inside.size(), "run")));
-      }
-    }
+    List<String> local = runs.stream().filter(run -> !S3Location.isOne(run)).toList();
+    localRuns.putAll(LocalRuns.find(local, batch != null, spec.commandLine().getErr()));
     List<String> names =
         localRuns.values().stream().flatMap(List::stream).map(this::nameOf).toList();
     // In a batch, a run with an illegal name is rejected like any other, so that it is missed.

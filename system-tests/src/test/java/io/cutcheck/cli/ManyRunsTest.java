@@ -101,7 +101,7 @@ class ManyRunsTest {
       run(night, "farm-" + seed, seed % 50 == 0);
     }
 
-    Ran ran = submit(night, "farm");
+    Ran ran = submit(night.resolve("*"), "farm");
 
     assertThat(ran.exit()).as(ran.err()).isOne();
     List<String> lines = ran.out().lines().toList();
@@ -146,6 +146,34 @@ class ManyRunsTest {
 
     assertThat(ran.exit()).isEqualTo(2);
     assertThat(ran.out()).contains("malformed");
+  }
+
+  @Test
+  void hostsWhoseLogsHaveOneNameAreRefusedUnlessCalledRuns() throws Exception {
+    Path run = folder.resolve("alike");
+    run(run, "east", false);
+    run(run, "west", false);
+
+    Ran ran = submit(run, "alike");
+
+    assertThat(ran.exit()).isEqualTo(2);
+    assertThat(ran.err()).contains("hosts of one run", run + "/*");
+    api.get("/v1/runs/east").is(404);
+    assertThat(submit(run.resolve("*"), "alike").out().lines()).hasSize(2);
+  }
+
+  @Test
+  void aRunCountsOnceInHoweverManyFormsItIsSaved() throws Exception {
+    Path night = folder.resolve("forms");
+    Files.write(night.resolve("run-1.tar"), tarOfRun(run(night, "run-1", false)));
+    Files.createSymbolicLink(night.resolve("latest"), run(night, "run-2", false));
+
+    Ran ran = submit(night, "forms");
+
+    assertThat(ran.err()).contains("has 2 runs", "run-1.tar is left out");
+    assertThat(api.get("/v1/batches/forms").json().path("runs"))
+        .map(JsonNode::asText)
+        .containsExactly("run-1", "run-2");
   }
 
   private static Ran submit(Path runs, String batch) {

@@ -15,33 +15,75 @@ public final class FolderOfRuns {
   private FolderOfRuns() {}
 
   /**
-   * Its runs, in the order of their names. Empty unless one has all the processes of its neighbour,
-   * or there is only one tar. Otherwise they may be the hosts of one run, whose parts must not pass
-   * one by one.
+   * Its runs, in the order of their names. Empty if it is one run itself, or no folder in it has
+   * all the processes of its neighbour: then they are that run's hosts, and it is rejected.
+   *
+   * @throws AmbiguousRuns if it can be read both as one run and as several
    */
-  public static List<Path> runsIn(Path folder) throws IOException {
-    List<Path> children = childrenOf(folder);
-    if (children.stream().map(FolderOfRuns::nameOf).anyMatch(Archive::isNameOfAPart)) {
+  public static List<Path> runsIn(Path folder) throws IOException, AmbiguousRuns {
+    if (childrenOf(folder).stream().map(FolderOfRuns::nameOf).anyMatch(Archive::isNameOfAPart)) {
+      requireNoOtherRunIn(folder);
       return List.of();
     }
+    List<Path> runs = everyRunIn(folder);
+    if (runs.stream().map(run -> RunCopies.stemOf(nameOf(run))).distinct().count() == 1) {
+      for (Path run : runs) {
+        if (isTarWithLogs(run)) {
+          return runs;
+        }
+      }
+    }
+    if (!repeatProcesses(runs)) {
+      return List.of();
+    }
+    if (!RunsOrHosts.areRuns(runs)) {
+      throw new AmbiguousRuns(
+          "%s may hold several runs, or the hosts of one run whose logs have the same names. If they are runs, give '%s', with the quotes. If they are hosts, put their logs in one folder, each under its own process's name"
+              .formatted(folder, folder.resolve("*")));
+    }
+    return runs;
+  }
+
+  /** All that may be a run, in a folder that is known to hold runs, in the order of their names. */
+  public static List<Path> everyRunIn(Path folder) throws IOException {
     var runs = new ArrayList<Path>();
-    for (Path child : children) {
+    for (Path child : childrenOf(folder)) {
       if (mayBeRun(child)) {
         runs.add(child);
       }
     }
+    return runs;
+  }
+
+  private static boolean repeatProcesses(List<Path> runs) throws IOException {
     Set<String> last = Set.of();
     for (Path run : runs) {
       Set<String> its = processesIn(run);
       if (!its.isEmpty()) {
         if (!last.isEmpty() && (its.containsAll(last) || last.containsAll(its))) {
-          return runs;
+          return true;
         }
         last = its;
       }
     }
-    boolean isOneTar = runs.size() == 1 && !last.isEmpty() && Files.isRegularFile(runs.getFirst());
-    return isOneTar ? runs : List.of();
+    return false;
+  }
+
+  /** One of a night's tars that was unpacked in place must not stand for the night. */
+  private static void requireNoOtherRunIn(Path run) throws IOException, AmbiguousRuns {
+    for (Path child : childrenOf(run)) {
+      if (!Archive.matters(nameOf(child))
+          && isTarWithLogs(child)
+          && !RunCopies.contentOf(child).equals(RunCopies.contentOf(run))) {
+        throw new AmbiguousRuns(
+            "%s has logs or a manifest of its own, as one run does, but %s has other logs: move either to another folder"
+                .formatted(run, child));
+      }
+    }
+  }
+
+  private static boolean isTarWithLogs(Path file) throws IOException {
+    return Files.isRegularFile(file) && !processesIn(file).isEmpty();
   }
 
   /** What is no proper run counts too, such as a link that leads nowhere, so that it is missed. */

@@ -1,0 +1,25 @@
+# Which runs a folder holds
+
+**The problem.** [Trying the gate](trying-the-gate.md#the-second-attempt) left two false passes in `submit FOLDER`. A run's folder and its tar counted as two runs, so a short batch looked whole.
+And hosts that each write `app.jsonl` were checked one by one. Both have one cause: repeated names of logs were taken for proof of separate runs. [The rule](../docs/http.md#a-folder-of-runs) now asks for more.
+
+## Runs or hosts
+
+| option | why not, or why |
+| --- | --- |
+| always make the user say it, with `'night/*'` | the only certain way, and now the way out of each refusal. As the only way, it would refuse a plain folder of seeds |
+| a manifest in each run | most harnesses seal with `end` lines |
+| message ids that repeat between folders | hosts that count from 1 repeat them too, and runs with random ids don't |
+| check both readings, and refuse if they differ | two healthy runs have two leaders between them |
+| **a sign of whole runs, or a refusal** | chosen: numbered names, a manifest, or messages within the folder. Names of machines count against it |
+
+One layout is still taken for runs, since no byte tells it from them: hosts that are not named like machines, whose logs have the same names, and which each have a manifest or log messages within the host, but none between hosts.
+
+## Copies
+
+Equal logs alone were not taken for a copy: two seeds of a small simulation can give the same logs, and their night would be short for good. It would also read every run once more.
+So only links, and names that differ by a suffix such as `.tar`, are compared. A copy that can't be read, such as a `.tar.gz`, is sent and rejected, since it might hold anything.
+
+Looking for more of the kind found a night whose first tar had been unpacked in place. It was one run, and its other tars were ignored. That is refused now.
+
+`check` needed no change. It never takes a folder for several runs, and counts none towards a whole. It ignores a tar beside a run's logs, as the format says.
