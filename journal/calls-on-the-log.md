@@ -35,4 +35,4 @@ The 13 tests of `LateCallsTest`, written for marks, passed unchanged at the firs
 The long audit found a wrong answer (`only_delete_cancels`). An overloaded node dated an upload back to before a cancellation that had been acknowledged 0.2 s before the upload was sent.
 The upload got 200 and left the check cancelled, which is right only for one that really came first. I had dropped 2.1's two bounds for one position, thinking that dating back could only cost a 503.
 That is wrong wherever a command succeeds as if it had come first: that upload, mending a rejection of another name, cancelling a batch, and deleting one. A `Call` now has both bounds. It is refused by the earlier, and yields only by the later.
-A guessed deletion reads its batch's runs before it begins, since its steps can't take back what they have done; beyond 10,000 runs it gets 503. `GuessedPositionsTest` has the four cases.
+A deletion is now [refused whole](promise-checks.md#a-deletion-beside-a-repeated-upload). `GuessedPositionsTest` has the four cases.

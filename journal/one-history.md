@@ -55,7 +55,7 @@ and the races still missed the checks of shared runs.
 | logs that came back after a loss, into a new batch, failed the command | the batch is opened first |
 
 The model missed one that real nodes showed: an upload from before a deletion tagged a later run with the same logs, since the node had compared them anew. Any upload from before its name's deletion is now late.
-They also showed that the sketch's "a run that was set later survives, but leaves the batch" is wrong for an unpin: no order of the two calls leaves such a run. Only a later upload saves it.
+They also showed that the sketch's "a run that was set later survives, but leaves the batch" is wrong for an unpin: no order of the two calls leaves such a run. A later upload now [refuses the deletion](promise-checks.md#a-deletion-beside-a-repeated-upload).
 
 A wrong guess: that an expired member's results could simply stay when the same logs return. They can, until another batch asks the new run the same version and the two disagree for a while.
 

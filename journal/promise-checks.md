@@ -501,13 +501,15 @@ Not tried: any whole deck on a bucket, rewritten packs on a bucket, the audit's 
 
 ## A deletion beside a repeated upload
 
-The author of the catalog ran `check --seed 930501` at `a87ca1d1`, on twelve cores at a load of 13 to 35: 11,050 calls and 16 faults. **One of its checks broke, in 1 case of 28,927**, which it counts against P49, P56, P57 and P61. It is not mended, and was not run again.
+The author of the catalog ran `check --seed 930501` at `a87ca1d1`, on twelve cores at a load of 13 to 35: 11,050 calls and 16 faults. **One of its checks broke, in 1 case of 28,927**, which it counts against P49, P56, P57 and P61.
 
 A run's only batch was deleted while the run was uploaded again, without a batch. The upload began first, and got 200. It was stored after the deletion's position, so the run survived and left the batch,
-as `LateCallsRuleTest.aRunThatWasSentAgainSurvivesItsBatchButLeavesIt` wants. But no order of the two calls explains that: had the upload come first the run would be gone, and otherwise the upload would have got 201.
+as a test then wanted. But no order of the two calls explains that: had the upload come first the run would be gone, and otherwise the upload would have got 201.
 Nothing is lost and no verdict changes. A run stays that should perhaps have gone, and the deletion counts it under `in_other_batches`.
 
-The likely cure has two halves: refuse such a deletion before it begins, as is done where its position is a guess; and let an upload wait while its run's only batch is being deleted.
+The cause was that a deletion's steps judged each run, when they could no longer refuse. Now an upload that names no batch counts as sent to each of its run's batches, so the one comparison with the batch's row refuses an earlier deletion whole.
+If all those batches are being deleted already, the upload gets 503 and later 201. The steps' rule went, and so did the walk over up to 10,000 members for a deletion whose position is a guess.
+Marking the batches for every upload would be simpler still, but a night that sends the same runs to a new batch would then keep the old one from being deleted.
 
 | changed test | read by somebody who did not write it |
 | --- | --- |

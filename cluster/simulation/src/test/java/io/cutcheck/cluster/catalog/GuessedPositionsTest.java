@@ -73,9 +73,9 @@ class GuessedPositionsTest {
             () -> client.run(new StartOrder(since(early), OrderRow.Kind.DELETE, "b", null)));
     assertThat(client.batch("b").orElseThrow().counts().stored()).isEqualTo(2);
 
-    client.run(new StartOrder(Call.between(early, early), OrderRow.Kind.DELETE, "b", null));
+    client.run(client.order(OrderRow.Kind.DELETE, "b"));
     assertThat(client.stored("first")).isEmpty();
-    assertThat(client.stored("second")).isPresent();
+    assertThat(client.stored("second")).isEmpty();
   }
 
   @Test

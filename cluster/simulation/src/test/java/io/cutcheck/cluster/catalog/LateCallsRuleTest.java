@@ -92,14 +92,40 @@ class LateCallsRuleTest {
   }
 
   @Test
-  void aRunThatWasSentAgainSurvivesItsBatchButLeavesIt() {
+  void aBatchsDeletionIsRefusedWholeIfOneOfItsRunsWasSentAgainSince() {
+    client.run(client.upload("q", "b"));
     client.run(client.upload("r", "b"));
     StartOrder deletion = client.order(OrderRow.Kind.DELETE, "b");
     client.run(client.upload("r", null));
 
+    assertLate(deletion);
+    assertThat(client.stored("q")).isPresent();
+    assertThat(client.stored("r").orElseThrow().batches()).containsExactly("b");
+
+    OrderRow repeated = client.run(client.order(OrderRow.Kind.DELETE, "b")).orElseThrow();
+    assertThat(repeated.tally().done()).isEqualTo(2);
+  }
+
+  @Test
+  void norDoTwoLateDeletionsTakeARunThatWasSentAgain() {
+    client.run(client.upload("r", "a"));
+    client.run(client.upload("r", "b"));
+    StartOrder first = client.order(OrderRow.Kind.DELETE, "a");
+    StartOrder second = client.order(OrderRow.Kind.DELETE, "b");
+    client.run(client.upload("r", null));
+
+    assertLate(first);
+    assertLate(second);
+  }
+
+  @Test
+  void aRunThatWasSentToAnotherBatchSinceOnlyLeavesTheDeletedOne() {
+    client.run(client.upload("r", "a"));
+    StartOrder deletion = client.order(OrderRow.Kind.DELETE, "a");
+    client.run(client.upload("r", "b"));
+
     assertThat(client.run(deletion).orElseThrow().tally().left()).isOne();
-    assertThat(client.stored("r").orElseThrow().batches()).isEmpty();
-    assertThat(client.batch("b")).isEmpty();
+    assertThat(client.stored("r").orElseThrow().batches()).containsExactly("b");
   }
 
   @Test

@@ -55,6 +55,16 @@ class OrdersTest {
   }
 
   @Test
+  void aRunThatItsBatchsDeletionHasYetToReachIsSentAgainOnlyAfterwards() throws Exception {
+    OrderRow order = client.runAlone(client.order(OrderRow.Kind.DELETE, "b")).orElseThrow();
+    assertThat(client.runAlone(client.upload("r200", null)).getFirst().kind())
+        .isEqualTo(UploadOutcome.Kind.REFUSED);
+
+    assertThat(finished(order).tally().done()).isEqualTo(RUNS);
+    assertThat(client.send(client.upload("r200", null))).isEqualTo(UploadOutcome.Kind.CREATED);
+  }
+
+  @Test
   void aCancellationLeavesWhatIsAskedAgainMeanwhile() throws Exception {
     OrderRow order = client.runAlone(client.order(OrderRow.Kind.CANCEL, "b")).orElseThrow();
     client.runAlone(new AskCheck(client.now(), "r240", "s"));

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.batch;
 
+import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
@@ -12,6 +13,7 @@ import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.catalog.team.Announce;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -66,6 +68,20 @@ public final class BatchTable {
                         false,
                         0));
     return put(tx, batch.readable().sent(block, ClusterState.clock(tx)));
+  }
+
+  /**
+   * For an upload that names no batch, of a run that is in these. The run goes with the last of
+   * them, so the upload counts as sent to each: no deletion from before it can begin any more. It
+   * must wait if all are being deleted already.
+   */
+  public static void keepRun(Transaction tx, List<String> names) {
+    List<BatchRow> staying =
+        names.stream().map(name -> require(tx, name)).filter(it -> !it.deleting()).toList();
+    if (staying.isEmpty()) {
+      throw Refusal.busy("the run's batch " + names.getFirst() + " is being deleted");
+    }
+    staying.forEach(batch -> put(tx, batch.sent(tx.position(), batch.clock())));
   }
 
   public static BatchRow put(Transaction tx, BatchRow row) {

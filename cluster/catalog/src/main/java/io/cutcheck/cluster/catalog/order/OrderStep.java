@@ -103,7 +103,7 @@ final class OrderStep {
     } else if (run.batches().size() == 1 && run.isPinned()) {
       MemberTable.put(tx, order.batch(), member.afterDeletion());
       tally = tally.plusPinned(run.name());
-    } else if (run.batches().size() == 1 && !order.call().isBefore(run.setAt())) {
+    } else if (run.batches().size() == 1) {
       RunTable.delete(tx, run);
       tally = tally.plus(1, 0, 0);
     } else {

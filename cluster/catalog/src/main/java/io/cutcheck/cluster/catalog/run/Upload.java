@@ -88,6 +88,8 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
 
     if (upload.batch() != null) {
       join(tx, upload, run, suite, old);
+    } else if (!run.batches().isEmpty()) {
+      BatchTable.keepRun(tx, run.batches());
     }
     if (old != null && old.isLost()) {
       LostFiles.recovered(tx, run);
