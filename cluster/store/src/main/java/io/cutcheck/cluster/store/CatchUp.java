@@ -7,6 +7,7 @@ import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.slf4j.Logger;
@@ -86,37 +87,49 @@ final class CatchUp {
   }
 
   private void fetch(List<FileName> files) throws IOException {
-    SideBySide.forEach(
-        tasks,
-        FETCHED_AT_ONCE,
-        files,
-        file -> {
-          if (!advances()) {
-            return;
-          }
-          if (owes(file)) {
-            owed.add(file);
-            maintenance.mend(file, ReplicaRepair.Caller.BACKGROUND);
-            if (owes(file)) {
-              return;
+    for (int from = 0; from < files.size() && advances(); from += FilePage.SIZE) {
+      List<FileName> page = files.subList(from, Math.min(files.size(), from + FilePage.SIZE));
+      SideBySide.forEach(
+          tasks,
+          FETCHED_AT_ONCE,
+          AlikeFiles.among(stillOwed(page), peers),
+          rows -> {
+            if (advances()) {
+              List<FileName> group = rows.stream().map(row -> FileName.parse(row.name())).toList();
+              maintenance.mend(group, ReplicaRepair.Caller.BACKGROUND);
+              stillOwed(group);
             }
-          }
-          if (owed.remove(file) || survey.disk().unchecked(file).isPresent()) {
-            progressAtNanos = tasks.clock().nanoTime();
-          }
-        });
+          });
+    }
   }
 
-  /** It fails without the catalog, when no progress says nothing about the sources. */
-  private boolean owes(FileName file) throws IOException {
-    String self = peers.self().id();
-    StoreView view = views.recent(file.toString());
-    FileRow row = view.file();
-    if (row == null || view.drains(self) || scratch.freeBytes() < row.blob().bytes()) {
-      return false;
+  /**
+   * Notes which are. It fails without the catalog, when no progress says nothing of the sources.
+   */
+  private List<FileRow> stillOwed(List<FileName> files) throws IOException {
+    boolean drains = views.recent(null).drains(peers.self().id());
+    long room = scratch.freeBytes();
+    List<FileRow> rows =
+        survey.catalog().readRecent(FilePage.ReadNamed.of(files)).stream()
+            .filter(row -> !drains && room >= row.blob().bytes() && lacks(row))
+            .toList();
+    var settled = new HashSet<>(files);
+    for (FileRow row : rows) {
+      FileName file = FileName.parse(row.name());
+      settled.remove(file);
+      owed.add(file);
     }
-    return row.replicas().contains(self)
-        ? !survey.disk().seemsSound(file, row.blob())
+    for (FileName file : settled) {
+      if (owed.remove(file) || survey.disk().unchecked(file).isPresent()) {
+        progressAtNanos = tasks.clock().nanoTime();
+      }
+    }
+    return rows;
+  }
+
+  private boolean lacks(FileRow row) {
+    return row.replicas().contains(peers.self().id())
+        ? !survey.disk().seemsSound(FileName.parse(row.name()), row.blob())
         : row.replicas().size() < survey.terms().copies();
   }
 

@@ -2,13 +2,15 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 
-/** A delay queue of files, in which each stands at most once. */
+/** A delay queue of files, in which each stands at most once. One thread takes from it. */
 final class DueFiles {
   private record Due(long atNanos, FileName file) {}
 
@@ -38,17 +40,19 @@ final class DueFiles {
     }
   }
 
-  /** Waits until a file is due, and removes it from the queue. */
-  FileName take() throws InterruptedException {
+  /** Waits until a file is due, and removes from the queue those that are, up to so many. */
+  List<FileName> take(int most) throws InterruptedException {
     while (true) {
       long nanos;
       synchronized (this) {
         nanos = due.isEmpty() ? Long.MAX_VALUE : due.first().atNanos() - now();
         if (nanos <= 0) {
-          FileName file = due.removeFirst().file();
-          dueByFile.remove(file);
-          wakeOne(); // The next may be due too.
-          return file;
+          var files = new ArrayList<FileName>();
+          while (files.size() < most && !due.isEmpty() && due.first().atNanos() <= now()) {
+            files.add(due.removeFirst().file());
+            dueByFile.remove(files.getLast());
+          }
+          return files;
         }
       }
       clock.<Boolean>await(Duration.ofNanos(nanos), scheduled::tryAcquire);

@@ -35,6 +35,18 @@ public record FilePage(List<FileRow> files) {
     }
   }
 
+  /** Reads those of these files that the catalog has, in the order given. */
+  public record ReadNamed(List<String> names) implements Query<List<FileRow>> {
+    static ReadNamed of(List<FileName> files) {
+      return new ReadNamed(files.stream().map(FileName::toString).toList());
+    }
+
+    @Override
+    public List<FileRow> read(Rows rows) {
+      return names.stream().flatMap(name -> FileTable.FILES.get(rows, name).stream()).toList();
+    }
+  }
+
   /** The nodes that are replicas of some file, or have some to remove. It costs a seek for each. */
   public record ReadHolders() implements Query<List<String>> {
     @Override

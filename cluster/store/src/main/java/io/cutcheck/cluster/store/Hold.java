@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.ProtocolLog;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Asks a node to hold a file.
@@ -13,6 +14,7 @@ import java.util.List;
  * @param sources the nodes that have the file, or are asked to hold it too; the likeliest first
  * @param replyTo the caller's name in the {@link ProtocolLog}, if it writes one
  * @param enclosed small new files, this one first, that are all to be held. Or else none
+ * @param alike further small files, of which the same is asked. The answer is that for the worst
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record Hold(
@@ -22,7 +24,8 @@ record Hold(
     List<String> sources,
     Mode mode,
     String replyTo,
-    List<Enclosed> enclosed) {
+    List<Enclosed> enclosed,
+    List<Wanted> alike) {
   static final String PATH = "/peer/hold";
 
   /** What the node does about it. All but the first read a copy through, or else fetch one. */
@@ -38,6 +41,9 @@ record Hold(
 
   /** A file that comes with the request, which saves fetching it. */
   record Enclosed(FileName file, byte[] content) {}
+
+  /** A file that is asked for. */
+  record Wanted(FileName file, Blob blob) {}
 
   /** What the node has. */
   enum Copy {
@@ -57,19 +63,42 @@ record Hold(
 
   /** A request from this node. */
   static Hold of(FileName file, Blob blob, long stamp, List<String> sources, Mode mode) {
-    return new Hold(file, blob, stamp, sources, mode, ProtocolLog.address(), List.of());
+    return new Hold(file, blob, stamp, sources, mode, ProtocolLog.address(), List.of(), List.of());
+  }
+
+  /** The same, for one file of the catalog or for {@link AlikeFiles}. */
+  static Hold of(List<FileRow> rows, long stamp, List<String> sources, Mode mode) {
+    List<Wanted> all =
+        rows.stream().map(row -> new Wanted(FileName.parse(row.name()), row.blob())).toList();
+    Wanted first = all.getFirst();
+    return new Hold(
+        first.file(),
+        first.blob(),
+        stamp,
+        sources,
+        mode,
+        ProtocolLog.address(),
+        List.of(),
+        all.subList(1, all.size()));
+  }
+
+  /** This file and those alike. */
+  List<Wanted> wanted() {
+    return Stream.concat(Stream.of(new Wanted(file, blob)), alike.stream()).toList();
   }
 
   Hold with(List<Enclosed> files) {
-    return new Hold(file, blob, stamp, sources, mode, replyTo, files);
+    return new Hold(file, blob, stamp, sources, mode, replyTo, files, alike);
   }
 
   List<FileName> files() {
-    return enclosed.isEmpty() ? List.of(file) : enclosed.stream().map(Enclosed::file).toList();
+    return enclosed.isEmpty()
+        ? wanted().stream().map(Wanted::file).toList()
+        : enclosed.stream().map(Enclosed::file).toList();
   }
 
   /** It has no stamp, since no command names a copy by it. */
   static Hold look(FileRow file) {
-    return of(FileName.parse(file.name()), file.blob(), 0, List.of(), Mode.LOOK);
+    return of(List.of(file), 0, List.of(), Mode.LOOK);
   }
 }

@@ -44,6 +44,9 @@ final class RepairThrottle {
 
   private static final Duration A_FILE_WHILE_LATE = Duration.ofMillis(150);
 
+  /** Files that travel together cost no more than so many single ones. */
+  private static final int FILES_A_GROUP = 8;
+
   private final Clock clock;
   private final Semaphore line = new Semaphore(1, true);
   private volatile BooleanSupplier busy = () -> false;
@@ -67,28 +70,34 @@ final class RepairThrottle {
     uploadsAreLate = late;
   }
 
-  /** Waits until this node may fetch a file, after those that asked before, and charges for it. */
-  void awaitTurn(long bytes) throws InterruptedException {
+  /** Waits until this node may fetch files of these sizes, after those that asked before. */
+  void awaitTurn(long... sizes) throws InterruptedException {
     long start = clock.nanoTime();
     boolean first = clock.<Boolean>await(LONGEST_WAIT, line::tryAcquire);
     try {
       if (uploadsAreLate.getAsBoolean()) {
-        clock.sleep(A_FILE_WHILE_LATE);
+        clock.sleep(A_FILE_WHILE_LATE.multipliedBy(Math.min(sizes.length, FILES_A_GROUP)));
       }
-      awaitWhileBusy(this::isPaid, start);
-      long paidAt = clock.nanoTime();
-      Duration yielding = timeFor(bytes).multipliedBy(YIELDS_FOR_TIMES);
-      if (yielding.compareTo(PAID) > 0) {
-        awaitWhileBusy(
-            () -> !coresInUse.getAsBoolean() || clock.hasElapsed(yielding, paidAt), start);
-      }
-      if (busy.getAsBoolean()) {
-        charge(bytes);
+      for (long bytes : sizes) {
+        awaitShare(bytes, start);
       }
     } finally {
       if (first) {
         line.release();
       }
+    }
+  }
+
+  private void awaitShare(long bytes, long startNanos) throws InterruptedException {
+    awaitWhileBusy(this::isPaid, startNanos);
+    long paidAt = clock.nanoTime();
+    Duration yielding = timeFor(bytes).multipliedBy(YIELDS_FOR_TIMES);
+    if (yielding.compareTo(PAID) > 0) {
+      awaitWhileBusy(
+          () -> !coresInUse.getAsBoolean() || clock.hasElapsed(yielding, paidAt), startNanos);
+    }
+    if (busy.getAsBoolean()) {
+      charge(bytes);
     }
   }
 
@@ -98,17 +107,22 @@ final class RepairThrottle {
       @Override
       public int read(byte[] buffer, int from, int length) throws IOException {
         int count = super.read(buffer, from, length);
-        if (count > 0 && busy.getAsBoolean()) {
-          try {
-            clock.sleep(charge(count));
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the copy was cancelled");
-          }
-        }
+        paceSending(count);
         return count;
       }
     };
+  }
+
+  /** The same, for bytes that it has read. */
+  void paceSending(int bytes) throws InterruptedIOException {
+    if (bytes > 0 && busy.getAsBoolean()) {
+      try {
+        clock.sleep(charge(bytes));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the copy was cancelled");
+      }
+    }
   }
 
   private void awaitWhileBusy(BooleanSupplier over, long startNanos) throws InterruptedException {

@@ -6,13 +6,17 @@ import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.PeerEndpoint.Request;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The calls that replicas make to each other. */
 record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle) {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaEndpoints.class);
   private static final int MOST_BYTES = 2 * Pack.MOST_BYTES;
 
   List<PeerEndpoint> all() {
@@ -22,6 +26,7 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
         PeerEndpoint.get(ReplicaFetcher.FILES + "{run}/{file}", this::file),
         PeerEndpoint.get(ReplicaFetcher.SLICES + "{run}/{file}", this::slice),
         PeerEndpoint.post(ReplicaFetcher.SCRUB + "{run}/{file}", this::scrub),
+        PeerEndpoint.post(ReplicaFetcher.SMALL_FILES, this::smallFiles),
         PeerEndpoint.post(Hold.PATH, this::hold),
         PeerEndpoint.post(
             Holders.RELAY, call -> holders.serve(call.json(Holders.Relay.class, MOST_BYTES))),
@@ -38,6 +43,29 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
     return new PeerEndpoint.Download(
         path(call, holders.disk()::unchecked),
         call.number("paced", 0) > 0 ? throttle::paced : in -> in);
+  }
+
+  /** End to end, with zeros for what can't be read here. The caller checks each by its hash. */
+  private byte[] smallFiles(Request call) throws IOException {
+    List<Hold.Wanted> files = List.of(call.json(Hold.Wanted[].class, MOST_BYTES));
+    long bytes = files.stream().mapToLong(it -> it.blob().bytes()).sum();
+    if (bytes > AlikeFiles.MOST_BYTES) {
+      throw new Unavailable(bytes + " bytes are too many for one call");
+    }
+    var all = new byte[(int) bytes];
+    int offset = 0;
+    for (Hold.Wanted it : files) {
+      try (InputStream in = Files.newInputStream(holders.disk().folders().path(it.file()))) {
+        in.readNBytes(all, offset, (int) it.blob().bytes());
+      } catch (IOException e) {
+        LOG.debug("can't send {}", it.file(), e);
+      }
+      offset += (int) it.blob().bytes();
+    }
+    if (call.number("paced", 0) > 0) {
+      throttle.paceSending(all.length);
+    }
+    return all;
   }
 
   private byte[] slice(Request call) throws IOException {

@@ -3,13 +3,17 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.ProtocolLog;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.Hold.Copy;
 import io.cutcheck.cluster.store.Hold.Held;
 import io.cutcheck.cluster.store.Hold.Mode;
+import io.cutcheck.cluster.store.Hold.Wanted;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,15 +23,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gets a sound copy of a file from a node that has it: to hold it here, or for a reader. */
 final class ReplicaFetcher {
   static final String FILES = "/peer/files/";
+  static final String SMALL_FILES = "/peer/small-files";
   static final String SLICES = "/peer/slices/";
   static final String SCRUB = "/peer/scrub/";
 
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaFetcher.class);
+  private static final Duration SILENCE = Duration.ofSeconds(8);
   private static final Duration LONGEST_FETCH = Duration.ofMinutes(10);
 
   private record Fetch(FileName file, boolean paced) {}
@@ -59,15 +70,22 @@ final class ReplicaFetcher {
 
   /** Unless it is only a look, returns once the file is synced on this node's disk. */
   Held hold(Hold request) throws IOException, InterruptedException {
-    FileName file = request.file();
-    try (var _ = disk.stamps().use(file, request.stamp())) {
+    List<FileStamps.Use> uses =
+        request.wanted().stream().map(it -> disk.stamps().use(it.file(), request.stamp())).toList();
+    try {
       if (!request.enclosed().isEmpty()) {
         keepEnclosed(request);
       } else if (request.mode() != Mode.LOOK) {
         confirmOrFetchOnce(request);
-      } else if (!disk.confirm(file, request.blob(), false)) {
-        return new Held(disk.isInDoubt(file) ? Copy.IN_DOUBT : Copy.ABSENT, null);
+      } else {
+        for (Wanted it : request.wanted()) {
+          if (!disk.confirm(it.file(), it.blob(), false)) {
+            return new Held(disk.isInDoubt(it.file()) ? Copy.IN_DOUBT : Copy.ABSENT, null);
+          }
+        }
       }
+    } finally {
+      uses.forEach(FileStamps.Use::close);
     }
     return new Held(Copy.HERE, ProtocolLog.sendConfirmation(request.replyTo()));
   }
@@ -83,8 +101,14 @@ final class ReplicaFetcher {
       }
     }
     try {
-      if (!disk.confirm(request.file(), request.blob(), true)) {
-        fetch(request, key.paced());
+      var absent = new ArrayList<Wanted>();
+      for (Wanted it : request.wanted()) {
+        if (!disk.confirm(it.file(), it.blob(), true)) {
+          absent.add(it);
+        }
+      }
+      if (!absent.isEmpty()) {
+        fetch(request, absent, key.paced());
       }
     } finally {
       fetching.remove(key);
@@ -93,16 +117,20 @@ final class ReplicaFetcher {
   }
 
   private void keepEnclosed(Hold request) throws IOException {
-    requireRoom(request);
+    requireRoom(request, request.wanted().getFirst());
+    keep(request.enclosed(), request.stamp());
+  }
+
+  private void keep(List<Hold.Enclosed> files, long stamp) throws IOException {
     var spools = new LinkedHashMap<FileName, HashedFile>();
     try {
-      for (Hold.Enclosed sent : request.enclosed()) {
+      for (Hold.Enclosed sent : files) {
         spools.put(sent.file(), scratch.write(out -> out.write(sent.content())));
         if (!spools.get(sent.file()).blob().hash().equals(sent.file().hash())) {
           throw new Unavailable(sent.file() + " was damaged on its way");
         }
       }
-      disk.keep(spools, request.stamp());
+      disk.keep(spools, stamp);
     } finally {
       for (HashedFile spool : spools.values()) {
         spool.close();
@@ -110,29 +138,74 @@ final class ReplicaFetcher {
     }
   }
 
-  private void requireRoom(Hold request) throws Unavailable {
-    FileName file = request.file();
+  private void requireRoom(Hold request, Wanted wanted) throws Unavailable {
+    FileName file = wanted.file();
     boolean isNewHere = !Files.isDirectory(disk.folders().path(file).getParent());
     if (isNewHere && stopping && peers.workers().size() > request.sources().size()) {
       throw new Unavailable("this node is stopping");
     }
     // The further files of a run that is here may use some of the reserve.
-    if (isNewHere && scratch.freeBytes() < request.blob().bytes()) {
+    if (isNewHere && scratch.freeBytes() < wanted.blob().bytes()) {
       throw new Unavailable("this node's disk is full");
     }
   }
 
-  private void fetch(Hold request, boolean paced) throws IOException, InterruptedException {
-    FileName file = request.file();
-    requireRoom(request);
+  private void fetch(Hold request, List<Wanted> absent, boolean paced)
+      throws IOException, InterruptedException {
+    requireRoom(request, absent.getFirst());
     if (paced) {
-      throttle.awaitTurn(request.blob().bytes());
-      if (disk.seemsSound(file, request.blob()) && disk.confirm(file, request.blob(), true)) {
-        return;
+      throttle.awaitTurn(absent.stream().mapToLong(it -> it.blob().bytes()).toArray());
+    }
+    Set<FileName> kept = absent.size() > 1 ? fetchTogether(request, absent, paced) : Set.of();
+    for (Wanted it : absent) {
+      // It may have come another way while this waited for its turn.
+      if (!kept.contains(it.file())
+          && !(disk.seemsSound(it.file(), it.blob()) && disk.confirm(it.file(), it.blob(), true))) {
+        fetchAlone(request, it, paced);
       }
     }
-    var whole = new FileSlice(file.toString(), 0, request.blob());
-    Optional<HashedFile> here = scratch.borrow(file.run(), request.blob());
+  }
+
+  /** Keeps what the likeliest source has of these files, and returns their names. */
+  private Set<FileName> fetchTogether(Hold request, List<Wanted> files, boolean paced)
+      throws IOException {
+    var sound = new ArrayList<Hold.Enclosed>();
+    byte[] list = HttpJson.MAPPER.writeValueAsBytes(files);
+    for (Member peer : peers.live(request.sources())) {
+      if (sound.isEmpty() && !peers.isSelf(peer.id())) {
+        try {
+          sound.addAll(
+              peers.call(
+                  peer,
+                  SMALL_FILES + (paced ? "?paced=1" : ""),
+                  list,
+                  SILENCE,
+                  in -> soundAmong(files, in)));
+        } catch (IOException e) {
+          LOG.debug("{} sends no files now", peer.id(), e);
+        }
+      }
+    }
+    keep(sound, request.stamp());
+    return sound.stream().map(Hold.Enclosed::file).collect(Collectors.toSet());
+  }
+
+  private static List<Hold.Enclosed> soundAmong(List<Wanted> files, InputStream endToEnd)
+      throws IOException {
+    var sound = new ArrayList<Hold.Enclosed>();
+    for (Wanted it : files) {
+      byte[] content = endToEnd.readNBytes((int) it.blob().bytes());
+      if (Sha256.of(content).equals(it.blob())) {
+        sound.add(new Hold.Enclosed(it.file(), content));
+      }
+    }
+    return sound;
+  }
+
+  private void fetchAlone(Hold request, Wanted wanted, boolean paced) throws IOException {
+    FileName file = wanted.file();
+    var whole = new FileSlice(file.toString(), 0, wanted.blob());
+    Optional<HashedFile> here = scratch.borrow(file.run(), wanted.blob());
     try (HashedFile spool =
         here.isPresent()
             ? here.get()

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.MoveCopies;
 import io.cutcheck.cluster.catalog.file.MoveCopy;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
@@ -25,6 +26,8 @@ import org.slf4j.LoggerFactory;
  * Brings a file back to its full number of copies, as far apart as the cluster allows. Any node may
  * do it at any time: a replica is replaced only by one that has confirmed the file, and only if the
  * file's row has not changed. Nothing but another repair changes that row, so none starves.
+ *
+ * <p>{@link AlikeFiles} go as one file, which a node has only if it has them all.
  */
 record ReplicaRepair(
     Catalog catalog, Holders holders, ClusterTerms terms, FileLoss loss, Duration grace) {
@@ -55,15 +58,27 @@ record ReplicaRepair(
     DEFERRED,
     UNNAMED,
     /** Its row has changed, and has to be read again. */
-    CHANGED
+    CHANGED,
+    /** These files don't share a fate, and have to be repaired one by one. */
+    UNALIKE
   }
 
-  State repair(FileName file, Caller caller) throws IOException, InterruptedException {
+  State repair(List<FileName> files, Caller caller) throws IOException, InterruptedException {
     var silentToTwo = new HashSet<Member>();
     for (int step = 0; step < MOST_STEPS; step++) {
-      StoreView view = holders.views().current(file.toString());
-      State state =
-          view.file() == null ? State.UNNAMED : new Step(file, view, caller, silentToTwo).take();
+      StoreView view = holders.views().current(files.getFirst().toString());
+      if (view.file() == null) {
+        return files.size() == 1 ? State.UNNAMED : State.CHANGED;
+      }
+      List<FileRow> rows =
+          files.size() == 1
+              ? List.of(view.file())
+              : catalog.readRecent(FilePage.ReadNamed.of(files));
+      if (rows.size() < files.size()
+          || rows.stream().map(FileRow::replicas).distinct().count() > 1) {
+        return State.CHANGED;
+      }
+      State state = new Step(rows, view, caller, silentToTwo).take();
       if (state != State.CHANGED) {
         return state;
       }
@@ -77,23 +92,30 @@ record ReplicaRepair(
     private final int wanted = terms.copies();
     private final FileName file;
     private final StoreView view;
+    private final List<FileRow> rows;
     private final FileRow row;
     private final Caller caller;
     private final List<String> sources;
     private final ReplicaProbe probe;
 
-    Step(FileName file, StoreView view, Caller caller, Set<Member> silentToTwo)
+    Step(List<FileRow> rows, StoreView view, Caller caller, Set<Member> silentToTwo)
         throws InterruptedException {
-      this.file = file;
+      this.rows = rows;
       this.view = view;
       this.caller = caller;
-      row = view.file();
+      row = rows.getFirst();
+      file = FileName.parse(row.name());
       sources = new ArrayList<>(row.replicas());
-      probe = ReplicaProbe.of(holders, Hold.look(row), row.replicas(), silentToTwo);
+      probe =
+          ReplicaProbe.of(
+              holders, Hold.of(rows, 0, List.of(), Mode.LOOK), row.replicas(), silentToTwo);
     }
 
     State take() throws IOException, InterruptedException {
       if (probe.sound().isEmpty()) {
+        if (rows.size() > 1) {
+          return State.UNALIKE;
+        }
         switch (loss.search(view, probe, caller == Caller.UPLOAD)) {
           case FileLoss.Found found -> sources.addAll(found.sources());
           case FileLoss.Undecided _ -> {
@@ -104,7 +126,7 @@ record ReplicaRepair(
           }
         }
       }
-      loss.found(file);
+      rows.forEach(it -> loss.found(FileName.parse(it.name())));
       for (Member replica : probe.lacking()) {
         if (!view.drains(replica.id())) {
           if (mustDefer()) {
@@ -122,7 +144,7 @@ record ReplicaRepair(
         return recruit(staying, doubtful);
       }
       if (!doubtful.isEmpty()) {
-        catalog.execute(new MoveCopy(row, null, 0, doubtful.getLast()));
+        record(null, 0, doubtful.getLast());
         return State.CHANGED;
       }
       return spreadOut();
@@ -194,8 +216,13 @@ record ReplicaRepair(
           return false;
         }
         try {
-          if (catalog.execute(new MoveCopy(row, newcomer.id(), request.stamp(), displaced))) {
-            LOG.info("{} is now held by {}, and was by {}", file, newcomer.id(), row.replicas());
+          if (record(newcomer.id(), request.stamp(), displaced)) {
+            LOG.info(
+                "{} and {} more are now held by {}, and were by {}",
+                file,
+                rows.size() - 1,
+                newcomer.id(),
+                row.replicas());
           }
           return true;
         } catch (Unavailable e) {
@@ -206,6 +233,12 @@ record ReplicaRepair(
           holders.views().current(null);
         }
       }
+    }
+
+    private boolean record(String newcomer, long stamp, String displaced) throws Unavailable {
+      List<MoveCopy> moves =
+          rows.stream().map(it -> new MoveCopy(it, newcomer, stamp, displaced)).toList();
+      return catalog.execute(moves.size() == 1 ? moves.getFirst() : new MoveCopies(moves));
     }
 
     private boolean takes(Member node, Hold request) throws InterruptedException {
@@ -226,7 +259,7 @@ record ReplicaRepair(
               .distinct()
               .toList();
       long stamp = Math.max(view.stamp(), catalog.position());
-      return Hold.of(file, row.blob(), stamp, from, paced ? Mode.PACED_REPAIR : Mode.REPAIR);
+      return Hold.of(rows, stamp, from, paced ? Mode.PACED_REPAIR : Mode.REPAIR);
     }
 
     private List<Member> newcomers(List<Member> nodes) {

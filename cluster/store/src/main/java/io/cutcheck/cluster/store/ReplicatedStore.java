@@ -108,6 +108,15 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public void requireReplicas() throws IOException {
+    if (peers.all().size() < terms.majority()) {
+      throw new Unavailable(
+          "fewer than %d nodes can store a run now. Start another node, or a lone one with --copies 1%s"
+              .formatted(terms.majority(), terms.whyMoreCopies()));
+    }
+  }
+
+  @Override
   public StoredFile save(String run, FileSlice logs, byte[] bytes)
       throws IOException, InterruptedException {
     try (HashedFile spool = scratch.spool(new ByteArrayInputStream(bytes), bytes.length)) {
@@ -135,7 +144,7 @@ final class ReplicatedStore implements RunStore {
         }
         // One run's logs don't make up for a pack, so the loss of that is not hastened.
         maintenance.mend(
-            file,
+            List.of(file),
             Slices.isWhole(logs) ? ReplicaRepair.Caller.UPLOAD : ReplicaRepair.Caller.BACKGROUND);
         confirm(file);
       } finally {

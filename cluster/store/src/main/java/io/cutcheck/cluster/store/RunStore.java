@@ -51,6 +51,9 @@ public interface RunStore {
   StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException, InterruptedException;
 
+  /** Fails if too few nodes are there to store a run, so that none need be read in vain. */
+  default void requireReplicas() throws IOException {}
+
   /** A scratch file, and the run or pack in whose folder it is to lie. */
   record NewFile(String folder, HashedFile content) {}
 

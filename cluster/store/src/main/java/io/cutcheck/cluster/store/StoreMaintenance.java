@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -8,7 +9,9 @@ import io.cutcheck.cluster.store.ReplicaRepair.Caller;
 import io.cutcheck.cluster.store.ReplicaRepair.State;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -23,6 +26,8 @@ final class StoreMaintenance {
 
   /** Repairing a small file is nearly all waiting, for peers, their disks and the catalog. */
   private static final int WORKERS_A_LANE = 8;
+
+  private static final int GROUPED_AT_ONCE = 2000;
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
   private static final Duration WHILE_NOTHING_CHANGES = Duration.ofMillis(1500);
@@ -55,10 +60,8 @@ final class StoreMaintenance {
 
   void start() {
     survey.disk().onDamage(file -> repairs.lacking(file, Duration.ZERO));
-    for (int i = 0; i < WORKERS_A_LANE; i++) {
-      tasks.repeat("counting copies", Duration.ZERO, () -> work(repairs.uncounted(), true));
-      tasks.repeat("repair", Duration.ZERO, () -> work(repairs.paced(), false));
-    }
+    startLane("counting copies", repairs.uncounted(), Caller.COUNTER);
+    startLane("repair", repairs.paced(), Caller.BACKGROUND);
     onChange("changes of the cluster", this::countAfterChange);
     onChange("survey after a change", this::surveyAfterChange);
     tasks.repeat("survey of own files", Duration.ofSeconds(1), this::surveySlowly);
@@ -95,29 +98,47 @@ final class StoreMaintenance {
     return !situation().equals(surveyed) || repairs.hasOverflowed();
   }
 
-  /** Repairs a file, and notes in the queue what is left to do. */
-  State mend(FileName file, Caller caller) throws InterruptedException {
+  /** Repairs a file or {@link AlikeFiles}, and notes in the queue what is left to do. */
+  void mend(List<FileName> files, Caller caller) throws InterruptedException {
     Situation before = situation();
     State state = State.LACKING;
     try {
-      state = repair.repair(file, caller);
+      state = repair.repair(files, caller);
     } catch (IOException e) {
-      LOG.debug("can't repair {} now", file, e);
+      LOG.debug("can't repair {} now", files.getFirst(), e);
     } catch (RuntimeException bug) {
-      repairs.retry(file);
+      files.forEach(repairs::retry);
       throw bug;
     }
     // What it has found may be out of date, and the survey that says so may have come and gone.
-    switch (before.equals(situation()) ? state : State.CHANGED) {
-      case WHOLE -> repairs.forget(file);
-      case UNNAMED -> repairs.unnamed(file);
-      case DEFERRED -> repairs.defer(file);
-      case AWAITING_NODES -> repairs.lacking(file, Survey.AWAITING_NODES);
-      case AWAITING_RESTART -> repairs.lacking(file, untilNextGraceEnds());
-      case LACKING -> repairs.retry(file);
-      case CHANGED -> repairs.lacking(file, Duration.ZERO);
+    State found = before.equals(situation()) ? state : State.CHANGED;
+    for (FileName file : files) {
+      switch (found) {
+        case WHOLE -> repairs.forget(file);
+        case UNNAMED -> repairs.unnamed(file);
+        case DEFERRED -> repairs.defer(file);
+        case AWAITING_NODES -> repairs.lacking(file, Survey.AWAITING_NODES);
+        case AWAITING_RESTART -> repairs.lacking(file, untilNextGraceEnds());
+        case LACKING -> repairs.retry(file);
+        case CHANGED -> repairs.lacking(file, Duration.ZERO);
+        case UNALIKE -> mend(List.of(file), caller);
+      }
     }
-    return state;
+  }
+
+  /** Groups those that can be mended together. One that the catalog lacks stays alone. */
+  private List<List<FileName>> group(List<FileName> files) throws IOException {
+    var groups = new ArrayList<List<FileName>>();
+    var alone = new LinkedHashSet<>(files);
+    if (files.size() > 1) {
+      for (List<FileRow> rows :
+          AlikeFiles.among(survey.catalog().readRecent(FilePage.ReadNamed.of(files)), peers)) {
+        groups.add(rows.stream().map(row -> FileName.parse(row.name())).toList());
+        groups.getLast().forEach(alone::remove);
+      }
+    }
+    alone.forEach(file -> groups.add(List.of(file)));
+    return groups;
   }
 
   private Duration untilNextGraceEnds() {
@@ -129,8 +150,34 @@ final class StoreMaintenance {
     return left.isPositive() ? left : Collections.min(List.of(grace, SHORTEST_ROUND));
   }
 
-  private void work(DueFiles lane, boolean counting) throws InterruptedException {
-    mend(lane.take(), counting ? Caller.COUNTER : Caller.BACKGROUND);
+  /** While all workers are busy the due files pile up, so that groups grow with the need. */
+  private void startLane(String name, DueFiles lane, Caller caller) {
+    var workers = new Semaphore(WORKERS_A_LANE);
+    tasks.repeat(
+        name,
+        Duration.ZERO,
+        () -> {
+          List<FileName> due = lane.take(GROUPED_AT_ONCE);
+          try {
+            for (List<FileName> files : group(due)) {
+              while (!tasks.clock().<Boolean>await(LEAVING_NODES_EVERY, workers::tryAcquire)) {
+                LOG.debug("{} still waits for a worker", name);
+              }
+              tasks.once(
+                  name,
+                  () -> {
+                    try {
+                      mend(files, caller);
+                    } finally {
+                      workers.release();
+                    }
+                  });
+            }
+          } catch (IOException | RuntimeException | Error e) {
+            due.forEach(repairs::retry);
+            throw e;
+          }
+        });
   }
 
   private Situation situation() {
