@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.Query;
@@ -59,6 +60,23 @@ class ClusterTermsTest {
             cluster.clock().sleep(AMPLE);
           }
           assertThat(run.row().isPresent()).isFalse();
+        });
+  }
+
+  @Test
+  void aNodeThatIsAloneSaysSoBeforeItReadsARun() {
+    play(
+        Medium.DISKS,
+        (cluster, stores, _) -> {
+          RunStore store = stores.of(cluster.node("n0"));
+          cluster.node("n1").kill();
+          cluster.clock().sleep(SHORT);
+          store.requireReplicas();
+          cluster.node("n2").kill();
+          cluster.clock().sleep(SHORT);
+          assertThatIOException()
+              .isThrownBy(store::requireReplicas)
+              .withMessageContaining("--copies 1");
         });
   }
 
