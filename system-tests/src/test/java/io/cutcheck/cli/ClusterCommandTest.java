@@ -92,6 +92,29 @@ class ClusterCommandTest {
   }
 
   @Test
+  void aSignalDuringTheStartLeavesNothingRunning() throws Exception {
+    Process up =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "cluster",
+                "up",
+                "--dir=" + folder(),
+                "--nodes=3",
+                "--port=" + FreePorts.freeBlock(3))
+            .start();
+    Eventually.holds("a node's start", () -> up.children().findAny().isPresent());
+    List<ProcessHandle> nodes = up.children().toList();
+    up.destroy();
+    Eventually.holds("its end", () -> !up.isAlive());
+    assertThat(nodes).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+    assertThat(ProcessHandle.allProcesses())
+        .noneMatch(it -> it.info().commandLine().orElse("").contains(folder().toString()));
+  }
+
+  @Test
   void aFailedStartSaysWhyAndLeavesNothingRunning() throws Exception {
     int port = FreePorts.freeBlock(3);
     try (var _ = new ServerSocket(port + 2, 1, InetAddress.getLoopbackAddress())) {

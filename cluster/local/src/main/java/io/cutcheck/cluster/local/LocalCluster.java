@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,29 +58,23 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
     }
     NodeCommandLines commands = commandsFor(plan);
     List<LocalNode> nodes = new ArrayList<>();
-    Map<Integer, Process> started = new HashMap<>();
-    try {
+    try (var started = new StartedNodes()) {
       for (int index = 0; index < plan.nodes(); index++) {
         LocalNode node = commands.node(index);
         Optional<ProcessHandle> running = node.process();
-        if (running.isEmpty()) {
-          if (!FreePorts.isFree(node.url().getPort())) {
-            throw new IOException(
-                "port " + node.url().getPort() + " is in use; try another --port");
-          }
-          started.put(index, node.start());
+        if (running.isEmpty() && !FreePorts.isFree(node.url().getPort())) {
+          throw new IOException("port " + node.url().getPort() + " is in use; try another --port");
         }
         nodes.add(
-            node.withPid(running.isPresent() ? running.get().pid() : started.get(index).pid()));
+            node.withPid(running.isPresent() ? running.get().pid() : started.start(index, node)));
       }
       LocalCluster cluster =
           new LocalCluster(nodes, commands.keeperPort(), plan.secure() ? secrets.toString() : null);
       cluster.write(plan.folder());
-      cluster.awaitReady(started, START_LIMIT.plus(START_LIMIT_A_NODE.multipliedBy(nodes.size())));
+      cluster.awaitReady(
+          started.byIndex(), START_LIMIT.plus(START_LIMIT_A_NODE.multipliedBy(nodes.size())));
+      started.keep();
       return cluster;
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      started.values().forEach(Process::destroyForcibly);
-      throw e;
     }
   }
 
