@@ -61,13 +61,7 @@ final class MemberGroups {
     this.name = name;
     this.variable = grounding.variable(name);
     this.weight = weighs(aggregate, name) ? function(aggregate.value()) : _ -> 1;
-    // The first such conjunct is the history's own.
-    this.end =
-        aggregate.members().conjuncts().stream()
-            .filter(it -> isHistory() && isUpperBoundOnState(it))
-            .findFirst()
-            .filter(conjuncts::contains)
-            .orElse(null);
+    this.end = conjuncts.stream().filter(it -> isEnd(it, conjuncts)).findFirst().orElse(null);
     this.lastState =
         end == null ? null : grounding.states.state(((Position) end.operands().getLast()).state());
   }
@@ -76,10 +70,15 @@ final class MemberGroups {
     return name instanceof Name.States it && it.tense() == Name.Tense.HISTORY;
   }
 
-  private boolean isUpperBoundOnState(JoinFormula conjunct) {
-    return conjunct instanceof JoinFormula.Operation it
-        && it.operator() == Operator.AT_MOST
-        && it.operands().getFirst().equals(new Position(StatePath.of(name), Axis.STATE));
+  /** Whether it bounds a history by another name's state, which is said to be on its process. */
+  private boolean isEnd(JoinFormula conjunct, List<JoinFormula> conjuncts) {
+    StatePath own = StatePath.of(name);
+    return isHistory()
+        && conjunct instanceof JoinFormula.Operation it
+        && it.operands().getLast() instanceof Position(StatePath last, _)
+        && !last.name().equals(name)
+        && it.equals(JoinFormula.compare(Operator.AT_MOST, Axis.STATE, own, last))
+        && conjuncts.contains(JoinFormula.compare(Operator.EQUAL, Axis.PROCESS, own, last));
   }
 
   static boolean suit(Name name) {
