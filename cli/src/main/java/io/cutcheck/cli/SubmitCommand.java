@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -199,7 +200,9 @@ final class SubmitCommand implements Callable<Integer> {
     JsonNode members = cluster.get("/v1/batches/" + batch);
     cluster.checkBatch(batch, suite, suiteOptions.anyGiven());
     var items = new ArrayList<Delivery>();
-    for (JsonNode name : members.path("runs")) {
+    Set<JsonNode> kept = Set.copyOf(members.path("kept").valueStream().toList());
+    for (JsonNode name :
+        members.path("runs").valueStream().filter(it -> !kept.contains(it)).toList()) {
       List<String> warnings =
           members.path("warnings").path(name.asText()).valueStream().map(JsonNode::asText).toList();
       items.add(

@@ -8,7 +8,7 @@ import java.util.Locale;
  * By how much a batch is short.
  *
  * @param expected the size that it has declared, or else that of its line's largest recent night
- * @param deleted whether it is what pins have kept of a deleted batch, which had the expected size
+ * @param deleted whether the batch is gone, but for as many pinned runs as are expected
  * @param stopped whether its sender has given up on it, as {@code --max-failures} does
  */
 public record Shortfall(
@@ -23,8 +23,7 @@ public record Shortfall(
       return "it was stopped early, as by --max-failures, and never passes";
     }
     if (deleted) {
-      return String.format(
-          Locale.ROOT, "it was deleted, and pins have kept %,d of its %,d runs", runs, expected);
+      return "it was deleted, and the runs that pins have kept count in no batch";
     }
     return String.format(
         Locale.ROOT,

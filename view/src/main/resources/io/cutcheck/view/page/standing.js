@@ -22,7 +22,7 @@ export const gateBadge = (results) => badge(kindOfBatch(results),
   results.gate.news ? `${plural(results.gate.news, 'issue')} new or back` : WORDS[results.gate.state]);
 
 export const shortBadge = (lack) => lack && badge('incomplete',
-  lack.stopped ? 'stopped early' : `short: ${number(lack.runs)} of ${number(lack.expected)}`);
+  lack.deleted ? 'deleted' : lack.stopped ? 'stopped early' : `short: ${number(lack.runs)} of ${number(lack.expected)}`);
 
 export const shortNote = (lack) => lack && html('p.note.incomplete.short', `This batch is short: ${lack.message}.`);
 

@@ -7,7 +7,9 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
@@ -23,11 +25,13 @@ final class BatchReader {
   /**
    * What a batch has besides its members.
    *
+   * @param kept those of the runs that are only listed, since pins have kept them
    * @param steady whether all pages were of one state
    */
   record Rest(
       BatchRow row,
       int members,
+      Set<String> kept,
       List<Rejection> rejections,
       List<Long> millis,
       boolean inDoubt,
@@ -88,6 +92,7 @@ final class BatchReader {
       throws Unavailable {
     int stored = 0;
     var rejections = new TreeMap<String, Rejection>();
+    var kept = new TreeSet<String>();
     ReadMembers.Page first = null;
     int members = 0;
 
@@ -105,12 +110,14 @@ final class BatchReader {
       page.rejections().forEach(rejection -> rejections.put(rejection.name(), rejection));
       List<ReadMembers.Run> runs = page.runs().unpacked();
       runs.forEach(each);
+      kept.addAll(page.kept());
       members += runs.size();
       stored += (int) runs.stream().filter(run -> !run.expired()).count();
       if (page.last() || stored >= enough) {
         return new Rest(
             page.batch(),
             members,
+            kept,
             List.copyOf(rejections.values()),
             page.millis(),
             first.inDoubt() || page.inDoubt(),

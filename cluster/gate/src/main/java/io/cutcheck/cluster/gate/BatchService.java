@@ -42,13 +42,18 @@ public final class BatchService {
       @JsonProperty("short") Shortfall shortfall,
       long changed) {}
 
-  /** A batch with the names of its stored runs, and the warnings of their repeated uploads. */
+  /**
+   * A batch with the names of its stored runs, and the warnings of their repeated uploads.
+   *
+   * @param kept those of the runs that pins have kept of a deleted batch, and that do not count
+   */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Described(
       String batch,
       String created,
       List<String> suites,
       List<String> runs,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> kept,
       int expired,
       Map<String, List<String>> warnings,
       List<RejectedUpload> rejected,
@@ -111,7 +116,7 @@ public final class BatchService {
     return new Listed(
         row.name(),
         row.created(),
-        row.counts().stored(),
+        row.counts().listed(),
         row.counts().expired(),
         row.counts().rejected(),
         row.declared().line(),
@@ -130,7 +135,7 @@ public final class BatchService {
         reader.read(
             head.row(),
             null,
-            ReadMembers.Detail.STATUSES,
+            ReadMembers.Detail.KNOWN_STATUSES,
             limit,
             run -> {
               if (!run.expired() && names.size() < limit) {
@@ -145,6 +150,7 @@ public final class BatchService {
         head.row().created(),
         head.versions().stream().map(BatchHead.Version::shown).toList(),
         names,
+        names.stream().filter(rest.kept()::contains).toList(),
         rest.row().counts().expired(),
         warnings,
         rest.rejections().stream().limit(limit).map(RejectedUpload::of).toList(),

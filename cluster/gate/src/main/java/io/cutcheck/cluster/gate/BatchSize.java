@@ -12,19 +12,16 @@ final class BatchSize {
 
   private BatchSize() {}
 
-  /**
-   * The pinned remains of a deleted batch are never whole, and fill no place in the next of its
-   * name. Nor is one whole that was stopped.
-   */
-  static Optional<Shortfall> shortfall(BatchRow batch, int members, Stream<Night> latestFirst) {
-    int runs = members - batch.counts().leftOver();
+  /** One that was deleted or stopped is never whole. */
+  static Optional<Shortfall> shortfall(BatchRow batch, int runs, Stream<Night> latestFirst) {
+
     Integer declared = batch.declared().runs().value();
     if (batch.declared().stopped()) {
       int expected = declared == null ? runs : declared;
       return Optional.of(new Shortfall(runs, expected, declared != null, false, true));
     }
-    return batch.formerRuns() > 0
-        ? Optional.of(new Shortfall(members, batch.formerRuns(), false, true, false))
+    return batch.deleted()
+        ? Optional.of(new Shortfall(runs, batch.counts().kept(), false, true, false))
         : shortfall(runs, declared, latestFirst);
   }
 

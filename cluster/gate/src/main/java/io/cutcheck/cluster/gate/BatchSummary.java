@@ -9,16 +9,18 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.PeakSpread;
 import io.cutcheck.view.digest.Shortfall;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The totals of one suite's verdicts over the runs of a batch. It is made from the catalog alone,
  * and opens no report.
  *
- * @param runs how many the batch has, the expired ones included
+ * @param runs how many the batch has, with the expired ones and those that pins have kept
  * @param finished how many of them have only final verdicts
  * @param unchecked the runs that have no check against this suite
  * @param setAside the runs whose job keeps failing; their verdicts count as running
@@ -89,10 +91,10 @@ public record BatchSummary(
       unchecked.add(BatchTally.DOUBTED);
     }
     // A rejected run is undecided: it may have reached what is expected sometimes.
-    int allRuns = checked.size() + unchecked.size() + rest.rejections().size();
+    int allRuns = checked.size() + unchecked.size() + rest.rejections().size() - rest.kept().size();
     var queries = new ArrayList<QuerySummary>();
     for (Question question : suite.questions()) {
-      queries.add(summarize(question, queries.size(), checked, allRuns, limit));
+      queries.add(summarize(question, queries.size(), checked, rest.kept(), allRuns, limit));
     }
     return new BatchSummary(
         rest.row().name(),
@@ -108,7 +110,12 @@ public record BatchSummary(
   }
 
   private static QuerySummary summarize(
-      Question question, int index, Map<String, Results> checked, int allRuns, int limit) {
+      Question question,
+      int index,
+      Map<String, Results> checked,
+      Set<String> kept,
+      int allRuns,
+      int limit) {
     var byStatus = new EnumMap<Status, List<String>>(Status.class);
     var warned = new ArrayList<String>();
     var partial = new ArrayList<String>();
@@ -134,11 +141,13 @@ public record BatchSummary(
           counts.put(status.word(), names.size());
           runs.put(status.word(), names.stream().limit(limit).toList());
         });
-    int decided =
-        byStatus.entrySet().stream()
-            .mapToInt(it -> it.getKey().isDecided() ? it.getValue().size() : 0)
-            .sum();
-    int held = counts.getOrDefault(Status.HELD.word(), 0);
+    List<Status> decided =
+        checked.entrySet().stream()
+            .filter(it -> !kept.contains(it.getKey()))
+            .map(it -> ResultLetters.status(it.getValue().statuses(), index))
+            .filter(Status::isDecided)
+            .toList();
+    int held = Collections.frequency(decided, Status.HELD);
     return new QuerySummary(
         question.name(),
         question.query().written(),
@@ -151,7 +160,7 @@ public record BatchSummary(
         warned.stream().limit(limit).toList(),
         partial.size(),
         partial.stream().limit(limit).toList(),
-        question.expect().isMissedOver(allRuns, decided, held),
+        question.expect().isMissedOver(allRuns, decided.size(), held),
         PeakSpread.of(question.query().modality(), peaks, limit));
   }
 }

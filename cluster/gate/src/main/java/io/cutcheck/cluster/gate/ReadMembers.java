@@ -3,11 +3,13 @@ package io.cutcheck.cluster.gate;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.CostTable;
 import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejection;
@@ -16,6 +18,7 @@ import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Results;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,11 +34,13 @@ public record ReadMembers(
     implements Query<ReadMembers.Page> {
   private static final int PAGE_BYTES = 2 << 20;
   private static final int MOST_REJECTIONS = 10_000;
+  private static final int MOST_MERGED = 1000;
 
   /** How much is read of each member. */
   public enum Detail {
     /**
-     * Its run's statuses, whoever asked for them. They are shown, and no batch is judged by them.
+     * Its run's statuses, whoever asked for them, and with the runs that are only kept. They are
+     * shown, and no batch is judged by them.
      */
     KNOWN_STATUSES,
     STATUSES,
@@ -80,6 +85,7 @@ public record ReadMembers(
 
   /**
    * @param inDoubt whether a forced rebuild may have lost some of its runs
+   * @param kept those of the runs that are no members
    * @param rejections only on the first page and the last
    * @param millis what each question has taken in all; only on the last page
    */
@@ -87,6 +93,7 @@ public record ReadMembers(
       BatchRow batch,
       boolean inDoubt,
       PackedMembers runs,
+      List<String> kept,
       List<Rejection> rejections,
       List<Long> millis,
       boolean last) {}
@@ -102,9 +109,14 @@ public record ReadMembers(
     var runs = new ArrayList<Run>();
     var join = new ResultJoin(rows, batchId, version);
     int bytes = 0;
-    var members = MemberTable.MEMBERS.after(rows, after, batchId).iterator();
-    while (bytes < PAGE_BYTES && runs.size() < limit && members.hasNext()) {
-      runs.add(run(rows, join, members.next().value()));
+    boolean withKept = detail == Detail.KNOWN_STATUSES && row.counts().kept() > 0;
+    int most = withKept ? Math.min(limit, MOST_MERGED) : limit;
+    Iterator<MemberRow> members =
+        withKept
+            ? KeptRuns.withMembers(rows, row, after, most + 1).iterator()
+            : MemberTable.MEMBERS.after(rows, after, batchId).map(Table.Entry::value).iterator();
+    while (bytes < PAGE_BYTES && runs.size() < most && members.hasNext()) {
+      runs.add(run(rows, join, members.next()));
       bytes += runs.getLast().bytes();
     }
     boolean last = !members.hasNext();
@@ -113,7 +125,13 @@ public record ReadMembers(
             ? Rejections.REJECTIONS.values(rows, batchId).limit(MOST_REJECTIONS).toList()
             : List.of();
     List<Long> millis = last && version != null ? CostTable.of(rows, batchId, version) : List.of();
-    return new Page(row, Doubt.covers(rows, row), PackedMembers.of(runs), rejections, millis, last);
+    List<String> kept =
+        runs.stream()
+            .map(Run::name)
+            .filter(run -> withKept && KeptRuns.KEPT.has(rows, batch, run))
+            .toList();
+    return new Page(
+        row, Doubt.covers(rows, row), PackedMembers.of(runs), kept, rejections, millis, last);
   }
 
   private Run run(Rows rows, ResultJoin join, MemberRow member) {

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.catalog.batch.Failure;
 import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.Findings;
@@ -26,19 +27,20 @@ class DeletedBatchTest {
   private final PlayedCatalog played = new PlayedCatalog();
 
   @Test
-  void itsRemainsAreShortUntilARunIsUploaded() throws Exception {
+  void itsRemainsHaveNoRunUntilOneIsUploaded() throws Exception {
     uploadPassing("kept");
     played.catalog.execute(new Pin(played.now(), "kept", true));
     assertThat(played.add("b", 2, "hn").gate("b", Baseline.NONE)).isOne();
 
     for (int deletion = 0; deletion < 2; deletion++) {
       played.catalog.execute(new StartOrder(played.now(), OrderRow.Kind.DELETE, "b", null));
-      assertThat(played.gate("b", Baseline.NONE)).isEqualTo(3);
+      assertThat(played.gate("b", Baseline.NONE)).isEqualTo(2);
+      assertThat(played.batches.describe("b", 9).kept()).containsExactly("kept");
       assertThat(played.batches.summary("b", "s", 0).shortfall().message())
-          .isEqualTo("it was deleted, and pins have kept 1 of its 3 runs");
+          .isEqualTo("it was deleted, and the runs that pins have kept count in no batch");
     }
     played.batches.declare(played.now(), "b", Baseline.NONE, 1);
-    assertThat(played.gate("b", PlayedCatalog.MAIN)).isEqualTo(3);
+    assertThat(played.gate("b", PlayedCatalog.MAIN)).isEqualTo(2);
 
     uploadPassing("new");
     assertThat(played.gate("b", PlayedCatalog.MAIN)).isZero();
@@ -88,6 +90,39 @@ class DeletedBatchTest {
     assertThat(List.of(uploadPassing("first"), uploadPassing("second"))).containsOnly("s@v1");
   }
 
+  @Test
+  void aPinnedRunExcusesNothingThroughSince() throws Exception {
+    upload("kept", "hn", PlayedCatalog.failures("hn"));
+    pinAndDelete();
+    uploadPassing("new");
+    played.add("trial", 1, "hn");
+    assertThat(played.gate("trial", new Baseline(null, null, "b"))).isOne();
+  }
+
+  @Test
+  void aPinnedRunMeetsNoSometimes() throws Exception {
+    played.use(
+        "[q]\nquery = 'possibly true'\nexpect = 'sometimes'\n[r]\nquery = 'possibly false'\n");
+    played.add("b", 1, "nn");
+    upload("kept", "hn", List.of());
+    assertThat(played.gate("b", Baseline.NONE)).isZero();
+    pinAndDelete();
+    played.add("b", 1, "nn");
+    assertThat(played.gate("b", Baseline.NONE)).isOne();
+    upload("kept", "hn", List.of());
+    assertThat(played.gate("b", Baseline.NONE)).as("once it is sent again").isZero();
+  }
+
+  @Test
+  void theNextBatchOfItsNameDoesNotInheritItsLine() throws Exception {
+    assertThat(played.night("broken", 10).gate("broken", PlayedCatalog.MAIN)).isOne();
+    uploadPassing("kept");
+    assertThat(played.night("b", 10).gate("b", PlayedCatalog.MAIN)).isZero();
+    pinAndDelete();
+    uploadPassing("new");
+    assertThat(played.night("b", 10).gate("b", Baseline.NONE)).isOne();
+  }
+
   private void pinAndDelete() throws Unavailable {
     played.catalog.execute(new Pin(played.now(), "kept", true));
     played.catalog.execute(new StartOrder(played.now(), OrderRow.Kind.DELETE, "b", null));
@@ -95,6 +130,10 @@ class DeletedBatchTest {
 
   /** Returns the version that it was asked. */
   private String uploadPassing(String run) throws Unavailable {
+    return upload(run, "nn", List.of());
+  }
+
+  private String upload(String run, String statuses, List<Failure> failures) throws Unavailable {
     Blob blob = Sha256.of(new byte[1]);
     var file = new StoredFile(run, blob, List.of(), played.catalog.position());
     var upload =
@@ -114,10 +153,10 @@ class DeletedBatchTest {
             List.of());
     CheckRow check =
         played.catalog.execute(new Upload(file, "n", List.of(upload))).getFirst().check();
-    Findings passed = check.findings().with(check.results().withStatuses("nn"));
+    var found = new Findings(check.results().withStatuses(statuses), failures, null, Map.of());
     played.catalog.execute(
         new Publish(
-            file, List.of(new Publish.Item(check.id(), null, file.whole(), passed, List.of()))));
+            file, List.of(new Publish.Item(check.id(), null, file.whole(), found, List.of()))));
     return check.id().name();
   }
 }

@@ -74,14 +74,19 @@ final class PlayedCatalog {
     return add(batch, count, letters, true);
   }
 
-  PlayedCatalog add(String batch, int count, String letters, boolean withFingerprints) {
+  static List<Failure> failures(String letters) {
     var failures = new ArrayList<Failure>();
-    for (int at = 0; at < 2 && withFingerprints; at++) {
+    for (int at = 0; at < 2; at++) {
       if (letters.charAt(at) == 'h') {
         String id = new Fingerprint("xy".substring(at, at + 1), "set").id();
         failures.add(new Failure(at, id, "failed", "set", null, List.of(at), List.of(at), null));
       }
     }
+    return failures;
+  }
+
+  PlayedCatalog add(String batch, int count, String letters, boolean withFingerprints) {
+    List<Failure> failures = withFingerprints ? failures(letters) : List.of();
     var results = new Results(letters, false, List.of(), Map.of());
     List<String> prints = failures.stream().map(Failure::fingerprint).toList();
     Call call = now();
@@ -92,7 +97,7 @@ final class PlayedCatalog {
           for (int made = 0; made < count; made++) {
             String run = "r" + runs++;
             MemberTable.put(
-                tx, batch, new MemberRow(run, runs, "", 1, false, false, 0, Tags.NONE, List.of()));
+                tx, batch, new MemberRow(run, runs, "", 1, false, 0, Tags.NONE, List.of()));
             ResultTable.put(
                 tx, batch, version, new ResultRow(run, results, false, prints), failures);
           }

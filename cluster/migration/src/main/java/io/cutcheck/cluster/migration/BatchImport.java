@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejection;
@@ -59,19 +60,7 @@ final class BatchImport {
   private String open(Transaction tx) {
     if (!BatchTable.BATCHES.has(tx, old.name())) {
       BatchTable.put(
-          tx,
-          new BatchRow(
-              old.name(),
-              id,
-              old.start().toString(),
-              0,
-              ClusterState.clock(tx),
-              0,
-              BatchRow.Declaration.NONE,
-              BatchRow.Counts.NONE,
-              0,
-              false,
-              0));
+          tx, BatchRow.empty(old.name(), id, old.start().toString(), ClusterState.clock(tx)));
     }
     return old.name();
   }
@@ -85,16 +74,16 @@ final class BatchImport {
             run.facts().events(),
             run.tags(),
             List.of());
-    MemberTable.put(tx, open(tx), old.deletion() == null ? member : member.afterDeletion());
-    if (old.deletion() != null) {
-      // As after a deletion of today's, what stays is only the batch's remains.
-      BatchTable.put(tx, BatchTable.BATCHES.get(tx, old.name()).orElseThrow().asRemains());
+    if (old.deletion() == null) {
+      MemberTable.put(tx, open(tx), member);
+    } else {
+      KeptRuns.put(tx, open(tx), member);
     }
   }
 
   private static MemberRow member(
       String run, long id, String hash, int events, Tags tags, List<String> warnings) {
-    return new MemberRow(run, id, hash, events, false, false, 0, tags, warnings);
+    return new MemberRow(run, id, hash, events, false, 0, tags, warnings);
   }
 
   void noteAsked(String version) {
@@ -114,7 +103,12 @@ final class BatchImport {
 
   /** A bare name that is not bound means the last edit that was asked, or else the last draft. */
   void bind(Transaction tx) {
-    if (!BatchTable.BATCHES.has(tx, old.name())) {
+    BatchRow row = BatchTable.BATCHES.get(tx, old.name()).orElse(null);
+    if (row == null) {
+      return;
+    }
+    if (old.deletion() != null && row.counts().rejected() + row.counts().expired() == 0) {
+      BatchTable.remove(tx, row);
       return;
     }
     var asked = new HashSet<>(ResultTable.versions(tx, id));
@@ -145,9 +139,7 @@ final class BatchImport {
       if (mayHaveFailed(tx, entry.problem())) {
         // Neither their names nor their number is known. One that was never asked passes nothing.
         MemberTable.put(
-            tx,
-            open(tx),
-            new MemberRow(entry.run(), 0, "", 0, true, false, 0, Tags.NONE, List.of()));
+            tx, open(tx), new MemberRow(entry.run(), 0, "", 0, true, 0, Tags.NONE, List.of()));
       }
     } else if (member != null) {
       // A rejection of its name is mended.

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
@@ -76,7 +77,8 @@ public final class Recount {
       Optional<MemberRow> member =
           BatchTable.BATCHES
               .get(rows, name)
-              .flatMap(batch -> MemberTable.MEMBERS.get(rows, batch.id(), run.name()));
+              .flatMap(batch -> MemberTable.MEMBERS.get(rows, batch.id(), run.name()))
+              .or(() -> KeptRuns.KEPT.get(rows, name, run.name()));
       require(
           member.filter(it -> it.runId() == run.id() && !it.expired()).isPresent(),
           name + " lacks " + run);
@@ -97,13 +99,24 @@ public final class Recount {
             BatchRow.Counts.NONE,
             batch.order(),
             batch.deleting(),
-            batch.formerRuns()));
+            batch.deleted()));
     Rejections.REJECTIONS
         .values(rows, batch.id())
         .forEach(it -> Rejections.put(fresh, batch.name(), it));
     MemberTable.MEMBERS.values(rows, batch.id()).forEach(member -> member(batch, member));
+    KeptRuns.KEPT.values(rows, batch.name()).forEach(run -> kept(batch, run));
     BatchRow.Counts counts = BatchTable.BATCHES.get(fresh, batch.name()).orElseThrow().counts();
     require(counts.equals(batch.counts()), batch + " really has " + counts);
+  }
+
+  private void kept(BatchRow batch, MemberRow run) {
+    KeptRuns.put(fresh, batch.name(), run);
+    require(
+        !MemberTable.MEMBERS.has(rows, batch.id(), run.run())
+            && RunTable.find(rows, run.run(), run.runId())
+                .filter(it -> it.batches().contains(batch.name()))
+                .isPresent(),
+        batch.name() + " wrongly keeps " + run);
   }
 
   private void member(BatchRow batch, MemberRow member) {

@@ -12,8 +12,8 @@ import io.cutcheck.cluster.catalog.call.Setting;
  * @param changed the block that last changed anything of it
  * @param order the id of the order that is being worked off on it, or zero
  * @param deleting whether that order removes it
- * @param formerRuns how many it had when it was deleted, if no run has been uploaded to it since;
- *     else zero. Until then it is only the pinned remains of that batch
+ * @param deleted whether the batch is gone, and this row only lists its {@link KeptRuns}. Whatever
+ *     is next sent to that name makes another batch
  */
 public record BatchRow(
     String name,
@@ -26,7 +26,7 @@ public record BatchRow(
     Counts counts,
     long order,
     boolean deleting,
-    int formerRuns) {
+    boolean deleted) {
   /**
    * What its sender says about it.
    *
@@ -43,10 +43,15 @@ public record BatchRow(
   /**
    * Of its members whose runs are stored or have expired, and of its rejections.
    *
-   * @param leftOver those members that were sent only to a deleted batch of this name
+   * @param kept the {@link KeptRuns} under its name, which are no members
    */
-  public record Counts(int stored, int expired, int rejected, int leftOver) {
+  public record Counts(int stored, int expired, int rejected, int kept) {
     public static final Counts NONE = new Counts(0, 0, 0, 0);
+
+    /** How many stored runs it lists. */
+    public int listed() {
+      return stored + kept;
+    }
   }
 
   /** What a reader calls first: no part of a batch that is going may pass for the whole. */
@@ -59,49 +64,43 @@ public record BatchRow(
 
   public BatchRow with(Declaration said) {
     return new BatchRow(
-        name, id, created, setAt, clock, changed, said, counts, order, deleting, formerRuns);
+        name, id, created, setAt, clock, changed, said, counts, order, deleting, deleted);
+  }
+
+  /** One that has been sent nothing yet. */
+  public static BatchRow empty(String name, long id, String created, long clock) {
+    return new BatchRow(
+        name, id, created, 0, clock, 0, Declaration.NONE, Counts.NONE, 0, false, false);
   }
 
   public BatchRow withOrder(long started, boolean deletes) {
-    int former = deletes ? asRemains().formerRuns : formerRuns;
-    Declaration said =
-        deletes
-            ? new Declaration(declared.line, declared.base, Declaration.NONE.runs, false)
-            : declared;
     return new BatchRow(
-        name, id, created, setAt, clock, changed, said, counts, started, deletes, former);
+        name, id, created, setAt, clock, changed, declared, counts, started, deletes, deleted);
   }
 
-  public BatchRow asRemains() {
-    int former = Math.max(formerRuns, counts.stored + counts.expired);
+  BatchRow afterDeletion() {
     return new BatchRow(
-        name, id, created, setAt, clock, changed, declared, counts, order, deleting, former);
+        name, id, created, setAt, clock, changed, Declaration.NONE, counts, 0, false, true);
   }
 
-  /** An upload begins a deleted batch anew, as it would if no pin had kept anything. */
-  BatchRow uploadedTo() {
-    return new BatchRow(
-        name, id, created, setAt, clock, changed, declared, counts, order, deleting, 0);
-  }
-
-  BatchRow plus(int stored, int expired, int rejected, int leftOver) {
+  BatchRow plus(int stored, int expired, int rejected, int kept) {
     var sum =
         new Counts(
             counts.stored + stored,
             counts.expired + expired,
             counts.rejected + rejected,
-            counts.leftOver + leftOver);
+            counts.kept + kept);
     return new BatchRow(
-        name, id, created, setAt, clock, changed, declared, sum, order, deleting, formerRuns);
+        name, id, created, setAt, clock, changed, declared, sum, order, deleting, deleted);
   }
 
   BatchRow sent(long block, long now) {
     return new BatchRow(
-        name, id, created, block, now, changed, declared, counts, order, deleting, formerRuns);
+        name, id, created, block, now, changed, declared, counts, order, deleting, deleted);
   }
 
   BatchRow changedAt(long block) {
     return new BatchRow(
-        name, id, created, setAt, clock, block, declared, counts, order, deleting, formerRuns);
+        name, id, created, setAt, clock, block, declared, counts, order, deleting, deleted);
   }
 }

@@ -50,24 +50,15 @@ public final class BatchTable {
   /** The batch to which a client sends something. It is made if need be. */
   public static BatchRow open(Transaction tx, Call call, String name, String time) {
     long block = call.set(tx, Absences.at(tx, BATCHES.key(name)), true, "the batch " + name);
-    BatchRow batch =
-        BATCHES
-            .get(tx, name)
-            .orElseGet(
-                () ->
-                    new BatchRow(
-                        name,
-                        ClusterState.newId(tx),
-                        time,
-                        0,
-                        0,
-                        0,
-                        BatchRow.Declaration.NONE,
-                        BatchRow.Counts.NONE,
-                        0,
-                        false,
-                        0));
-    return put(tx, batch.readable().sent(block, ClusterState.clock(tx)));
+    BatchRow batch = BATCHES.get(tx, name).map(BatchRow::readable).orElse(null);
+    if (batch == null || batch.deleted()) {
+      int kept = batch == null ? 0 : batch.counts().kept();
+      if (batch != null) {
+        erase(tx, batch);
+      }
+      batch = BatchRow.empty(name, ClusterState.newId(tx), time, 0).plus(0, 0, 0, kept);
+    }
+    return put(tx, batch.sent(block, ClusterState.clock(tx)));
   }
 
   /**
@@ -99,20 +90,19 @@ public final class BatchTable {
     return batch;
   }
 
-  /** For one that has an order, and neither members nor rejections. */
+  /** For one that has neither members nor rejections left. */
   public static void remove(Transaction tx, BatchRow batch) {
-    forget(tx, batch.id());
-    BY_ID.delete(tx, batch.id());
+    erase(tx, batch);
+    if (batch.counts().kept() > 0) {
+      put(tx, batch.afterDeletion());
+    }
+  }
+
+  private static void erase(Transaction tx, BatchRow batch) {
+    long id = batch.id();
+    BY_ID.delete(tx, id);
     BATCHES.delete(tx, batch.name());
-  }
-
-  /** For the pinned remains of a deleted batch, when a run is uploaded to that name again. */
-  static void beginAnew(Transaction tx, BatchRow remains) {
-    forget(tx, remains.id());
-    put(tx, remains.uploadedTo());
-  }
-
-  private static void forget(Transaction tx, long id) {
+    EMPTY.delete(tx, batch.clock(), id);
     BINDINGS.scan(tx, id).toList().forEach(entry -> tx.write(entry.key(), null));
     UNANSWERED.scan(tx, id).toList().forEach(entry -> tx.write(entry.key(), null));
     GateTable.remove(tx, id);
@@ -144,13 +134,6 @@ public final class BatchTable {
         .or(() -> bound.flatMap(version));
   }
 
-  /** The same for an upload, which begins a deleted batch anew. */
-  public static Optional<SuiteRow> suiteToUpload(Rows rows, String batch, String name) {
-    boolean isRemains =
-        batch != null && BATCHES.get(rows, batch).filter(it -> it.formerRuns() > 0).isPresent();
-    return suiteToAsk(rows, isRemains ? null : batch, name);
-  }
-
   /** The exact name of the version that a reader of the batch means. Empty if none is bound. */
   public static Optional<String> suiteToRead(Rows rows, BatchRow batch, String name) {
     return SuiteVersion.parse(name).isPresent()
@@ -160,6 +143,9 @@ public final class BatchTable {
 
   public static void bind(Transaction tx, String name, SuiteRow suite, boolean altered) {
     BatchRow batch = require(tx, name);
+    if (batch.deleted()) {
+      return;
+    }
     String bare = SuiteVersion.bareName(suite.version());
     if (BINDINGS.get(tx, batch.id(), bare).map(old -> old.altered && !altered).orElse(true)) {
       BINDINGS.put(tx, new Binding(suite.version(), altered), batch.id(), bare);
@@ -182,6 +168,6 @@ public final class BatchTable {
   }
 
   private static boolean isEmpty(BatchRow batch) {
-    return batch.counts().stored() == 0 && batch.order() == 0;
+    return batch.counts().listed() == 0 && batch.order() == 0;
   }
 }

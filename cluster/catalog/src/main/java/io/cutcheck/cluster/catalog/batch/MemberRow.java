@@ -7,8 +7,6 @@ import java.util.List;
  * A run in one batch.
  *
  * @param tarHash that of the stored run
- * @param leftOver whether a pin has kept it through the batch's deletion, and no upload has
- *     followed
  * @param setAt the block of its last upload to this batch
  * @param tags those that this batch was sent
  * @param warnings those of a repeated upload, which no report has
@@ -19,15 +17,10 @@ public record MemberRow(
     String tarHash,
     int events,
     boolean expired,
-    boolean leftOver,
     long setAt,
     Tags tags,
     List<String> warnings) {
   MemberRow afterExpiry() {
-    return new MemberRow(run, runId, tarHash, events, true, leftOver, setAt, tags, warnings);
-  }
-
-  public MemberRow afterDeletion() {
-    return new MemberRow(run, runId, tarHash, events, expired, true, setAt, tags, warnings);
+    return new MemberRow(run, runId, tarHash, events, true, setAt, tags, warnings);
   }
 }

@@ -26,9 +26,7 @@ public final class MemberTable {
   public static void join(Transaction tx, RunRow run, RunUpload upload) {
     String batch = upload.batch();
     BatchRow row = BatchTable.require(tx, batch);
-    if (row.formerRuns() > 0) {
-      BatchTable.beginAnew(tx, row);
-    }
+    KeptRuns.remove(tx, batch, run.name());
     MemberRow old =
         MEMBERS.get(tx, row.id(), run.name()).or(() -> expiredTwin(tx, row, upload)).orElse(null);
     String hash = run.facts().tar().hash();
@@ -51,8 +49,7 @@ public final class MemberTable {
     put(
         tx,
         batch,
-        new MemberRow(
-            run.name(), run.id(), hash, events, false, false, tx.position(), tags, warnings));
+        new MemberRow(run.name(), run.id(), hash, events, false, tx.position(), tags, warnings));
   }
 
   /**
@@ -78,18 +75,27 @@ public final class MemberTable {
   /** Whether the member has no warning, and was asked every version that its batch was. */
   public static boolean isSettled(Rows rows, String batch, String run) {
     long id = BatchTable.require(rows, batch).id();
-    return MEMBERS.get(rows, id, run).orElseThrow().warnings().isEmpty()
-        && ResultTable.versions(rows, id).stream()
-            .allMatch(version -> ResultTable.RESULTS.has(rows, id, version, run));
+    return KeptRuns.KEPT.has(rows, batch, run)
+        || MEMBERS.get(rows, id, run).orElseThrow().warnings().isEmpty()
+            && ResultTable.versions(rows, id).stream()
+                .allMatch(version -> ResultTable.RESULTS.has(rows, id, version, run));
   }
 
   public static void expire(Transaction tx, String batch, String run) {
+    if (KeptRuns.remove(tx, batch, run)) {
+      return;
+    }
     long id = BatchTable.require(tx, batch).id();
     put(tx, batch, MEMBERS.get(tx, id, run).orElseThrow().afterExpiry());
   }
 
-  /** Takes the member out, with its results. The run's row is the caller's concern. */
+  /**
+   * Takes the member out, with its results, or the kept run. The run's row is the caller's concern.
+   */
   public static void remove(Transaction tx, String name, String run) {
+    if (KeptRuns.remove(tx, name, run)) {
+      return;
+    }
     BatchRow batch = BatchTable.require(tx, name);
     MemberRow old = MEMBERS.get(tx, batch.id(), run).orElseThrow();
     ResultTable.removeAll(tx, batch.id(), run);

@@ -92,7 +92,9 @@ public final class Rejections {
 
   public static void lost(Transaction tx, String batch, RunRow run) {
     String message = "every copy of the logs is lost; upload them again";
-    put(tx, batch, new Rejection(run.name(), problem(LOST, message), run.uploaded(), 0));
+    if (!KeptRuns.KEPT.has(tx, batch, run.name())) {
+      put(tx, batch, new Rejection(run.name(), problem(LOST, message), run.uploaded(), 0));
+    }
   }
 
   public static void forgetLoss(Transaction tx, String batch, String run) {

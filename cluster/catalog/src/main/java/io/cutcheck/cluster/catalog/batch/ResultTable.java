@@ -21,9 +21,11 @@ public final class ResultTable {
 
   private ResultTable() {}
 
-  /** From now on, the batch follows this check of one of its members. */
+  /** From now on, the batch follows this check, unless its run is only kept. */
   public static void ask(Transaction tx, String batch, CheckRow check) {
-    put(tx, batch, check.id().name(), ResultRow.of(check), check.findings().failures());
+    if (!KeptRuns.KEPT.has(tx, batch, check.id().run())) {
+      put(tx, batch, check.id().name(), ResultRow.of(check), check.findings().failures());
+    }
   }
 
   /** The check has changed, which concerns the batch if it has asked for it. */

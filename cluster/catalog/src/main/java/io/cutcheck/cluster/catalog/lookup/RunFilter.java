@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -30,7 +31,7 @@ public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tag
     if (batch != null && prefixes.equals(Prefixes.ANY) && tags.isEmpty() && pinned == null) {
       return BatchTable.BATCHES
           .get(rows, batch)
-          .map(row -> row.readable().counts().stored())
+          .map(row -> row.readable().counts().listed())
           .orElse(0);
     }
     if (batch != null
@@ -54,6 +55,7 @@ public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tag
         ? run.tags()
         : batchId(rows)
             .flatMap(id -> MemberTable.MEMBERS.get(rows, id, run.name()))
+            .or(() -> KeptRuns.KEPT.get(rows, batch, run.name()))
             .orElseThrow()
             .tags();
   }
@@ -71,8 +73,16 @@ public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tag
   }
 
   private Stream<String> members(Rows rows, long id, String prefix, String after) {
-    Key all = MemberTable.MEMBERS.key(id);
-    return MemberTable.MEMBERS
+    Stream<String> members = stored(rows, MemberTable.MEMBERS, id, prefix, after);
+    return KeptRuns.KEPT.hasAny(rows, batch)
+        ? Stream.concat(members, stored(rows, KeptRuns.KEPT, batch, prefix, after)).sorted()
+        : members;
+  }
+
+  private Stream<String> stored(
+      Rows rows, Table<MemberRow> table, Object owner, String prefix, String after) {
+    Key all = table.key(owner);
+    return table
         .between(rows, from(all, prefix, after), all.with(prefix + NameRule.BEYOND))
         .map(Table.Entry::value)
         .filter(member -> !member.expired())

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -57,7 +58,8 @@ public record UploadTargets(List<String> runs, String batch, String suite, boole
     }
     String qualified = NameRule.qualified(name, batch);
     RunRow twin = RunTable.RUNS.get(rows, qualified).orElse(null);
-    boolean isMember = run != null && run.batches().contains(batch);
+    boolean isMember =
+        run != null && run.batches().contains(batch) && !KeptRuns.KEPT.has(rows, batch, name);
     if (twin != null
         || !isMember
             && batchId.filter(id -> MemberTable.MEMBERS.has(rows, id, qualified)).isPresent()) {

@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.catalog.order;
 
-import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejection;
@@ -39,12 +39,7 @@ final class OrderStep {
 
   OrderRow take() {
     long id = batch().id();
-    List<MemberRow> members =
-        MemberTable.MEMBERS
-            .after(tx, order.cursor(), id)
-            .limit(Orders.STEP)
-            .map(Table.Entry::value)
-            .toList();
+    List<MemberRow> members = KeptRuns.withMembers(tx, batch(), order.cursor(), Orders.STEP);
     for (MemberRow member : members) {
       RunRow run = RunTable.find(tx, member.run(), member.runId()).orElse(null);
       if (order.removes()) {
@@ -76,10 +71,12 @@ final class OrderStep {
 
   /** Only what this batch has asked for, and not what has joined it since. */
   private void cancel(long id, MemberRow member, RunRow run) {
+    boolean isKept = KeptRuns.KEPT.has(tx, order.batch(), run.name());
     List<CheckRow> checks =
         CheckTable.ofSuite(tx, run.id(), SuiteVersion.bareName(order.suite()))
             .filter(check -> isNamed(check.id().name()))
-            .filter(check -> ResultTable.RESULTS.has(tx, id, check.id().name(), run.name()))
+            .filter(
+                check -> isKept || ResultTable.RESULTS.has(tx, id, check.id().name(), run.name()))
             .toList();
     boolean isLater = order.call().isSurelyBefore(member.setAt());
     for (CheckRow check : isLater ? List.<CheckRow>of() : checks) {
@@ -101,7 +98,8 @@ final class OrderStep {
     if (run == null) {
       MemberTable.remove(tx, order.batch(), member.run());
     } else if (run.batches().size() == 1 && run.isPinned()) {
-      MemberTable.put(tx, order.batch(), member.afterDeletion());
+      MemberTable.remove(tx, order.batch(), run.name());
+      KeptRuns.put(tx, order.batch(), member);
       tally = tally.plusPinned(run.name());
     } else if (run.batches().size() == 1) {
       RunTable.delete(tx, run);
@@ -114,21 +112,17 @@ final class OrderStep {
     }
   }
 
-  /** True once none is left but those that tell of a staying member's loss. */
+  /** True once none is left. */
   private boolean clearRejections(long id) {
-    List<Rejection> some =
-        Rejections.REJECTIONS
-            .values(tx, id)
-            .filter(it -> !MemberTable.MEMBERS.has(tx, id, it.name()))
-            .limit(Orders.STEP)
-            .toList();
+    List<Rejection> some = Rejections.REJECTIONS.values(tx, id).limit(Orders.STEP).toList();
+
     some.forEach(rejection -> Rejections.remove(tx, order.batch(), rejection.name()));
     return some.size() < Orders.STEP;
   }
 
   private void finish() {
     BatchRow batch = batch();
-    if (order.removes() && batch.counts().equals(BatchRow.Counts.NONE)) {
+    if (order.removes()) {
       BatchTable.remove(tx, batch);
     } else {
       BatchTable.put(tx, batch.withOrder(0, false));

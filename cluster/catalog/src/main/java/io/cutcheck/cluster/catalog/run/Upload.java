@@ -74,7 +74,7 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
     }
     SuiteRow suite = null;
     if (upload.suite() != null) {
-      suite = BatchTable.suiteToUpload(tx, upload.batch(), upload.suite().name()).orElse(null);
+      suite = BatchTable.suiteToAsk(tx, upload.batch(), upload.suite().name()).orElse(null);
       if (suite == null) {
         return UploadOutcome.of(UploadOutcome.Kind.NO_SUITE, old);
       }

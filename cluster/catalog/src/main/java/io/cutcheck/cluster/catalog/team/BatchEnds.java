@@ -64,8 +64,7 @@ public record BatchEnds(long after) implements Query<BatchEnds.Page> {
     BatchRow.Counts counts = batch.counts();
     Integer size = batch.declared().runs().value();
     return batch.declared().stopped()
-        || size != null
-            && counts.stored() + counts.expired() + counts.rejected() - counts.leftOver() >= size;
+        || size != null && counts.stored() + counts.expired() + counts.rejected() >= size;
   }
 
   private static boolean anyRunning(Totals totals) {
