@@ -35,13 +35,7 @@ final class BatchGate {
     answer.night().ifPresent(night -> nights.put(suite, night));
 
     answer.shortfall().ifPresent(this::say);
-    if (!answer.isStored()
-        && new GateAnswer(client.read(suite, Reference.NONE)).code() != answer.code()) {
-      say(
-          "this gate could not be stored, as with a token that may only read, so the batch's page"
-              + " gives another answer; this one is at "
-              + answer.link());
-    }
+
     if (!answer.hasBaseline() && !answer.alarmingIssues().isEmpty()) {
       say("with no --line, --base or --since, nothing but a mute excuses a failure");
     }

@@ -31,15 +31,6 @@ final class GateAnswer {
     return report.has("excused");
   }
 
-  /** Whether the batch's page knows of this gate. */
-  boolean isStored() {
-    return report.path("stored").asBoolean();
-  }
-
-  String link() {
-    return report.path("link").asText();
-  }
-
   JsonNode digest() {
     return report.path("digest");
   }

@@ -127,6 +127,21 @@ class GateBrowserTest {
   }
 
   @Test
+  void whatABatchWasAskedOnItsPageCountsAsInTheGate() throws IOException {
+    Team team = team("probed");
+    team.submit("mon", ".");
+    open("batches/probed-mon");
+    ask("possibly true");
+    browser.awaitText(".note.gate.failed", "the gate exits with 1");
+    assertThat(team.command("digest", "probed-mon", "--fail-on-new").exit()).isOne();
+
+    open("");
+    browser.awaitText(row("probed-mon"), "1 issue new or back");
+    open("batches/probed-mon");
+    browser.awaitText(".tabs [aria-current] .failed", "asked-");
+  }
+
+  @Test
   void aBatchOrRunWithTwoSuitesOpensOnTheFailingOneAndMarksBoth() throws IOException {
     Team team = team("second");
     Path run = team.runs("x").getFirst();

@@ -102,7 +102,7 @@ class LinesTest {
   }
 
   @Test
-  void theDigestKnowsOfAGatesSinceOrElseThatGateSaysSo() throws IOException {
+  void theDigestKnowsOfAnyGatesSince() throws IOException {
     Team team = team("strict", Role.WRITE);
     team.submit("release", "....");
     team.night("mon", "xxx.");
@@ -110,13 +110,10 @@ class LinesTest {
     Ran read =
         team("strict", Role.READ).command("digest", "strict-tue", GATE, "--since=strict-release");
     assertThat(read.exit()).isOne();
-    assertThat(read.err())
-        .contains(
-            "page gives another answer",
-            "/#/batches/strict-tue/checks/strict?alone=true&line=main&since=strict-release");
+    assertThat(team.command("digest", "strict-tue").out()).isEqualTo(read.out());
 
     Ran written = team.command("digest", "strict-tue", GATE, "--since=strict-release");
-    assertThat(written.err()).doesNotContain("another answer");
+
     assertThat(team.command("digest", "strict-tue").out()).isEqualTo(written.out());
     assertThat(team("strict", Role.READ).command("digest", "strict-tue", GATE).exit()).isZero();
   }

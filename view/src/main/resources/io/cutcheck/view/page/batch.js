@@ -1,6 +1,6 @@
 // A batch against a suite: progress, then each query, with what needs attention first.
 import { poll, load, request, saved } from 'page/api.js';
-import { ownSuites, queryBox } from 'page/query-box.js';
+import { queryBox } from 'page/query-box.js';
 import { workButton } from 'page/cancel.js';
 import { copyButton, errorNote, go, html, inBatch, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
 import { groupRow } from 'page/groups.js';
@@ -99,8 +99,8 @@ function unchecked(batch, about) {
     runChips(about.runs, (run) => runLink(batch, run))];
 }
 
-/** Follows one suite's digest. The address's `options` may name a gate's baseline. */
-async function suitePanel(batch, suite, signal, options) {
+/** Follows one suite's digest. */
+async function suitePanel(batch, suite, signal) {
   const url = path('v1', 'batches', batch, 'checks', suite);
   const [head, body] = [html('div'), html('div')];
   const work = workButton(url, update);
@@ -108,7 +108,7 @@ async function suitePanel(batch, suite, signal, options) {
   let last;
 
   async function update() {
-    const digest = await load(`${url}/digest?limit=${names}${options.size ? `&${options}` : ''}`, { key: 'digest', signal });
+    const digest = await load(`${url}/digest?limit=${names}`, { key: 'digest', signal });
     const expand = !saved && names === FEW_NAMES && (({ currentTarget }) => {
       names = MANY_NAMES;
       last = null;
@@ -127,7 +127,7 @@ async function suitePanel(batch, suite, signal, options) {
   return [head, work.element, body];
 }
 
-export async function batchScreen({ show, signal, options }, batch, wanted) {
+export async function batchScreen({ show, signal }, batch, wanted) {
   const [tabs, body] = [html('div'), html('div')];
   let [about, suite, last] = [{ runs: [] }, saved ? saved.digest.suite : wanted];
   let isOpen = false;
@@ -136,7 +136,7 @@ export async function batchScreen({ show, signal, options }, batch, wanted) {
   async function followSuites() {
     about = await load(`${path('v1', 'batches', batch)}?limit=${MANY_NAMES}`, { signal });
     const all = [...new Set([...about.suites, suite])].filter(Boolean);
-    const own = ownSuites(about.suites);
+    const own = about.suites;
     const results = all.length > 1 ? await loadResults(batch, own, signal) : [];
     const kinds = new Map(results.map((one, at) => [own[at], kindOfBatch(one)]));
     if (isOpen && !suite && all.length) return go(location.hash);
@@ -149,9 +149,9 @@ export async function batchScreen({ show, signal, options }, batch, wanted) {
   }
 
   if (!saved) await poll(signal, followSuites);
-  if (suite) refill(body, await suitePanel(batch, suite, signal, options));
+  if (suite) refill(body, await suitePanel(batch, suite, signal));
   isOpen = true;
-  const markdown = async () => (await request('GET', `${path('v1', 'batches', batch, 'checks', suite, 'digest.md')}?${options}`)).text();
+  const markdown = async () => (await request('GET', path('v1', 'batches', batch, 'checks', suite, 'digest.md'))).text();
   show([[batch, link('batches', batch)]],
     html('div.heading', html('h1', batch), suite && (!saved || suite !== 'suite') && html('span.quiet', `against ${suite}`),
       !saved && suite && copyButton('Copy as Markdown', markdown)),

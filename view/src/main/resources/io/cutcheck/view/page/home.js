@@ -1,7 +1,6 @@
 // The first screen: each batch's results, newest first; each query's trend; and a way to any run.
 import { load, poll } from 'page/api.js';
 import { errorNote, html, link, number, path, plural, refill, refresh, table } from 'page/dom.js';
-import { ownSuites } from 'page/query-box.js';
 import { gateBadge, loadResults, shortBadge } from 'page/standing.js';
 import { badge, bar } from 'page/status.js';
 
@@ -24,7 +23,7 @@ export const runFinder = () => html('input', {
 /** Of every suite, since any may have failed. */
 async function resultsOf(batch, signal) {
   const { suites } = await load(`${path('v1', 'batches', batch)}?limit=1`, { signal });
-  return loadResults(batch, ownSuites(suites), signal);
+  return loadResults(batch, suites, signal);
 }
 
 const resultsCell = (results, _, all) => {

@@ -5,12 +5,6 @@ import { warningNotes } from 'page/status.js';
 
 const TYPING_MILLIS = 400;
 
-/** Suites that the page has made of one query each. */
-const isAsked = (suite) => /^asked-[0-9a-z]{11,13}(@|$)/.test(suite);
-
-/** A batch's own suites. Those that the page has made count only if there is no other. */
-export const ownSuites = (suites) => (suites.every(isAsked) ? suites : suites.filter((suite) => !isAsked(suite)));
-
 const vocabularies = new Map();
 const NO_WORDS = { variables: [], maps: [], fields: [], kinds: [], labels: [], processes: [] };
 

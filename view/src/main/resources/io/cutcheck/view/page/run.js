@@ -1,6 +1,6 @@
 // One run: its verdicts against a suite, with what needs attention first.
 import { poll, load, saved } from 'page/api.js';
-import { ownSuites, queryBox } from 'page/query-box.js';
+import { queryBox } from 'page/query-box.js';
 import { workButton } from 'page/cancel.js';
 import { html, inBatch, link, path, plural, refresh } from 'page/dom.js';
 import { suiteTabs, worstOf } from 'page/standing.js';
@@ -45,7 +45,7 @@ const kindOfReport = ({ verdicts, warnings }) =>
 
 export async function runScreen({ show, signal, from }, run, wanted) {
   const about = await aboutRun(run, from, signal);
-  const own = about.suites.length > 1 ? ownSuites(about.suites).slice(0, MOST_MARKED) : [];
+  const own = about.suites.length > 1 ? about.suites.slice(0, MOST_MARKED) : [];
   const kinds = new Map();
   const mark = (suites) => Promise.all(suites.map(async (name) => kinds.set(name, kindOfReport(await loadReport(run, name, signal)))));
   await mark(own);

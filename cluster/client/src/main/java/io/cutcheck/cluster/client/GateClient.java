@@ -55,19 +55,11 @@ public record GateClient(ClusterClient cluster, String batch, String owner) {
     return onceGrouped(() -> cluster.get(path(suite) + "/gate" + query(reference)));
   }
 
-  /** What a gate says. The batch keeps its {@code since}, unless the token may only read. */
+  /** What a gate says. The batch remembers it. */
   public JsonNode judge(String suite, Reference reference)
       throws IOException, InterruptedException {
-    String gate = path(suite) + "/gate";
-    try {
-      return onceGrouped(
-          () -> cluster.put(gate + query(reference), JsonNodeFactory.instance.objectNode()));
-    } catch (ClusterException e) {
-      if (e.status() != FORBIDDEN) {
-        throw e;
-      }
-      return onceGrouped(() -> cluster.get(gate + query(reference).add("alone", "true")));
-    }
+    String gate = path(suite) + "/gate" + query(reference);
+    return onceGrouped(() -> cluster.put(gate, JsonNodeFactory.instance.objectNode()));
   }
 
   /**

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.DeclareBatch;
-import java.util.StringJoiner;
 
 /** What may make a batch's failures old. Each is null if it is not given. */
 public record Baseline(String line, String base, String since) {
@@ -43,18 +42,6 @@ public record Baseline(String line, String base, String since) {
   /** The line whose nights it is held against, or null. */
   String nightsOf() {
     return line == null ? base : line;
-  }
-
-  /** As the end of an address that asks for this baseline and no other. Names need no escaping. */
-  String asQuery() {
-    var query = new StringJoiner("&").add("?alone=true");
-    if (nightsOf() != null) {
-      query.add((line == null ? "base=" : "line=") + nightsOf());
-    }
-    if (since != null) {
-      query.add("since=" + since);
-    }
-    return query.toString();
   }
 
   /** Which of the three excuses, or null. */

@@ -9,16 +9,8 @@ import java.util.List;
  *
  * @param excused the failures that are old or muted
  * @param night what the caller sends back once it has reported the rest; null without a line
- * @param stored whether the batch now knows of this gate, so that its page shows nothing better
- * @param link to the page with this answer, stored or not
  */
-public record GateReport(
-    BatchDigest digest,
-    String markdown,
-    List<Excuse> excused,
-    Night night,
-    boolean stored,
-    String link) {
+public record GateReport(BatchDigest digest, String markdown, List<Excuse> excused, Night night) {
   /**
    * One fingerprint that raises no alarm.
    *
@@ -29,6 +21,6 @@ public record GateReport(
 
   /** Only its text changes, so the gate's answer can't. */
   public GateReport forOwner(String owner, String site) {
-    return new GateReport(digest, digest.markdown(site, owner), excused, night, stored, link);
+    return new GateReport(digest, digest.markdown(site, owner), excused, night);
   }
 }

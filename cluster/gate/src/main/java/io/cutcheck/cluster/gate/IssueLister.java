@@ -130,8 +130,7 @@ final class IssueLister {
         new Marks(
             new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
     for (BatchHead.Version version : latest.versionsOf(suite)) {
-      Gate gate =
-          digests.judge(latest.row(), version, Baseline.NONE, DigestService.Asker.READER, 0).gate();
+      Gate gate = digests.judge(latest.row(), version, Baseline.NONE, 0).gate();
       gates.addAll(gate.answer().marks());
     }
     if (Baseline.of(latest.row()).nightsOf() != null) {

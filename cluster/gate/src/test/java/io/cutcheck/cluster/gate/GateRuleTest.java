@@ -10,7 +10,6 @@ import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.gate.DigestService.Asker;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchState;
 import io.cutcheck.view.issues.Fingerprint;
@@ -48,7 +47,7 @@ class GateRuleTest {
   void aBatchKeepsItsLineOrBase() throws Exception {
     played.night("pull", 1).gate("pull", BASE);
     assertThatThrownBy(() -> played.gate("pull", MAIN)).hasMessageContaining("has the base main");
-    assertThatThrownBy(() -> played.batches.digests().digest("pull", "s", MAIN, Asker.READER, 1))
+    assertThatThrownBy(() -> played.batches.digests().digest("pull", "s", MAIN, 1))
         .isInstanceOfSatisfying(GateProblem.class, it -> assertThat(it.status()).isEqualTo(409));
   }
 
@@ -168,8 +167,7 @@ class GateRuleTest {
 
     List<String> versions = played.batches.describe("mon", 1).suites();
     assertThat(versions).hasSize(2);
-    BatchDigest second =
-        played.batches.digests().digest("mon", versions.getLast(), MAIN, Asker.READER, 1);
+    BatchDigest second = played.batches.digests().digest("mon", versions.getLast(), MAIN, 1);
     assertThat(second.failed()).isOne();
     assertThat(second.suite()).isEqualTo("s@v1");
     assertThat(played.batches.describe("tue", 1).suites()).containsExactly("s");

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.gate.DigestService.Asker;
 import io.cutcheck.view.digest.BatchDigest;
 import java.util.List;
 import java.util.Random;
@@ -27,8 +26,7 @@ class LargeBatchTest {
       }
     }
     for (int names : List.of(0, 3, 10, 11)) {
-      BatchDigest digest =
-          played.batches.digests().digest("b", "s", Baseline.NONE, Asker.READER, names);
+      BatchDigest digest = played.batches.digests().digest("b", "s", Baseline.NONE, names);
       assertThat(digest.passed()).isEqualTo(made.get("nn"));
       assertThat(digest.failed()).isEqualTo(played.batches.failed("b", "s"));
       assertThat(digest.doubtful()).as("not asked").isEqualTo(30);

@@ -14,7 +14,6 @@ import io.cutcheck.cluster.catalog.suite.StoreSuite;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.gate.DigestService.Asker;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import io.cutcheck.view.digest.BatchDigest;
@@ -114,7 +113,7 @@ final class PlayedCatalog {
   /** What the command does: declares, judges, and records. Returns the exit code. */
   int gate(String batch, Baseline baseline) throws Unavailable, InterruptedException {
     batches.declare(now(), batch, baseline, null);
-    GateReport report = batches.digests().gate(now(), batch, "s", baseline, 1, "");
+    GateReport report = batches.digests().gate(now(), batch, "s", baseline, false, 1, "");
     if (report.night() != null) {
       batches.record(now(), batch, "s", report.night());
     }
@@ -122,6 +121,6 @@ final class PlayedCatalog {
   }
 
   BatchDigest digest(String batch) throws Unavailable, InterruptedException {
-    return batches.digests().digest(batch, "s", Baseline.NONE, Asker.READER, 1);
+    return batches.digests().digest(batch, "s", Baseline.NONE, 1);
   }
 }

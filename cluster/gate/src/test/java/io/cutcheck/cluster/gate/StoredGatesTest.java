@@ -54,17 +54,46 @@ class StoredGatesTest {
   }
 
   @Test
-  void oneGateTooManyIsAnsweredAndSaysThatItIsNotStored() throws Exception {
+  void oneGateTooManyTakesThePlaceOfTheLaxest() throws Exception {
     played.add("mon", 1, "hn");
-    for (int gate = 0; gate <= GateTable.MOST_GATES; gate++) {
-      played.add("b" + gate, 1, "nn");
-      GateReport report =
-          played
-              .batches
-              .digests()
-              .gate(played.now(), "mon", "s", new Baseline(null, null, "b" + gate), 0, "");
-      assertThat(report.digest().gate().exit()).isOne();
-      assertThat(report.stored()).isEqualTo(gate < GateTable.MOST_GATES);
+    for (int gate = 0; gate <= 2 * GateTable.MOST_GATES; gate++) {
+      played.add("b" + gate, 1, gate == GateTable.MOST_GATES ? "nn" : "hn");
+      played.gate("mon", new Baseline(null, null, "b" + gate));
+      assertThat(played.digest("mon").gate().exit()).isEqualTo(gate < GateTable.MOST_GATES ? 0 : 1);
     }
+    long id = played.catalog.read(new BatchHead.Find("mon", null)).head().row().id();
+    assertThat(played.catalog.read(new ReadRecords("s", null, id)).gates())
+        .hasSize(GateTable.MOST_GATES);
+  }
+
+  @Test
+  void aReadersGateOnlyMakesTheAnswerGraver() throws Exception {
+    played.night("release", 10).night("mon", 10);
+    assertThat(readersGate("mon", SINCE)).isZero();
+    assertThat(played.digest("mon").gate().exit()).isOne();
+
+    var clean = new Baseline(null, null, "clean");
+    assertThat(played.night("clean", 0).gate("mon", clean)).isOne();
+    played.add("clean", 20, "hn");
+    assertThat(readersGate("mon", clean)).isZero();
+    assertThat(played.digest("mon").gate().exit()).isOne();
+  }
+
+  @Test
+  void theLineThatAReaderCouldNotDeclareCountsToo() throws Exception {
+    played.night("mon", 0).gate("mon", MAIN);
+    played.add("tue", 1, "nn");
+    assertThat(readersGate("tue", MAIN)).isEqualTo(3);
+    assertThat(played.digest("tue").gate().exit()).isEqualTo(3);
+  }
+
+  private int readersGate(String batch, Baseline baseline) throws Exception {
+    return played
+        .batches
+        .digests()
+        .gate(played.now(), batch, "s", baseline, true, 0, "")
+        .digest()
+        .gate()
+        .exit();
   }
 }

@@ -48,6 +48,11 @@ record Caller(String name, Role role, Prefixes prefixes) {
     }
   }
 
+  /** Nobody is, where the cluster has no tokens. */
+  boolean isReadOnly() {
+    return role == Role.READ && !name.isEmpty();
+  }
+
   void requireOwn(String name) {
     if (!prefixes.cover(name)) {
       throw foreign(name);

@@ -7,9 +7,9 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
-import io.cutcheck.cluster.gate.DigestService.Asker;
 import io.cutcheck.cluster.gate.GateReport;
 import io.cutcheck.cluster.hooks.HookEvents;
+import io.cutcheck.cluster.security.Role;
 import io.cutcheck.view.digest.BatchDigest;
 import java.io.IOException;
 
@@ -25,14 +25,14 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
     routes.get(CHECK + "/digest.md", answering(this::markdown));
     routes.get(CHECK + "/results", answering(this::results));
     routes.get(CHECK + "/gate", answering(this::report));
-    routes.put(CHECK + "/gate", answering(this::gate));
+    routes.add("PUT", CHECK + "/gate", Role.READ, answering(this::gate));
     routes.put(CHECK + "/night", answering(this::record));
   }
 
   private BatchDigest digest(HttpCall call) throws IOException, InterruptedException {
     return batches
         .digests()
-        .digest(call.name("batch"), call.name("suite"), baseline(call), asker(call), names(call));
+        .digest(call.name("batch"), call.name("suite"), baseline(call), names(call));
   }
 
   private void markdown(HttpCall call) throws IOException, InterruptedException {
@@ -51,16 +51,11 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
         call,
         batches
             .digests()
-            .report(
-                call.name("batch"),
-                call.name("suite"),
-                baseline(call),
-                asker(call),
-                names(call),
-                site));
+            .report(call.name("batch"), call.name("suite"), baseline(call), names(call), site));
   }
 
   private void gate(HttpCall call) throws IOException, InterruptedException {
+    boolean readOnly = call.caller().isReadOnly();
     GateReport report =
         batches
             .digests()
@@ -69,9 +64,12 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
                 call.name("batch"),
                 call.name("suite"),
                 baseline(call),
+                readOnly,
                 names(call),
                 site);
-    HookEvents.announce(catalog, report.digest(), site);
+    if (!readOnly) {
+      HookEvents.announce(catalog, report.digest(), site);
+    }
     reply(call, report);
   }
 
@@ -86,10 +84,6 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
       throw new HttpProblem(400, "the body must be the night that GET .../gate has given");
     }
     call.reply(200, batches.record(call.asSent(), call.name("batch"), call.name("suite"), night));
-  }
-
-  private static Asker asker(HttpCall call) {
-    return call.flag("alone") ? Asker.GATE : Asker.READER;
   }
 
   private static int names(HttpCall call) {

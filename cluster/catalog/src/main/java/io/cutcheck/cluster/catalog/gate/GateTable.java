@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.gate;
 
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
@@ -7,16 +8,23 @@ import java.util.List;
 
 /** The gates that each batch has been through: the latest for each suite and {@code --since}. */
 public final class GateTable {
-  /** For one batch and suite. Every reader judges the batch by each. */
+  /**
+   * For one batch and suite, and as many of tokens that may only read. Every reader judges the
+   * batch by each.
+   */
   public static final int MOST_GATES = 32;
 
-  /** By the batch's id, the bare suite name, and the other batch's name or else nothing. */
+  /** By the batch's id, the bare suite name, whether the token may only read, and the options. */
   static final Table<GateRow> GATES = new Table<>("gate", GateRow.class);
 
   private GateTable() {}
 
   public static List<GateRow> of(Rows rows, long batchId, String suite) {
     return GATES.values(rows, batchId, suite).toList();
+  }
+
+  static Key key(long batchId, String suite, boolean readOnly, String options) {
+    return GATES.key(batchId, suite, readOnly ? "read" : "write", options);
   }
 
   public static void remove(Transaction tx, long batchId) {

@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.catalog.gate;
 
-import static io.cutcheck.cluster.catalog.gate.GateTable.GATES;
-
+import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
@@ -10,12 +10,13 @@ import io.cutcheck.cluster.catalog.call.Call;
 import java.util.List;
 
 /**
- * Stores what a gate has held a batch against. It answers false if the batch is gone, or has too
- * many such rows.
+ * Stores what a gate has held a batch against. It answers false if the batch is gone.
  *
  * @param suite a bare name
+ * @param laxest the options of the gate that makes room if need be, or null
  */
-public record RecordGate(Call call, String batch, long batchId, String suite, GateRow gate)
+public record RecordGate(
+    Call call, String batch, long batchId, String suite, GateRow gate, String laxest)
     implements Command<Boolean> {
   @Override
   public Boolean apply(Transaction tx) {
@@ -29,13 +30,21 @@ public record RecordGate(Call call, String batch, long batchId, String suite, Ga
     if (earlier.contains(gate)) {
       return true;
     }
-    String since = gate.since() == null ? "" : gate.since().batch();
-    if (earlier.size() >= GateTable.MOST_GATES && !GATES.has(tx, batchId, suite, since)) {
-      return false;
+    long others =
+        earlier.stream()
+            .filter(it -> it.readOnly() == gate.readOnly() && !it.options().equals(gate.options()))
+            .count();
+    if (others >= GateTable.MOST_GATES) {
+      if (earlier.stream()
+          .noneMatch(it -> it.readOnly() == gate.readOnly() && it.options().equals(laxest))) {
+        throw Refusal.busy("the batch " + batch + " is being gated by others");
+      }
+      tx.write(GateTable.key(batchId, suite, gate.readOnly(), laxest), null);
     }
-    GATES.put(tx, gate, batchId, suite, since);
-    // Open pages watch the batch's row. A first gate without --since shows them nothing new.
-    if (gate.since() != null || !earlier.isEmpty()) {
+    tx.write(
+        GateTable.key(batchId, suite, gate.readOnly(), gate.options()), CatalogCodec.write(gate));
+    // Open pages watch the batch's row. A first gate without options shows them nothing new.
+    if (!gate.options().isBlank() || !earlier.isEmpty()) {
       BatchTable.put(tx, row);
     }
     return true;

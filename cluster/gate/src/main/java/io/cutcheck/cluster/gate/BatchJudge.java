@@ -1,0 +1,127 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.gate.GateRow;
+import io.cutcheck.cluster.catalog.gate.GateTable;
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.BatchTally.Counted;
+import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.digest.BatchState;
+import io.cutcheck.view.digest.Judgement;
+import io.cutcheck.view.digest.Shortfall;
+import io.cutcheck.view.issues.Issue;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Holds one count of a batch against the records, as one gate does or as all of its gates do. */
+final class BatchJudge {
+  private static final int MOST_ISSUES = 100;
+  private static final Comparator<Judgement> GRAVITY =
+      Comparator.comparing(Judgement::state).thenComparingInt(Judgement::news);
+
+  private final Catalog catalog;
+  private final Counted counted;
+  private final String suite;
+  private final String ownLine;
+  private final ReadRecords.Records records;
+  private final KnownIssues known;
+
+  BatchJudge(Catalog catalog, Counted counted, String suite) throws Unavailable {
+    this.catalog = catalog;
+    this.counted = counted;
+    this.suite = suite;
+    ownLine = Baseline.of(counted.row()).nightsOf();
+    records = catalog.readRecent(new ReadRecords(suite, ownLine, counted.row().id()));
+    known = new KnownIssues(records.issues());
+  }
+
+  KnownIssues known() {
+    return known;
+  }
+
+  /** What is remembered of a gate with these options. */
+  GateRow gate(Baseline asked, Night since, boolean readOnly) {
+    return new GateRow(since, ownLine == null ? asked.nightsOf() : null, readOnly);
+  }
+
+  /** The reader's own options count until a token that may write has gated the batch. */
+  DigestService.Judged gravest(GateRow own, Baseline asked) throws Unavailable {
+    var answers = new ArrayList<DigestService.Judged>();
+    if (records.gates().stream().allMatch(GateRow::readOnly)) {
+      answers.add(by(own, asked));
+    }
+    for (GateRow gate : records.gates()) {
+      answers.add(by(gate, asked));
+    }
+    return Collections.max(answers, Comparator.comparing(it -> it.digest().gate(), GRAVITY));
+  }
+
+  /** The options of the gate that readers would miss least; null while there is room for more. */
+  String laxest(boolean readOnly) throws Unavailable {
+    List<GateRow> alike = records.gates().stream().filter(it -> it.readOnly() == readOnly).toList();
+    if (alike.size() < GateTable.MOST_GATES) {
+      return null;
+    }
+    var answers = new LinkedHashMap<String, Judgement>();
+    for (GateRow gate : alike) {
+      answers.put(gate.options(), by(gate, Baseline.NONE).digest().gate());
+    }
+    return Collections.min(answers.entrySet(), Map.Entry.comparingByValue(GRAVITY)).getKey();
+  }
+
+  DigestService.Judged by(GateRow gate, Baseline asked) throws Unavailable {
+    Baseline baseline = asked.within(counted.row());
+    if (ownLine == null && gate.line() != null && !gate.line().equals(baseline.nightsOf())) {
+      baseline = new Baseline(null, gate.line(), null);
+    }
+    List<Night> nights =
+        ownLine != null || baseline.nightsOf() == null
+            ? records.nights()
+            : catalog
+                .readRecent(new ReadRecords(suite, baseline.nightsOf(), counted.row().id()))
+                .nights();
+    return judge(baseline, Optional.ofNullable(gate.since()), nights);
+  }
+
+  private DigestService.Judged judge(Baseline baseline, Optional<Night> since, List<Night> nights) {
+    Optional<Shortfall> shortfall =
+        BatchSize.shortfall(counted.row(), counted.failures().size(), nights.reversed().stream());
+    BatchFailures tonight =
+        shortfall.isEmpty() ? counted.failures() : counted.failures().cutShort();
+    var used = new Baseline(baseline.line(), baseline.base(), since.map(Night::batch).orElse(null));
+    Gate gate = Gate.of(tonight, nights, since, known);
+    List<Issue> issues =
+        QuestionOwners.of(counted.digest()).assign(gate.answer().issues(), gate.answer());
+    var judgement =
+        new Judgement(
+            BatchState.of(counted.digest(), shortfall.isPresent(), gate.hasUnexcused()),
+            baseline.line(),
+            baseline.base(),
+            used.kind(),
+            (int) issues.stream().filter(Issue::alarming).count(),
+            counted.doubted(),
+            shortfall.isEmpty() && !counted.mayLackRuns());
+    BatchDigest digest =
+        counted
+            .digest()
+            .judged(
+                judgement,
+                shortfall.orElse(null),
+                since
+                    .or(() -> nights.reversed().stream().findFirst())
+                    .map(Night::batch)
+                    .orElse(null),
+                issues.stream()
+                    .filter(issue -> issue.isRecent() || !"gone".equals(issue.state()))
+                    .limit(MOST_ISSUES)
+                    .toList(),
+                gate.answer()::shownIssueOf);
+    return new DigestService.Judged(counted, used, known, gate, digest);
+  }
+}
