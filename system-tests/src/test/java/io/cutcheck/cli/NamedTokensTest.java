@@ -53,7 +53,7 @@ class NamedTokensTest {
       boolean reads =
           "GET".equals(method)
               ? !path.endsWith("/sources")
-              : "POST".equals(method) && path.matches(".*/(queries|plans|reports)");
+              : (method + " " + path).matches("POST .*/(queries|plans|reports)|PUT .*/gate");
       return reads ? "read" : "write";
     }
 

@@ -27,20 +27,21 @@ class DeletedBatchTest {
   private final PlayedCatalog played = new PlayedCatalog();
 
   @Test
-  void itsRemainsHaveNoRunUntilOneIsUploaded() throws Exception {
+  void itsRemainsAreShortUntilARunIsUploaded() throws Exception {
     uploadPassing("kept");
     played.catalog.execute(new Pin(played.now(), "kept", true));
     assertThat(played.add("b", 2, "hn").gate("b", Baseline.NONE)).isOne();
 
     for (int deletion = 0; deletion < 2; deletion++) {
       played.catalog.execute(new StartOrder(played.now(), OrderRow.Kind.DELETE, "b", null));
-      assertThat(played.gate("b", Baseline.NONE)).isEqualTo(2);
+
       assertThat(played.batches.describe("b", 9).kept()).containsExactly("kept");
       assertThat(played.batches.summary("b", "s", 0).shortfall().message())
           .isEqualTo("it was deleted, and the runs that pins have kept count in no batch");
+      assertThat(played.digest("b").gate().exit()).isEqualTo(3);
     }
     played.batches.declare(played.now(), "b", Baseline.NONE, 1);
-    assertThat(played.gate("b", PlayedCatalog.MAIN)).isEqualTo(2);
+    assertThat(played.gate("b", PlayedCatalog.MAIN)).isEqualTo(3);
 
     uploadPassing("new");
     assertThat(played.gate("b", PlayedCatalog.MAIN)).isZero();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejection;
@@ -81,7 +82,9 @@ class TreeImportTest {
 
       Rows rows = fixture.imported();
 
-      assertThat(members(rows, "doomed")).containsExactly("doomed-0");
+      assertThat(members(rows, "doomed")).isEmpty();
+      assertThat(KeptRuns.KEPT.values(rows, "doomed").map(MemberRow::run))
+          .containsExactly("doomed-0");
       assertThat(RunTable.RUNS.get(rows, "monday-0").orElseThrow().batches())
           .containsExactly("monday");
       assertThat(FileTable.REMOVALS.values(rows, "node-0"))
@@ -103,7 +106,9 @@ class TreeImportTest {
 
       Rows rows = fixture.imported();
 
-      assertThat(members(rows, "doomed")).containsExactly("doomed-0", run);
+      assertThat(members(rows, "doomed")).isEmpty();
+      assertThat(KeptRuns.KEPT.values(rows, "doomed").map(MemberRow::run))
+          .containsExactly("doomed-0", run);
       assertThat(Rejections.REJECTIONS.values(rows, idOf(rows, "doomed")).map(Rejection::name))
           .containsExactly("unfinished-deletion");
     }

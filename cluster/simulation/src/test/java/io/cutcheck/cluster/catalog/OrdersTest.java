@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.check.AskCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
@@ -50,7 +51,8 @@ class OrdersTest {
 
     assertThat(finished(order).tally())
         .isEqualTo(new OrderRow.Tally(RUNS - 2, 1, 0, List.of("r200")));
-    assertThat(client.batch("b").orElseThrow().readable().counts().stored()).isOne();
+    assertThat(client.batch("b").orElseThrow().readable().counts())
+        .isEqualTo(new BatchRow.Counts(0, 0, 0, 1));
     assertThat(client.problems()).isEmpty();
   }
 

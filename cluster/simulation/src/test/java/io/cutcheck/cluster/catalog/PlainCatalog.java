@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejection;
@@ -34,6 +35,7 @@ final class PlainCatalog {
   private static final class Member {
     String logs;
     Run run;
+    boolean kept;
     final SortedMap<String, String> tags = new TreeMap<>();
     final SortedMap<String, String> asked = new TreeMap<>();
   }
@@ -72,10 +74,7 @@ final class PlainCatalog {
       return true;
     }
     Batch batch = open(batchName);
-    if (batch.deleted) {
-      batch.deleted = false;
-      batch.version = null;
-    }
+    batch.members.computeIfPresent(name, (_, old) -> old.kept ? null : old);
     batch.rejections.removeAll(List.of(name, name + "+again"));
     if (batch.members.get(name) instanceof Member old && !old.logs.equals(logs)) {
       batch.members.remove(name);
@@ -103,21 +102,27 @@ final class PlainCatalog {
 
   void reject(String name, String batchName) {
     Batch batch = open(batchName);
-    boolean again = batch.members.containsKey(name) || batch.rejections.contains(name + "+again");
+    boolean again =
+        batch.members.get(name) instanceof Member it && !it.kept
+            || batch.rejections.contains(name + "+again");
     batch.rejections.add(again ? name + "+again" : name);
   }
 
   private Batch open(String name) {
     Batch batch = batches.computeIfAbsent(name, _ -> new Batch());
     batch.minute = minute;
+    batch.deleted = false;
     return batch;
   }
 
   private void ask(Batch batch, Member member) {
-    batch.version = batch.version == null ? "s@v" + edits : batch.version;
+    String version = batch.version == null ? "s@v" + edits : batch.version;
+    batch.version = batch.deleted ? null : version;
     if (member != null && member.run != null) {
-      member.asked.put(batch.version, "");
-      ask(member.run, batch.version);
+      if (!member.kept) {
+        member.asked.put(version, "");
+      }
+      ask(member.run, version);
     }
   }
 
@@ -169,15 +174,19 @@ final class PlainCatalog {
       if (kind == OrderRow.Kind.CHECK) {
         ask(batch, member);
       } else if (kind == OrderRow.Kind.CANCEL) {
-        cancel(member.run, member.asked.keySet());
+        cancel(member.run, (member.kept ? member.run.checks : member.asked).keySet());
       } else if (member.run == null || membersOf(member.run).count() > 1) {
         batch.members.remove(entry.getKey());
       } else if (!member.run.pinned) {
         delete(entry.getKey());
+      } else {
+        member.kept = true;
+        member.asked.clear();
       }
     }
     if (kind == OrderRow.Kind.DELETE) {
       batch.deleted = true;
+      batch.version = null;
       batch.rejections.clear();
       batches.remove(name, batch.members.isEmpty() ? batch : null);
     }
@@ -204,6 +213,9 @@ final class PlainCatalog {
         run.minute = minute;
       } else {
         cancel(run, run.checks.keySet());
+        batches
+            .values()
+            .forEach(batch -> batch.members.values().removeIf(it -> it.kept && it.run == run));
         membersOf(run).forEach(member -> member.run = null);
         runs.remove(entry.getKey());
       }
@@ -222,7 +234,7 @@ final class PlainCatalog {
         (name, batch) -> {
           lines.add(line(name, batch.version, batch.rejections));
           batch.members.forEach(
-              (run, it) -> lines.add(line(name, run, it.run == null, it.tags, it.asked)));
+              (run, it) -> lines.add(line(name, run, it.run == null, it.kept, it.tags, it.asked)));
         });
     return lines;
   }
@@ -241,7 +253,7 @@ final class PlainCatalog {
               batch.name(),
               BatchTable.suiteToRead(rows, batch, "s").orElse(null),
               Rejections.REJECTIONS.values(rows, batch.id()).map(Rejection::name).toList()));
-      for (MemberRow member : MemberTable.MEMBERS.values(rows, batch.id()).toList()) {
+      for (MemberRow member : KeptRuns.withMembers(rows, batch, null, Integer.MAX_VALUE)) {
         var asked = new TreeMap<String, String>();
         for (String version : ResultTable.versions(rows, batch.id())) {
           ResultTable.RESULTS
@@ -249,7 +261,13 @@ final class PlainCatalog {
               .ifPresent(result -> asked.put(version, result.results().statuses()));
         }
         lines.add(
-            line(batch.name(), member.run(), member.expired(), member.tags().values(), asked));
+            line(
+                batch.name(),
+                member.run(),
+                member.expired(),
+                !MemberTable.MEMBERS.has(rows, batch.id(), member.run()),
+                member.tags().values(),
+                asked));
       }
     }
     return lines;

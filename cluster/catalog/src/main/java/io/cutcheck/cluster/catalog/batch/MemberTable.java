@@ -112,7 +112,7 @@ public final class MemberTable {
     if (member == null) {
       return batch;
     }
-    int leftOver = member.leftOver() ? sign : 0;
-    return member.expired() ? batch.plus(0, sign, 0, leftOver) : batch.plus(sign, 0, 0, leftOver);
+
+    return member.expired() ? batch.plus(0, sign, 0, 0) : batch.plus(sign, 0, 0, 0);
   }
 }
