@@ -30,7 +30,7 @@ FORGERY = {b"decoy": b"forge", b"p.x == 2": b"p.x == 1"}
 
 # From docs/promises.md, and not from the API's description: a call that opened up by mistake would describe itself as open.
 OPEN_TO_ALL = ("/healthz", "/readyz", "/openapi.json", "/", "/page/target")
-READERS_MAY_POST = ("/queries", "/plans", "/reports")
+READERS_MAY_SEND = ("/queries", "/plans", "/reports", "/gate")
 FOR_ADMINS = [("POST", "/admin/rebuild"), ("PUT", "/v1/cluster/drain"), ("DELETE", "/v1/cluster/drain")]
 
 # What each kind of ZooKeeper port would answer if it let anybody in: a new session, a command, a vote, a follower.
@@ -148,7 +148,7 @@ def tokens(target, _):
     wrong = {"no token": "", "an empty token": "Bearer ", "a cut token": right[:-1], "a longer token": right + "A"}
     tries = [(who, token, call) for who, token in wrong.items() for call in calls + peers + sly]
     reader = Transport(target.lab.credentials, "read").headers["Authorization"]
-    tries += [("a reader's token", reader, call) for call in calls if call[0] != "GET" and not call[1].endswith(READERS_MAY_POST)]
+    tries += [("a reader's token", reader, call) for call in calls if call[0] != "GET" and not call[1].endswith(READERS_MAY_SEND)]
     tries += [("a writer's token", right, call) for call in FOR_ADMINS]
     admin = Transport(target.lab.credentials, "admin").headers["Authorization"]
     tries += [("a client's token", token, call) for token in (reader, right, admin) for call in peers]
