@@ -72,8 +72,19 @@ class LateCallsTest {
   /**
    * @param route as {@code /openapi.json} has it
    * @param observed a path whose answer shows whether the late call has undone the later one
+   * @param afterwards what is sent after the later call, before the late one arrives
    */
-  private record Case(String route, Call late, Call later, String observed, boolean isRepeated) {
+  private record Case(
+      String route,
+      Call late,
+      Call later,
+      String observed,
+      boolean isRepeated,
+      List<Call> afterwards) {
+    Case(String route, Call late, Call later, String observed, boolean isRepeated) {
+      this(route, late, later, observed, isRepeated, List.of());
+    }
+
     Case(String route, Call late, Call later, String observed) {
       this(route, late, later, observed, true);
     }
@@ -82,7 +93,13 @@ class LateCallsTest {
       if (isRepeated) {
         late.make();
       }
-      return later.make();
+      JsonNode answer = later.make();
+      afterwards.forEach(Call::make);
+      return answer;
+    }
+
+    Case andThen(Call call) {
+      return new Case(route, late, later, observed, isRepeated, List.of(call));
     }
   }
 
@@ -574,12 +591,14 @@ class LateCallsTest {
     String stopped = "/v1/batches/" + line + "-stopped";
     String gated = "/v1/batches/" + line + "-gated";
     return List.of(
-        new Case(route + "/stop", put(stopped + "/stop", ""), delete(stopped), stopped),
+        new Case(route + "/stop", put(stopped + "/stop", ""), delete(stopped), stopped)
+            .andThen(put(stopped, "{\"runs\": 1}")),
         new Case(
-            route + "/checks/{suite}/gate",
-            put(gated + "/checks/" + line + "/gate", ""),
-            delete(gated),
-            gated),
+                route + "/checks/{suite}/gate",
+                put(gated + "/checks/" + line + "/gate?since=" + line + "-next", ""),
+                delete(gated),
+                gated + "/checks/" + line + "/gate")
+            .andThen(put(gated, "{\"runs\": 1}")),
         new Case(route, put(size, "{\"runs\": 1}"), put(size, "{\"runs\": 2}"), size),
         new Case(route, put(declared, "{\"runs\": 1}"), delete(declared), declared),
         new Case(

@@ -2,8 +2,13 @@ package io.cutcheck.cluster.gate;
 
 import static io.cutcheck.cluster.gate.PlayedCatalog.MAIN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.GateTable;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.StartOrder;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import org.junit.jupiter.api.Test;
@@ -85,6 +90,17 @@ class StoredGatesTest {
     played.add("tue", 1, "nn");
     assertThat(readersGate("tue", MAIN)).isEqualTo(3);
     assertThat(played.digest("tue").gate().exit()).isEqualTo(3);
+  }
+
+  @Test
+  void aLateGateOfADeletedBatchIsNotRememberedByTheNextOfItsName() throws Exception {
+    Call late = played.night("release", 10).night("mon", 10).now();
+    played.catalog.execute(new StartOrder(played.now(), OrderRow.Kind.DELETE, "mon", null));
+    played.night("mon", 10);
+
+    assertThatThrownBy(() -> played.batches.digests().gate(late, "mon", "s", SINCE, false, 0, ""))
+        .isInstanceOf(Unavailable.class);
+    assertThat(played.digest("mon").gate().exit()).isOne();
   }
 
   private int readersGate(String batch, Baseline baseline) throws Exception {

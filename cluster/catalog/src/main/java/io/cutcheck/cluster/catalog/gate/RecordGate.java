@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import java.util.List;
 
@@ -24,8 +25,8 @@ public record RecordGate(
     if (row == null || row.id() != batchId) {
       return false;
     }
-    // The client supplies no value, so this undoes no later call.
-    call.set(tx, 0, false, "the gate");
+    // A late gate was meant for the batch that has been deleted since.
+    call.set(tx, Absences.at(tx, BatchTable.BATCHES.key(batch)), true, "the batch " + batch);
     List<GateRow> earlier = GateTable.of(tx, batchId, suite);
     if (earlier.contains(gate)) {
       return true;
