@@ -134,6 +134,41 @@ class NamedTokensTest {
   }
 
   @Test
+  void aSuitesIssuesNameNothingForeign() throws Exception {
+    String token = create("mine-ci", "--role=write", "--prefix=mine");
+    Team mine = team("mine", folder.resolve("mine-ci"));
+    Team wide = team("secret", cluster.credentials().tokenFile(Role.WRITE));
+    var words =
+        new ArrayList<Object>(List.of("submit", "--suite", mine.suite(), "--batch=secret-mon"));
+    words.addAll(List.of("--wait", "--fail-on-new", "--line=main"));
+    words.addAll(wide.runs("xy"));
+    assertThat(wide.command(words.toArray()).exit()).isOne();
+    assertThat(mine.night("tue", "x.").exit()).as("the line excuses, whoever asks").isZero();
+
+    String issues = "/v1/suites/mine/issues";
+    String issue = issues + "/" + read(issues, token).at("/issues/0/id").asText();
+    String check = "/v1/batches/mine-tue/checks/mine/";
+    for (String path :
+        List.of(
+            issues,
+            issue,
+            issue + "/origin",
+            check + "digest",
+            check + "digest.md",
+            check + "results",
+            check + "gate")) {
+      assertThat(send(0, "GET", path, token, "").is(200).text())
+          .as(path)
+          .contains("mine-tue")
+          .doesNotContain("secret");
+    }
+    assertThat(mine.command("digest", "mine-tue", "--fail-on-new").out())
+        .contains("mine-tue")
+        .doesNotContain("secret");
+    assertThat(wide.command("digest", "mine-tue").out()).contains("secret-mon");
+  }
+
+  @Test
   void aTarOfRunsIsNotCheckedAgainstAForeignSuite() throws Exception {
     String token = create("own-tar", "--role=write", "--prefix=own");
     var tar = new ByteArrayOutputStream();

@@ -14,9 +14,11 @@ export const issueLink = (suite, id) => html('a', { href: issuesLink(suite, id) 
 const kindOf = ({ alarming, muted, state }) =>
   (alarming ? 'failed' : muted ? 'muted' : state === 'gone' ? 'passed' : 'warned');
 const questionsOf = ({ symptoms }) => [...new Set(symptoms.map(({ question }) => question))];
-const batchLink = (batch) => html('a', { href: link('batches', batch) }, batch);
+/** What the node calls a batch or a run that the token may not read. */
+const HIDDEN = '(hidden)';
+const batchLink = (batch) => html('a', { href: batch !== HIDDEN && link('batches', batch) }, batch);
 const exampleLink = ({ run, suite, question, runs }, { nights }) => html('a.chip.example',
-  { href: inBatch(!saved && runs > 0 && nights.at(-1).batch, link('runs', run, 'checks', suite, question)) }, run);
+  { href: run !== HIDDEN && inBatch(!saved && runs > 0 && nights.at(-1).batch, link('runs', run, 'checks', suite, question)) }, run);
 
 const stateBadge = (issue) => badge(kindOf(issue),
   [issue.state, issue.escalating && 'escalating', issue.muted && (issue.alarming ? 'beyond its mute' : 'muted'),

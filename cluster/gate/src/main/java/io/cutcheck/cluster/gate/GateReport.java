@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.view.digest.BatchDigest;
 import java.util.List;
 
@@ -19,8 +20,13 @@ public record GateReport(BatchDigest digest, String markdown, List<Excuse> excus
   public record Excuse(
       String question, String key, String issue, boolean muted, String note, String link) {}
 
-  /** Only its text changes, so the gate's answer can't. */
-  public GateReport forOwner(String owner, String site) {
-    return new GateReport(digest, digest.markdown(site, owner), excused, night);
+  /**
+   * Only names and text change, so the gate's answer can't.
+   *
+   * @param owner null, or whose issues the text lists
+   */
+  public GateReport shownTo(Prefixes readable, String owner, String site) {
+    BatchDigest shown = digest.showingOnly(readable::cover);
+    return new GateReport(shown, shown.markdown(site, owner), excused, night);
   }
 }

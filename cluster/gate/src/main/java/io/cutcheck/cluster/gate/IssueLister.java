@@ -72,7 +72,8 @@ final class IssueLister {
     this.digests = digests;
   }
 
-  Listing list(String suite) throws Unavailable, InterruptedException {
+  /** It looks only at the batches that are readable. */
+  Listing list(String suite, Prefixes readable) throws Unavailable, InterruptedException {
     ReadRecords.Records records = catalog.read(new ReadRecords(suite, null, 0));
     if (!records.exists()) {
       throw GateProblem.notFound("suite " + suite);
@@ -82,7 +83,7 @@ final class IssueLister {
         catalog
             .readRecent(
                 new ListBatches(
-                    Prefixes.ANY, suite, null, null, Long.MAX_VALUE, ReadRecords.MOST_NIGHTS))
+                    readable, suite, null, null, Long.MAX_VALUE, ReadRecords.MOST_NIGHTS))
             .batches()
             .reversed();
     if (heads.isEmpty()) {
@@ -101,7 +102,10 @@ final class IssueLister {
         known,
         all,
         QuestionOwners.ofLatest(suite, heads, suites, all)
-            .assign(all.issues(marks(heads.getLast(), suite, all.marks())), all),
+            .assign(all.issues(marks(heads.getLast(), suite, all.marks())), all)
+            .stream()
+            .map(issue -> issue.showingOnly(readable::cover))
+            .toList(),
         versions,
         heads.stream()
             .map(BatchHead::row)

@@ -58,21 +58,23 @@ public final class IssueService {
     this.tracer = tracer;
   }
 
-  public Issues list(String suite, int limit) throws Unavailable, InterruptedException {
-    Listing listing = lister.list(suite);
+  public Issues list(String suite, Prefixes readable, int limit)
+      throws Unavailable, InterruptedException {
+    Listing listing = lister.list(suite, readable);
     List<Issue> all = listing.issues();
     return new Issues(all.size(), listing.ungrouped(), all.stream().limit(limit).toList());
   }
 
   /** The issue as a part of which that one, or a fingerprint with that id, is shown. */
-  public Issue describe(String suite, String id) throws Unavailable, InterruptedException {
-    return describe(lister.list(suite), id);
+  public Issue describe(String suite, String id, Prefixes readable)
+      throws Unavailable, InterruptedException {
+    return describe(lister.list(suite, readable), id);
   }
 
   /** It lists so many runs, and only looks at the batches that are readable. */
   public IssueOrigin origin(String suite, String id, Prefixes readable, int limit)
       throws Unavailable, InterruptedException {
-    Listing listing = lister.list(suite);
+    Listing listing = lister.list(suite, readable);
     return tracer.trace(suite, listing, describe(listing, id), readable, limit);
   }
 
@@ -87,7 +89,7 @@ public final class IssueService {
   /** Excuses the failures that it has now, at the rates that they have now. */
   public void mute(Call call, String suite, String id, String note)
       throws Unavailable, InterruptedException {
-    Listing listing = lister.list(suite);
+    Listing listing = lister.list(suite, Prefixes.ANY);
     String shown = listing.known().shownAs(find(listing, id));
     IssueRow.Mute mute = measure(listing, shown, note, call.actor());
     if (mute.failures().isEmpty() && listing.known().mute(shown).isEmpty()) {
@@ -108,7 +110,7 @@ public final class IssueService {
   }
 
   public void unmute(Call call, String suite, String id) throws Unavailable, InterruptedException {
-    Listing listing = lister.list(suite);
+    Listing listing = lister.list(suite, Prefixes.ANY);
     String named = find(listing, id);
     String shown = listing.known().shownAs(named);
     catalog.execute(new MuteIssue(call, suite, shown, parts(listing, shown), null));
@@ -120,7 +122,7 @@ public final class IssueService {
 
   public void merge(Call call, String suite, String id, String into, String note)
       throws Unavailable, InterruptedException {
-    Listing listing = lister.list(suite);
+    Listing listing = lister.list(suite, Prefixes.ANY);
     String part = find(listing, id);
     String whole = listing.known().shownAs(find(listing, into));
     Map<String, List<String>> both = parts(listing, listing.known().shownAs(part));
@@ -132,7 +134,7 @@ public final class IssueService {
   }
 
   public void unmerge(Call call, String suite, String id) throws Unavailable, InterruptedException {
-    Listing listing = lister.list(suite);
+    Listing listing = lister.list(suite, Prefixes.ANY);
     String part = find(listing, id);
     catalog.execute(
         new MergeIssue(call, suite, part, parts(listing, listing.known().shownAs(part)), null));
@@ -145,7 +147,7 @@ public final class IssueService {
       if (!catalog.read(new ReadRecords(suite.getKey(), null, 0)).exists()) {
         continue;
       }
-      Listing listing = lister.list(suite.getKey());
+      Listing listing = lister.list(suite.getKey(), Prefixes.ANY);
       for (String id : suite.getValue()) {
         IssueRow.Mute old = listing.known().mute(id).orElse(null);
         if (old != null && old.unratedSince() != null) {

@@ -34,7 +34,7 @@ class GateRuleTest {
     assertThat(played.night("pull", 10).gate("pull", BASE)).isOne();
     assertThat(played.night("again", 10).gate("again", BASE)).isOne();
     assertThat(played.night("other", 10).gate("other", new Baseline("old", null, null))).isOne();
-    issues.list("s", 9);
+    issues.list("s", Prefixes.ANY, 9);
 
     assertThat(played.night("mon", 10).gate("mon", MAIN)).isOne();
     assertThat(played.night("tue", 10).gate("tue", MAIN)).isZero();
@@ -203,7 +203,7 @@ class GateRuleTest {
     played.night("tue", 20);
     issues.rateOldMutes();
     assertThat(played.gate("tue", Baseline.NONE)).isOne();
-    assertThat(issues.describe("s", X).note()).isEqualTo("known");
+    assertThat(issues.describe("s", X, Prefixes.ANY).note()).isEqualTo("known");
   }
 
   @Test
@@ -272,14 +272,16 @@ class GateRuleTest {
   @Test
   void theListHasUngatedBatchesAndIsAsAlarmingAsTheLatestGate() throws Exception {
     played.night("mon", 10).night("tue", 10);
-    assertThat(issues.list("s", 9).issues())
+    assertThat(issues.list("s", Prefixes.ANY, 9).issues())
         .singleElement()
         .matches(it -> "ongoing".equals(it.state()) && it.alarming() && it.nights().size() == 2);
 
     played.night("wed", 10).gate("wed", MAIN);
-    assertThat(issues.describe("s", X)).matches(it -> "new".equals(it.state()) && it.alarming());
+    assertThat(issues.describe("s", X, Prefixes.ANY))
+        .matches(it -> "new".equals(it.state()) && it.alarming());
     played.night("thu", 10).gate("thu", MAIN);
-    assertThat(issues.describe("s", X)).matches(it -> !it.alarming() && it.nights().size() == 4);
+    assertThat(issues.describe("s", X, Prefixes.ANY))
+        .matches(it -> !it.alarming() && it.nights().size() == 4);
   }
 
   @Test

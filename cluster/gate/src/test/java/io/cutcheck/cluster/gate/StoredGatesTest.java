@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.StartOrder;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
@@ -28,7 +29,7 @@ class StoredGatesTest {
     assertThat(played.digest("tue").gate().exit()).isOne();
     assertThat(played.digest("tue").since()).isEqualTo("release");
     assertThat(played.batches.digests().results("tue", "s").gate().exit()).isOne();
-    assertThat(played.batches.issues().list("s", 9).issues())
+    assertThat(played.batches.issues().list("s", Prefixes.ANY, 9).issues())
         .singleElement()
         .matches(Issue::alarming);
   }

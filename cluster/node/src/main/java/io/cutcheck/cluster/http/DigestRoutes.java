@@ -32,7 +32,8 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   private BatchDigest digest(HttpCall call) throws IOException, InterruptedException {
     return batches
         .digests()
-        .digest(call.name("batch"), call.name("suite"), baseline(call), names(call));
+        .digest(call.name("batch"), call.name("suite"), baseline(call), names(call))
+        .showingOnly(call.caller().prefixes()::cover);
   }
 
   private void markdown(HttpCall call) throws IOException, InterruptedException {
@@ -75,7 +76,7 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
 
   private void reply(HttpCall call, GateReport report) throws IOException {
     call.reply(
-        200, call.parameter("owner").map(owner -> report.forOwner(owner, site)).orElse(report));
+        200, report.shownTo(call.caller().prefixes(), call.parameter("owner").orElse(null), site));
   }
 
   private void record(HttpCall call) throws IOException {

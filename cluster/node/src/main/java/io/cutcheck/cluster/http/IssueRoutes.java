@@ -19,9 +19,18 @@ record IssueRoutes(IssueService issues) {
 
   void addTo(Routes routes) {
     routes.listing(
-        LIST, answering(call -> call.reply(200, issues.list(suite(call), call.limit(500)))));
+        LIST,
+        answering(
+            call ->
+                call.reply(
+                    200, issues.list(suite(call), call.caller().prefixes(), call.limit(500)))));
     routes.listing(
-        ONE, answering(call -> call.reply(200, issues.describe(suite(call), call.name("issue")))));
+        ONE,
+        answering(
+            call ->
+                call.reply(
+                    200,
+                    issues.describe(suite(call), call.name("issue"), call.caller().prefixes()))));
     routes.listing(ONE + "/origin", answering(this::origin));
     routes.put(ONE + "/mute", answering(this::mute));
     routes.delete(ONE + "/mute", answering(this::unmute));
