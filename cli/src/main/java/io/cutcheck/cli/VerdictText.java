@@ -25,6 +25,7 @@ final class VerdictText {
     verdict.text("description").ifPresent(lines::add);
     verdict.text("owner").ifPresent(owner -> lines.add("owner: " + owner));
     lines.addAll(outcome(verdict, excerpts));
+    verdict.text("restored").ifPresent(note -> lines.add("restored: " + note));
     Diagnosis.in(verdict)
         .ifPresent(
             diagnosis -> {
@@ -69,6 +70,7 @@ final class VerdictText {
                                 .orElseGet(() -> cut(it))));
         yield lines;
       }
+      case Outcome.Measured peak when peak.anyWitness().isEmpty() -> List.of(query);
       case Outcome.Measured peak -> List.of(query, "witness: " + cut(peak.witness()));
       case Outcome.NeverHeld never when never.method().equals("registers") ->
           List.of(query, "Each key is linearizable in every schedule.");

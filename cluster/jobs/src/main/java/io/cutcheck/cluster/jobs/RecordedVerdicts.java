@@ -146,9 +146,11 @@ record RecordedVerdicts(Findings found) {
           case INCOMPLETE -> new Outcome.Incomplete(RECORDED, note, 0);
           case INVALID -> new Outcome.Invalid(note, new Span(0, 0));
           // No cut is ever shown that the checker has not confirmed.
+          case HELD -> new Outcome.Held(RECORDED, Outcome.Witness.NONE);
           default ->
-              new Outcome.Failed(
-                  note + ", so it has no witness to show; ask it ad hoc with a larger budget");
+              found.results().peaks().get(at) instanceof Long value
+                  ? new Outcome.Measured(RECORDED, value, Outcome.Witness.NONE)
+                  : new Outcome.Failed(note + ", and its value was not recorded");
         };
     return restored(second, outcome, note);
   }

@@ -99,6 +99,23 @@ class LostWitnessTest {
   }
 
   @Test
+  void aPeakWithNoKeptWitnessKeepsItsValue() {
+    var results = new Results("m", false, List.of(), Map.of(0, 7L));
+    var open =
+        Verdict.of(
+            Question.adHoc("highest 7"), new Outcome.Incomplete("search", "nothing", 0), List.of());
+
+    Report restored =
+        new RecordedVerdicts(Findings.none(1).with(results))
+            .restoredFrom(report(open))
+            .orElseThrow();
+
+    assertThat(restored.verdicts().getFirst().outcome())
+        .isEqualTo(new Outcome.Measured("recorded", 7, Outcome.Witness.NONE));
+    assertThat(restored.verdicts().getFirst().outcome().anyWitness()).isEmpty();
+  }
+
+  @Test
   void aKeptWitnessHidesNoContradiction() {
     Question question = Question.adHoc("possibly true");
     var held = new Outcome.Held("search", new Outcome.Witness(List.of("a"), List.of(1)));

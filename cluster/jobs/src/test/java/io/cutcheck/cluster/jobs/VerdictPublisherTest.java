@@ -129,11 +129,13 @@ class VerdictPublisherTest {
   }
 
   @Test
-  void aLostWitnessThatThisEngineCannotFindIsAFailureAndHoldsUpNothing() throws Exception {
+  void aVerdictWhoseLostWitnessThisEngineCannotFindKeepsItsStatus() throws Exception {
     setStatuses("hr");
     publisher.publish(id, report(OPEN, RUNNING));
     publisher.publish(id, report(OPEN, NEVER));
-    assertThat(ResultLetters.of(stored(), "")).isEqualTo("fn");
+    assertThat(ResultLetters.of(stored(), "")).isEqualTo("hn");
+    assertThat(stored().verdicts().getFirst().outcome().anyWitness()).isEmpty();
+    assertThat(check().results().partlyConfirmed()).contains(0);
     assertThat(check().statuses()).isEqualTo("hn");
     assertThat(check().isFinal()).isTrue();
     assertThat(alarms()).isEmpty();
