@@ -71,24 +71,18 @@ final class HookCommand {
       sortOptions = false,
       footerHeading = "%nExample:%n",
       footer = "  cutcheck hook list --server URL --token-file admin.token")
-  static final class Listing extends ClientCommand {
-    @Option(names = "--json", description = "Print one JSON object a line.")
-    private boolean json;
-
-    @Override
-    void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
-      for (JsonNode hook : new TeamClient(cluster).hooks()) {
-        out.println(json ? hook : describe(hook));
-      }
+  static final class Listing extends RegistryCommands.ListEntries {
+    Listing() {
+      super(TeamClient::hooks);
     }
 
-    private static String describe(JsonNode hook) {
-      return "%-24s %-24s %-6s %s  %d waiting%s%s"
+    @Override
+    String describe(JsonNode hook, String globs) {
+      return "%-24s %-6s %s  %d waiting%s%s"
           .formatted(
-              hook.get("name").asText(),
               hook.get("host").asText(),
               hook.get("format").asText(),
-              TokenCommand.names(hook),
+              globs,
               hook.get("waiting").asInt(),
               hook.get("dropped").asLong() > 0 ? ", " + hook.get("dropped") + " dropped" : "",
               hook.hasNonNull("failure")
@@ -103,17 +97,14 @@ final class HookCommand {
       sortOptions = false,
       footerHeading = "%nExample:%n",
       footer = "  cutcheck hook remove chat --server URL --token-file admin.token")
-  static final class Remove extends ClientCommand {
-    @Parameters(paramLabel = "NAME", description = "The hook's name.")
-    private String name;
+  static final class Remove extends RegistryCommands.RemoveEntry {
+    Remove() {
+      super("hook", "removed", TeamClient::hooks);
+    }
 
     @Override
-    void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
-      var team = new TeamClient(cluster);
-      JsonNode before = team.hooks();
+    void remove(TeamClient team, String name) throws IOException, InterruptedException {
       team.removeHook(name);
-      TokenCommand.requireAmong(before, "hook", name);
-      out.println(name + ": removed");
     }
   }
 }

@@ -6,7 +6,6 @@ import io.cutcheck.cluster.client.TeamClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -22,6 +21,8 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  cutcheck token create pay-ci --role write --prefix pay- --server URL")
 final class TokenCommand {
+  private static final RegistryCommands.Entries TOKENS = team -> team.tokens().path("tokens");
+
   @Command(
       name = "create",
       description = "Print a new token. It can't be shown again.",
@@ -65,20 +66,14 @@ final class TokenCommand {
       sortOptions = false,
       footerHeading = "%nExample:%n",
       footer = "  cutcheck token list --server URL --token-file admin.token")
-  static final class Listing extends ClientCommand {
-    @Option(names = "--json", description = "Print one JSON object a line.")
-    private boolean json;
+  static final class Listing extends RegistryCommands.ListEntries {
+    Listing() {
+      super(TOKENS);
+    }
 
     @Override
-    void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
-      for (JsonNode token : new TeamClient(cluster).tokens().path("tokens")) {
-        out.println(
-            json
-                ? token
-                : "%-24s %-6s %s"
-                    .formatted(
-                        token.get("name").asText(), token.get("role").asText(), names(token)));
-      }
+    String describe(JsonNode token, String globs) {
+      return "%-6s %s".formatted(token.get("role").asText(), globs);
     }
   }
 
@@ -88,34 +83,14 @@ final class TokenCommand {
       sortOptions = false,
       footerHeading = "%nExample:%n",
       footer = "  cutcheck token revoke pay-ci --server URL --token-file admin.token")
-  static final class Revoke extends ClientCommand {
-    @Parameters(paramLabel = "NAME", description = "The token's name.")
-    private String name;
+  static final class Revoke extends RegistryCommands.RemoveEntry {
+    Revoke() {
+      super("token", "revoked", TOKENS);
+    }
 
     @Override
-    void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
-      var team = new TeamClient(cluster);
-      JsonNode before = team.tokens().path("tokens");
+    void remove(TeamClient team, String name) throws IOException, InterruptedException {
       team.revokeToken(name);
-      requireAmong(before, "token", name);
-      out.println(name + ": revoked");
     }
-  }
-
-  /** A misspelt name must not seem to have been removed. */
-  static void requireAmong(JsonNode listed, String kind, String name) {
-    if (!listed.findValuesAsText("name").contains(name)) {
-      throw new UsageError(
-          "cutcheck: there is no %s %s; \"cutcheck %1$s list\" shows them".formatted(kind, name));
-    }
-  }
-
-  /** A token's or a hook's prefixes, as globs. */
-  static String names(JsonNode listed) {
-    return listed
-        .path("prefixes")
-        .valueStream()
-        .map(JsonNode::asText)
-        .collect(Collectors.joining("* ", "", "*"));
   }
 }
