@@ -29,7 +29,22 @@ The page judged a batch by its line, and so could pass what a gate with `--since
 | it keeps each one's name | the other batch may be deleted, or get the failure later |
 | **it keeps what each `--since` had at the time, and readers get the gravest answer** | |
 
-The cost is that a mistaken `--since` keeps the page red. A token that may only read can store nothing, and to let it would let any reader turn any batch red. Its gate compares its answer with the page's, and gives a link if they differ.
+The cost is that a mistaken `--since` keeps the page red. At first a token that may only read stored nothing, lest any reader turn a batch red. Its gate gave a link to its own answer, and the page stayed greener than that gate.
+Such gates are now remembered apart, and can only add to what the page would show without them. A reader can thus take an excuse off the page, but changes no gate's answer and no night.
+The link went with that, and so did the case of one gate too many: it now takes the place of the laxest.
+
+## What pins keep of a deleted batch
+
+Three times such a run counted where it should not. The last time it excused a failure through `--since` and met a `sometimes`, and the next batch of its name also turned out to inherit the line.
+
+| design | why not |
+| --- | --- |
+| it stays a member, with a mark | each reader must remember the mark, and only that of the size did |
+| it leaves, and the batch is gone | the simplest. But in 2.1 the batch lists it, and a second deletion removes it once it is unpinned. The audit checks both |
+| **it moves to a table of its own, without results** | |
+
+Whatever judges reads members, and so can't meet it. Only the lists of runs, the summary and orders ask for both tables. The next batch of that name is a new row with a new id.
+The deleted batch's night stays in its line, since it is a record of what a gate reported.
 
 ## The rate of an older version's mute
 

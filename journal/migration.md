@@ -80,3 +80,8 @@ And a suite of 1.0 called `api@v2`, beside `api`, reads only under a draft's nam
 These lost nothing: five nodes through all four versions in turn, with names of 128 characters, `kill -9` amid uploads and deletions, and one node upgraded late; 4,000 runs on one node with jobs open;
 six kills during one upgrade; `cluster up` with one node, and with three and `--secure`; `--retention 50s`; 2.1's `submit`, `digest`, `list` and Python client.
 Seven catalogs that each lacked one call were refused, with the store unchanged.
+
+## A report that is lost before it is read
+
+Its witnesses are then in no row. If this engine can't find one again either, the verdict used to come back `failed`, so that no `held` lacked a witness. But that changed a final verdict, and the report disagreed with its batch.
+It now keeps its status and a peak its value, with no witness, and counts as taken on trust.

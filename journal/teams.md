@@ -17,6 +17,8 @@ The exceptions are names in a body, and uploads. My first version refused a fore
 
 A run's name needs the prefix too. I had thought of letting `RUN@BATCH` belong to the batch's owner, but then `pay-1@shop-2` would be two teams'.
 
+A wider token may check anybody's batch against a team's suite. The list of issues leaves such batches out. A gate can't leave out their nights, or its answer would depend on who asks, so there only the names are hidden.
+
 ## Delivering events
 
 Events are rows, written before the gate answers, and removed once the receiver has taken them. I had planned to write them with the gate's night. But a pull request has no night, and a night does not say what is gone: that takes statistics over earlier nights.

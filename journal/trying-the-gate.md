@@ -68,13 +68,13 @@ Each finding in the gate and the page was again first guessed from the code.
 | the home page, for 24 s after an unmute | it kept a batch's answer for 30 s. It no longer keeps an excuse. This alone has no test, which would have to be timed |
 | OTLP with a file that is blank or a store's empty answer, with `SampleRate`, or with a trace that Jaeger has cut off | only a file of no bytes was empty, and the two marks were not read. My first fix looked for blank text, and missed `{"trace":{}}` |
 
-For the pins I first made the remains leave when their name is used again. That is simpler, but a pinned run would lose a batch that it was acknowledged in, which the audit checks. They now stay, and are marked.
+For the pins I first made the remains leave when their name is used again. That is simpler, but a pinned run would lose a batch that it was acknowledged in, which the audit checks. So they stayed, with a mark.
 
 The new tests fail with their fixes taken out, except that the expired batch's, `asked-by-ops`'s and the two last empty files' were not run so; those bugs were seen on the command line.
 So do the tests of stored gates, old mutes and short batches' files, but for `aMuteCountsAtOnce`, which guards against storing an answer.
 
-**Left as it is:**
+**Fixed later,** each with a test that failed before:
 
-- A pinned leftover's verdicts still count in the new batch. So it can meet a `sometimes`, and excuse a failure through `--since`.
-- `digest --fail-on-new` judges the suites that "Ask the batch" has made, and the home page leaves them out.
-- A ShiViz event keeps trailing spaces and colour codes, so `"enter "` is not `"enter"`.
+- A pinned leftover's verdicts counted in the new batch. So it could meet a `sometimes`, and excuse a failure through `--since`. [The mark was the wrong design](gate.md#what-pins-keep-of-a-deleted-batch).
+- `digest --fail-on-new` judged the suites that "Ask the batch" had made, and the home page left them out. The page now counts every suite. To leave them out of the gate instead would have let a suite's name excuse it.
+- A ShiViz event kept trailing spaces and colour codes, so `"enter "` was not `"enter"`.

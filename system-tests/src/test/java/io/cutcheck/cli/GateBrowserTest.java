@@ -217,6 +217,22 @@ class GateBrowserTest {
   }
 
   @Test
+  void aBatchNamesItsDearestAndItsUndecidedQuestions() throws Exception {
+    Sample run = Sample.of(folder, "dear", Recipe.of(1, 8, 4000).hot(100_000_000_000_000L, false));
+    Path suite =
+        Files.writeString(
+            folder.resolve("costly.toml"),
+            "[slow]\nquery = '%s'\nbudget = 100000\n".formatted(ENDLESS));
+    team("dear").command("submit", run.tar(), "--suite", suite, "--batch=dear", "--wait");
+    assertThat(team("dear").command("digest", "dear").out())
+        .contains("## Dearest questions\n\n- `slow`", "`slow` ran out of budget in 1 run");
+
+    open("batches/dear");
+    browser.awaitText("main", "slow took");
+    browser.awaitText("main", "slow ran out of budget in 1 run");
+  }
+
+  @Test
   void aMergeIsNoRareVariant() throws IOException {
     Team team = team("merged");
     String old = Team.issueOf(team.night("mon", "xxx..."));

@@ -6,8 +6,6 @@ import { html, inBatch, link, path, plural, refresh } from 'page/dom.js';
 import { suiteTabs, worstOf } from 'page/standing.js';
 import { description, severity, kindOf, verdictBadge, warningNotes } from 'page/status.js';
 
-const MOST_MARKED = 20;
-
 export const loadReport = (run, suite, signal) =>
   load(path('v1', 'runs', run, 'checks', suite), { key: `report/${run}`, signal });
 
@@ -45,7 +43,7 @@ const kindOfReport = ({ verdicts, warnings }) =>
 
 export async function runScreen({ show, signal, from }, run, wanted) {
   const about = await aboutRun(run, from, signal);
-  const own = about.suites.length > 1 ? about.suites.slice(0, MOST_MARKED) : [];
+  const own = about.suites.length > 1 ? about.suites : [];
   const kinds = new Map();
   const mark = (suites) => Promise.all(suites.map(async (name) => kinds.set(name, kindOfReport(await loadReport(run, name, signal)))));
   await mark(own);
