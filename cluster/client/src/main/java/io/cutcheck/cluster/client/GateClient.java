@@ -14,7 +14,6 @@ import java.time.Duration;
 public record GateClient(ClusterClient cluster, String batch, String owner) {
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final int MOST_IDLE_PAUSES = 30;
-  private static final int FORBIDDEN = 403;
   private static final int NOT_FOUND = 404;
 
   /** What may make a batch's failures old. Each is null if it is not given. */
