@@ -88,7 +88,7 @@ public record WitnessExplainer(
    */
   private Witness minimal(int[] cut) {
     Expr predicate =
-        query.predicate().hasTabularForm() ? query.predicate() : NormalForm.of(query.predicate());
+        query.predicate().hasTabularForm() ? query.predicate() : NormalForm.preparedFor(query);
     List<Expr> parts = predicate instanceof Expr.And and ? and.operands() : List.of(predicate);
     return query.modality() == Modality.POSSIBLY
         ? minimize(cut, at -> parts.stream().allMatch(at::isTrue))

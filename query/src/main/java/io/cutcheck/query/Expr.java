@@ -3,6 +3,7 @@ package io.cutcheck.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -145,7 +146,20 @@ public sealed interface Expr
 
   /** Whether this expression is a {@link Tabular} form, or has one inside. */
   default boolean hasTabularForm() {
-    return descendants().anyMatch(Tabular.class::isInstance);
+    return contains(Tabular.class::isInstance);
+  }
+
+  /** Whether this expression, or one inside it, passes the test. */
+  default boolean contains(Predicate<Expr> test) {
+    if (test.test(this)) {
+      return true;
+    }
+    for (Expr child : children()) {
+      if (child.contains(test)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A decimal integer. A minus sign directly before one is part of it. */

@@ -5,6 +5,9 @@ public record Glob(String pattern) {
   public static final Glob ALL = new Glob("*");
 
   public boolean matches(String name) {
+    if ("*".equals(pattern)) {
+      return true;
+    }
     // Only the last star ever needs another try, so a hostile pattern can't make this slow.
     int star = -1;
     int resume = 0;

@@ -49,7 +49,13 @@ public final class Queries {
       }
       requireShallow(predicate, 0);
       var contradictions = new SelfContradictions(predicate, expansion.source());
-      return new Query(expansion.text(), modality, predicate, expansion.source(), contradictions);
+      return new Query(
+          expansion.text(),
+          modality,
+          predicate,
+          expansion.source(),
+          contradictions,
+          new PreparedForms(expansion.text()));
     } catch (QueryError e) {
       throw expansion.source().locate(e);
     }

@@ -10,13 +10,15 @@ import java.util.Objects;
  * @param predicate for a peak, its integer expression
  * @param source the way back from that text to what was written
  * @param contradictions what is wrong with it as it was written, on any run
+ * @param prepared shared with the questions that are made from this one
  */
 public record Query(
     String text,
     Modality modality,
     Expr predicate,
     SourceMap source,
-    SelfContradictions contradictions) {
+    SelfContradictions contradictions,
+    PreparedForms prepared) {
   public String written() {
     return source.written();
   }
@@ -36,7 +38,7 @@ public record Query(
 
   /** Another question, made from this one's expressions. */
   public Query asking(Modality newModality, Expr newPredicate) {
-    return new Query(text, newModality, newPredicate, source, contradictions);
+    return new Query(text, newModality, newPredicate, source, contradictions, prepared);
   }
 
   /** For a peak: whether its expression has this value at some consistent cut. */
@@ -67,7 +69,7 @@ public record Query(
             predicate,
             new Expr.IntegerLiteral(value, place),
             predicate.span().through(place));
-    return new Query(longer, Modality.POSSIBLY, comparison, source, contradictions);
+    return new Query(longer, Modality.POSSIBLY, comparison, source, contradictions, prepared);
   }
 
   @Override

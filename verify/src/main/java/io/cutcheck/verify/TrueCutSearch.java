@@ -34,10 +34,11 @@ record TrueCutSearch(
   Optional<int[]> anywhere(Expr predicate, Optional<Derivation> derivation) {
     return anywhere(
         predicate,
-        derivation.orElse(
-            isRelational(predicate)
-                ? Derivation.JOIN_AS_WRITTEN
-                : new Derivation.Induction(Derivation.BOUNDS)));
+        derivation.orElseGet(
+            () ->
+                isRelational(predicate)
+                    ? Derivation.JOIN_AS_WRITTEN
+                    : new Derivation.Induction(Derivation.BOUNDS)));
   }
 
   private Optional<int[]> anywhere(Expr predicate, Derivation step) {

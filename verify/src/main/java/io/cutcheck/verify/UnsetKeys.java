@@ -38,6 +38,9 @@ public record UnsetKeys(Run run, Predicate<String> isString) {
   public static Question resolved(Question question, Run run) {
     Query query = question.query();
     Map<String, UnsetType> unset = question.unset();
+    if (unset.isEmpty()) {
+      return question;
+    }
     Predicate<String> isString =
         name -> unset.containsKey(name) && unset.get(name).value() == ValueType.STRING;
     Expr predicate = new UnsetKeys(run, isString).resolved(query.predicate(), false);

@@ -4,6 +4,8 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Aggregate;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.PreparedForms;
+import io.cutcheck.query.Query;
 import io.cutcheck.query.Renaming;
 import io.cutcheck.query.Span;
 import java.util.List;
@@ -20,7 +22,14 @@ public final class NormalForm {
    */
   private static final int MOST_PARTS = 400;
 
+  private static final PreparedForms.Form<Expr> PREPARED = NormalForm::of;
+
   private NormalForm() {}
+
+  /** That of a query's predicate, which is worked out once for all runs. */
+  public static Expr preparedFor(Query query) {
+    return query.prepared().get(PREPARED, query.predicate());
+  }
 
   /** The predicate must fit a run, and have no form with generators. */
   public static Expr of(Expr predicate) {

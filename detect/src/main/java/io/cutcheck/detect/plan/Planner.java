@@ -2,6 +2,7 @@ package io.cutcheck.detect.plan;
 
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.normal.NormalForm;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.meter.Meter;
@@ -28,7 +29,8 @@ public final class Planner {
   }
 
   public Plan plan(Query query, Meter meter) {
-    SymbolicGoal goal = new SymbolicGoal(query.modality(), query.predicate(), order);
+    SymbolicGoal goal =
+        new SymbolicGoal(query.modality(), query.predicate(), NormalForm.preparedFor(query), order);
     Plan plan = plan(goal, meter);
     boolean givesUp =
         plan.conclusion() instanceof Conclusion.TooLarge

@@ -2,6 +2,7 @@ package io.cutcheck.verify.formula;
 
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.order.Precedence;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -163,12 +164,30 @@ public sealed interface JoinFormula {
 
   /** Whether this formula, or one inside it, passes the test. */
   default boolean contains(Predicate<JoinFormula> test) {
-    return test.test(this) || operands().stream().anyMatch(it -> it.contains(test));
+    if (test.test(this)) {
+      return true;
+    }
+    List<JoinFormula> operands = operands();
+    for (int at = 0, count = operands.size(); at < count; at++) {
+      if (operands.get(at).contains(test)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** This formula and all inside it, each after its operands. */
   default Stream<JoinFormula> flattened() {
-    return Stream.concat(operands().stream().flatMap(JoinFormula::flattened), Stream.of(this));
+    List<JoinFormula> all = new ArrayList<>();
+    addFlattened(all);
+    return all.stream();
+  }
+
+  private void addFlattened(List<JoinFormula> all) {
+    for (JoinFormula operand : operands()) {
+      operand.addFlattened(all);
+    }
+    all.add(this);
   }
 
   default boolean hasAggregate() {
@@ -182,19 +201,30 @@ public sealed interface JoinFormula {
 
   /** The names that it reads and does not bind, as a new set. */
   default Set<Name> names() {
-    Set<Name> names = new LinkedHashSet<>();
-    operands().forEach(operand -> names.addAll(operand.names()));
+    Set<Name> names = LinkedHashSet.newLinkedHashSet(3);
+    addNames(names);
+    return names;
+  }
+
+  private void addNames(Set<Name> outer) {
+    Set<Name> names = this instanceof Aggregate ? LinkedHashSet.newLinkedHashSet(3) : outer;
+    List<JoinFormula> operands = operands();
+    for (int at = 0, count = operands.size(); at < count; at++) {
+      operands.get(at).addNames(names);
+    }
     switch (this) {
+      case Constant _, Apply _, Operation _ -> {}
       case Read it -> names.add(it.state.name());
       case Attribute it -> names.add(it.name);
       case Position it -> names.add(it.state.name());
       case Time it -> names.add(it.state.name());
       case Reached it -> names.add(it.state.name());
       case Before it -> names.addAll(List.of(it.earlier.name(), it.later.name()));
-      case Aggregate it -> it.members.names().forEach(names::remove);
-      case Constant _, Apply _, Operation _ -> {}
+      case Aggregate it -> {
+        it.members.names().forEach(names::remove);
+        outer.addAll(names);
+      }
     }
-    return names;
   }
 
   /** Replaces the outermost parts for which the function returns another, except in aggregates. */

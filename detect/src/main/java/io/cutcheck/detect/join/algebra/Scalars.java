@@ -1,10 +1,11 @@
 package io.cutcheck.detect.join.algebra;
 
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,33 +103,77 @@ public final class Scalars {
     return found.stream();
   }
 
+  /** Whether the scalar, or one inside it, passes the test. */
+  public static boolean contains(Scalar scalar, Predicate<Scalar> test) {
+    if (test.test(scalar)) {
+      return true;
+    }
+    List<Scalar> operands = scalar.operands();
+    for (int at = 0, count = operands.size(); at < count; at++) {
+      if (contains(operands.get(at), test)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** How many {@link #parts} it has. */
+  public static int size(Scalar scalar) {
+    int size = 1;
+    for (Scalar operand : scalar.operands()) {
+      size += size(operand);
+    }
+    return size;
+  }
+
   /** The names that the scalar reads and does not bind, in the order of their first use. */
   public static Set<BoundName> freeNames(Scalar scalar) {
-    Set<BoundName> names = new LinkedHashSet<>();
-    scalar.states().forEach(state -> names.add(state.name()));
-    scalar.operands().forEach(operand -> names.addAll(freeNames(operand)));
-    switch (scalar) {
-      case Scalar.OfMessage read -> names.add(read.message());
-      case Scalar.OfKey read -> names.add(read.key());
-      case Scalar.Reduce reduce -> reduce.names().forEach(names::remove);
-      default -> {}
-    }
+    Set<BoundName> names = new ObjectArraySet<>();
+    addFreeNames(scalar, names);
     return names;
   }
 
+  private static void addFreeNames(Scalar scalar, Set<BoundName> names) {
+    switch (scalar) {
+      case Scalar.Apply(_, List<Scalar> operands) -> {
+        for (int at = 0, count = operands.size(); at < count; at++) {
+          addFreeNames(operands.get(at), names);
+        }
+      }
+      case Scalar.OfState read -> names.add(read.state().name());
+      case Scalar.Literal _, Scalar.AtFullCut _ -> {}
+      case Scalar.OfMessage read -> names.add(read.message());
+      case Scalar.OfKey read -> names.add(read.key());
+      case Scalar.OfEntry read -> {
+        names.add(read.state().name());
+        addFreeNames(read.key(), names);
+      }
+      case Scalar.KeyNumber number -> addFreeNames(number.key(), names);
+      case Scalar.HappensBefore it -> it.states().forEach(state -> names.add(state.name()));
+      case Scalar.Reduce reduce -> {
+        Set<BoundName> inside = new ObjectArraySet<>();
+        reduce.conditions().forEach(condition -> addFreeNames(condition, inside));
+        addFreeNames(reduce.body(), inside);
+        reduce.names().forEach(inside::remove);
+        names.addAll(inside);
+      }
+    }
+  }
+
   public static boolean hasAggregate(Scalar scalar) {
-    return parts(scalar).anyMatch(Scalar.Reduce.class::isInstance);
+    return contains(scalar, Scalar.Reduce.class::isInstance);
   }
 
   /** Whether the value follows from the member of this name alone, whatever else the cut holds. */
   public static boolean readsOnly(Scalar scalar, BoundName name) {
-    return freeNames(scalar).equals(Set.of(name)) && ignoresCut(scalar);
+    Set<BoundName> read = freeNames(scalar);
+    return read.size() == 1 && read.contains(name) && ignoresCut(scalar);
   }
 
   /** Whether the value follows from the members of its names, whatever else the cut holds. */
   public static boolean ignoresCut(Scalar scalar) {
-    return parts(scalar)
-        .noneMatch(part -> part instanceof Scalar.Reduce || part instanceof Scalar.AtFullCut);
+    return !contains(
+        scalar, part -> part instanceof Scalar.Reduce || part instanceof Scalar.AtFullCut);
   }
 
   public static boolean isEquality(Scalar scalar) {

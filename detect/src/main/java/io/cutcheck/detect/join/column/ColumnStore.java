@@ -11,12 +11,12 @@ import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -44,9 +44,7 @@ public final class ColumnStore {
     this.processes = origins.length - 1;
     this.codes = codes;
     this.meter = meter;
-    long assignments =
-        trace.variables().values().stream().mapToLong(it -> it.first(processes)).sum();
-    this.mostSteps = EngineLimits.joinColumnSteps(origins[processes], assignments);
+    this.mostSteps = EngineLimits.joinColumnSteps(origins[processes], indexes.assignments);
   }
 
   public StringCodes codes() {
@@ -55,15 +53,15 @@ public final class ColumnStore {
 
   /** The one state that the scalar reads, if it is made only of operators and attributes. */
   public static Optional<StateTerm> onlyState(Scalar scalar) {
-    Set<StateTerm> states = new HashSet<>();
-    for (Scalar part : Scalars.parts(scalar).toList()) {
-      if (part instanceof Scalar.OfState read) {
-        states.add(read.state().base());
-      } else if (!(part instanceof Scalar.Apply || part instanceof Scalar.Literal)) {
-        return Optional.empty();
-      }
-    }
-    return states.size() == 1 ? states.stream().findFirst() : Optional.empty();
+    List<StateTerm> states = new ArrayList<>(2);
+    boolean readsMore =
+        Scalars.contains(
+            scalar,
+            part ->
+                part instanceof Scalar.OfState read
+                    ? states.add(read.state().base()) && !states.getFirst().equals(states.getLast())
+                    : !(part instanceof Scalar.Apply || part instanceof Scalar.Literal));
+    return readsMore || states.isEmpty() ? Optional.empty() : Optional.of(states.getFirst());
   }
 
   /** The column of a literal, or of a scalar that has an {@link #onlyState}. */

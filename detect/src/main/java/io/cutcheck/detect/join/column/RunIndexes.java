@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
  * question, so no verdict depends on which came first. Safe to share between threads.
  */
 public final class RunIndexes {
+  /** Of all variables together. */
+  final long assignments;
+
   private final Trace trace;
   private final int[] origins;
   private final Map<MapVariable, Recomputable<EntryIndex>> entries = new ConcurrentHashMap<>();
@@ -32,6 +35,8 @@ public final class RunIndexes {
     this.labels = new Recomputable<>(() -> BitmapIndex.of(trace.labels(), trace.events().count()));
     this.origins = new int[trace.processNames().size() + 1];
     Arrays.setAll(origins, process -> trace.events().first(process) + process);
+    this.assignments =
+        trace.variables().values().stream().mapToLong(it -> it.first(origins.length - 1)).sum();
   }
 
   Trace trace() {

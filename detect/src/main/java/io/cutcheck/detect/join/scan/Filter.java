@@ -5,13 +5,11 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.join.interval.Splits;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /** Drops the rows in which some condition is false throughout. */
@@ -36,14 +34,15 @@ final class Filter {
 
   /** The nodes are tested after the conditions that have no aggregates, and before the others. */
   Filter(Scope scope, List<Scalar> scalars, List<Node> nodes) {
-    List<Scalar> sorted =
-        scalars.stream().sorted(Comparator.comparing(Scalars::hasAggregate)).toList();
-    int cheap = (int) scalars.stream().filter(it -> !Scalars.hasAggregate(it)).count();
-    IntArrayList steps = IntArrayList.toList(sorted.stream().mapToInt(Scope::costOf));
-    steps.addAll(cheap, Collections.nCopies(nodes.size(), 2));
-    this.conditions = new ArrayList<>(scope.compile(sorted));
-    this.conditions.addAll(cheap, nodes);
-    this.costs = steps.toIntArray();
+    List<Scalar> cheap = Lists.filter(scalars, it -> !Scalars.hasAggregate(it));
+    this.conditions = new ArrayList<>(scope.compile(cheap));
+    this.costs = new int[scalars.size() + nodes.size()];
+    Arrays.setAll(costs, at -> at < cheap.size() ? Scope.costOf(cheap.get(at)) : 2);
+    conditions.addAll(nodes);
+    for (Scalar dear : Lists.filter(scalars, Scalars::hasAggregate)) {
+      costs[conditions.size()] = Scope.costOf(dear);
+      conditions.add(scope.compile(dear));
+    }
     this.meter = scope.context.meter;
   }
 

@@ -47,12 +47,15 @@ public final class JoinExecution {
     Batch start = firstCase(named, scope);
     List<Scalar> conditions = new ArrayList<>();
     for (Scalar condition : query.conditions()) {
-      boolean closed = named.containsAll(Scalars.freeNames(condition));
-      Filter test = new Filter(scope, closed ? List.of(condition) : List.of());
+      if (!named.containsAll(Scalars.freeNames(condition))) {
+        conditions.add(condition);
+        continue;
+      }
+      Filter test = new Filter(scope, List.of(condition));
       if (!test.apply(start)) {
         return;
       }
-      if (!closed || test.sure[0] == 0) {
+      if (test.sure[0] == 0) {
         conditions.add(condition);
       }
     }

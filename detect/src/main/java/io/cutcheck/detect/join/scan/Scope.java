@@ -100,7 +100,7 @@ final class Scope {
 
   /** The steps that one row counts as, apart from the members of aggregates. */
   static int costOf(Scalar scalar) {
-    return 1 + (int) Scalars.parts(scalar).count() / 2;
+    return 1 + Scalars.size(scalar) / 2;
   }
 
   List<Node> compile(List<Scalar> scalars) {
@@ -200,12 +200,12 @@ final class Scope {
   /** Not for a single state, which is exact anyway, nor for what changes at every event. */
   private boolean isWorthAColumn(Scalar scalar) {
     return ColumnStore.onlyState(scalar).filter(state -> !range(state).isSingle()).isPresent()
-        && Scalars.parts(scalar)
-            .noneMatch(
-                part ->
-                    part instanceof Scalar.OfState(_, Scalar.StateAttribute attribute, _)
-                        && (attribute == Scalar.StateAttribute.SEQ
-                            || attribute == Scalar.StateAttribute.TS));
+        && !Scalars.contains(
+            scalar,
+            part ->
+                part instanceof Scalar.OfState(_, Scalar.StateAttribute attribute, _)
+                    && (attribute == Scalar.StateAttribute.SEQ
+                        || attribute == Scalar.StateAttribute.TS));
   }
 
   private Node attribute(Scalar.OfState read) {
