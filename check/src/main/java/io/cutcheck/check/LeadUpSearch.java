@@ -1,6 +1,7 @@
 package io.cutcheck.check;
 
 import io.cutcheck.check.DecidingFacts.StateRead;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
@@ -131,7 +132,7 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
   }
 
   private boolean isBystander(int process, List<MapVariable> maps) {
-    return !facts.decides(process) && maps.stream().anyMatch(map -> map.isNamedBy(process));
+    return !facts.decides(process) && Lists.any(maps, map -> map.isNamedBy(process));
   }
 
   /** The field on which messages are joined, or else the one that carries a deciding map's keys. */

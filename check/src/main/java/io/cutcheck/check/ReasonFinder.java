@@ -6,6 +6,7 @@ import io.cutcheck.check.Reason.Place;
 import io.cutcheck.check.WitnessMinimizer.Witness;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.trace.Trace;
@@ -99,15 +100,12 @@ final class ReasonFinder {
   Reason ofNearMiss(Optional<Integer> event) {
     // An enclosing "any" and the comparison are true only as loosened, so they would mislead.
     return reason(
-        details.stream()
-            .filter(it -> !it.startsWith("any(") && !it.startsWith("The comparison"))
-            .toList(),
+        Lists.filter(details, it -> !it.startsWith("any(") && !it.startsWith("The comparison")),
         event.map(it -> new Culprit(trace, facts, descriptions, it)));
   }
 
   private String inWords(Parting parting) {
-    List<String> places =
-        parting.events().stream().map(it -> Place.of(trace, it).inWords()).toList();
+    List<String> places = Lists.map(parting.events(), it -> Place.of(trace, it).inWords());
     return "Both have had %s = %s, and no value in common since %s."
         .formatted(parting.variable(), parting.shared(), String.join(" and ", places));
   }

@@ -2,6 +2,7 @@ package io.cutcheck.check;
 
 import io.cutcheck.check.DecidingFacts.ProcessState;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
@@ -82,10 +83,11 @@ record TippingEvent(Trace trace, int event, CutEvaluator before) {
   List<String> endMarkers(Expr predicate) {
     int process = trace.events().processOf(event);
     int number = trace.events().numberOf(event);
-    return namesRead(predicate).stream()
-        .filter(name -> ValueHistory.ofVariable(trace, process, name).since(number) == number)
-        .filter(name -> marksTheEnd(trace.variables().get(name)))
-        .toList();
+    return Lists.filter(
+        Lists.filter(
+            namesRead(predicate),
+            name -> ValueHistory.ofVariable(trace, process, name).since(number) == number),
+        name -> marksTheEnd(trace.variables().get(name)));
   }
 
   private boolean marksTheEnd(Variable variable) {

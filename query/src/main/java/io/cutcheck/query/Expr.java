@@ -76,8 +76,8 @@ public sealed interface Expr
       case MapEntry it -> new MapEntry(it.map(), change.apply(it.key()), it.span());
       case HasKey it -> new HasKey(it.map(), change.apply(it.key()), it.negated(), it.span());
       case Not it -> new Not(change.apply(it.operand()), it.span());
-      case And it -> new And(it.operands().stream().map(change).toList(), it.span());
-      case Or it -> new Or(it.operands().stream().map(change).toList(), it.span());
+      case And it -> new And(Lists.map(it.operands(), change), it.span());
+      case Or it -> new Or(Lists.map(it.operands(), change), it.span());
       case Conditional(Expr condition, Expr then, Expr otherwise, Span span) ->
           new Conditional(
               change.apply(condition), change.apply(then), change.apply(otherwise), span);
@@ -89,13 +89,12 @@ public sealed interface Expr
           new Arithmetic(operator, change.apply(left), change.apply(right), span);
       case Negate it -> new Negate(change.apply(it.operand()), it.span());
       case Abs it -> new Abs(change.apply(it.operand()), it.span());
-      case Extreme it ->
-          new Extreme(it.greatest(), it.operands().stream().map(change).toList(), it.span());
+      case Extreme it -> new Extreme(it.greatest(), Lists.map(it.operands(), change), it.span());
       case Aggregate(Fold fold, Expr body, List<Clause> clauses, Span span) ->
           new Aggregate(
               fold,
               change.apply(body),
-              clauses.stream().map(it -> new Clause(it.domain(), it.filter().map(change))).toList(),
+              Lists.map(clauses, it -> new Clause(it.domain(), it.filter().map(change))),
               span);
       case Tabular form -> form.mapParts(change);
       default -> this;

@@ -1,6 +1,7 @@
 package io.cutcheck.verify;
 
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Tabular;
@@ -54,8 +55,7 @@ public record UnsetKeys(Run run, Predicate<String> isString) {
     boolean childrenMeetKey =
         switch (expr) {
           case Expr.MapEntry _, Expr.HasKey _, Tabular.Row _ -> true;
-          case Expr.Comparison _ ->
-              expr.children().stream().anyMatch(Expr.KeyName.class::isInstance);
+          case Expr.Comparison _ -> Lists.any(expr.children(), Expr.KeyName.class::isInstance);
           case Expr.Conditional _ -> meetsKey;
           default -> false;
         };

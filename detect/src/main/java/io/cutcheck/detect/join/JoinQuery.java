@@ -8,6 +8,7 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
@@ -51,28 +52,27 @@ public final class JoinQuery {
    * event by event, as the written-out form does.
    */
   public boolean suitsJoin() {
-    return alternatives.stream().anyMatch(this::suitsJoin);
+    return Lists.any(alternatives, this::suitsJoin);
   }
 
   /** A weaker query, if this has totals over the whole run beside other conditions. */
   public Optional<JoinQuery> withoutTotals(boolean evenSimpleOnes) {
-    return Optional.of(
-            alternatives.stream().flatMap(it -> it.withoutTotals(evenSimpleOnes).stream()).toList())
+    return Optional.of(Lists.flatMap(alternatives, it -> it.withoutTotals(evenSimpleOnes)))
         .filter(weaker -> !weaker.equals(alternatives))
         .map(weaker -> new JoinQuery(trace, codes, weaker));
   }
 
   /** Whether it relates two processes that it looks for, or reads a few and local conditions. */
   public boolean isAboutPairs() {
-    return alternatives.stream().anyMatch(JoinQuery::isAboutPairs);
+    return Lists.any(alternatives, JoinQuery::isAboutPairs);
   }
 
   private static boolean isAboutPairs(ConjunctiveQuery query) {
-    return query.conditions().stream()
-            .anyMatch(
-                it -> Scalars.freeNames(it).stream().filter(query.names()::contains).count() > 1)
+    return Lists.any(
+            query.conditions(),
+            it -> Scalars.freeNames(it).stream().filter(query.names()::contains).count() > 1)
         || (query.names().size() > 1 || query.names().size() + query.namedProcesses().size() == 2)
-            && query.conditions().stream().allMatch(it -> Scalars.ignoresCut(it) || isOfAll(it));
+            && Lists.all(query.conditions(), it -> Scalars.ignoresCut(it) || isOfAll(it));
   }
 
   /** Whether it is a condition that each of some processes must meet alone. */
@@ -83,7 +83,7 @@ public final class JoinQuery {
 
   /** Whether it looks for a process, and compares that with others but with nothing else. */
   public boolean onlyComparesProcesses() {
-    return alternatives.stream().anyMatch(JoinQuery::comparesWithOthers)
+    return Lists.any(alternatives, JoinQuery::comparesWithOthers)
         && alternatives.stream()
             .flatMap(ConjunctiveQuery::parts)
             .flatMap(
@@ -122,7 +122,7 @@ public final class JoinQuery {
         || query.parts().anyMatch(part -> readsWholeChannels(part) || readsWholeMap(part))) {
       return false;
     }
-    return query.names().stream().anyMatch(name -> name.sort() != BoundName.Sort.CURRENT_STATE)
+    return Lists.any(query.names(), name -> name.sort() != BoundName.Sort.CURRENT_STATE)
         || allConditions(query).anyMatch(this::isSelectiveLink)
         || query
             .parts()
@@ -144,7 +144,7 @@ public final class JoinQuery {
 
   private boolean isSelectiveLink(Scalar condition) {
     return ConjunctiveQuery.isLink(condition)
-        && condition.operands().stream().noneMatch(this::hasFewValues);
+        && Lists.none(condition.operands(), this::hasFewValues);
   }
 
   private boolean hasFewValues(Scalar side) {
@@ -166,7 +166,7 @@ public final class JoinQuery {
   /** An aggregate over messages that no equality narrows beyond their sender and receiver. */
   private static boolean readsWholeChannels(Scalar part) {
     return part instanceof Scalar.Reduce reduce
-        && reduce.names().stream().anyMatch(BoundName::isMessage)
+        && Lists.any(reduce.names(), BoundName::isMessage)
         && reduce.conditions().stream()
             .filter(ConjunctiveQuery::isLink)
             .allMatch(ConjunctiveQuery::comparesProcess)
@@ -179,7 +179,7 @@ public final class JoinQuery {
         .filter(it -> !ConjunctiveQuery.isLink(it))
         .filter(
             it ->
-                reduce.names().stream().noneMatch(BoundName::isKey)
+                Lists.none(reduce.names(), BoundName::isKey)
                     || reduce.names().size() == 1
                         && !Scalars.hasAggregate(it)
                         && Scalars.parts(it).anyMatch(Scalar.OfState.class::isInstance))
@@ -192,7 +192,7 @@ public final class JoinQuery {
   /** An aggregate over keys that no equality narrows to one. */
   private static boolean readsWholeMap(Scalar part) {
     return part instanceof Scalar.Reduce reduce
-        && reduce.names().stream().anyMatch(BoundName::isKey)
+        && Lists.any(reduce.names(), BoundName::isKey)
         && !isWindow(reduce)
         && reduce.conditions().stream()
             .filter(ConjunctiveQuery::isLink)

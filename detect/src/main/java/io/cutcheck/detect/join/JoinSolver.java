@@ -18,6 +18,7 @@ import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.meter.Meter;
@@ -130,7 +131,7 @@ public final class JoinSolver {
       JoinQuery query, ConjunctiveQuery alternative, CutRange range, Meter meter) {
     if (range.isSingleCut()
         || !Stability.staysTrue(alternative)
-        || alternative.conditions().stream().noneMatch(Scalars::hasAggregate)) {
+        || Lists.none(alternative.conditions(), Scalars::hasAggregate)) {
       return join(query, alternative, range, meter);
     }
     JoinResult atEnd =
@@ -162,8 +163,8 @@ public final class JoinSolver {
               ? whole.narrowedBy(alternative, order, columns, meter)
               : Optional.of(whole);
       if (range.isEmpty()
-          || alternative.conditions().stream()
-              .anyMatch(it -> ValueCombinations.refute(it, columns, meter))) {
+          || Lists.any(
+              alternative.conditions(), it -> ValueCombinations.refute(it, columns, meter))) {
         return noMatch(List.of());
       }
 

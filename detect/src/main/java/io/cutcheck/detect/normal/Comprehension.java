@@ -7,6 +7,7 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.MessageStage;
 import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Renaming;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.UnboundNames;
@@ -24,7 +25,7 @@ record Comprehension(List<Domain> domains, List<Expr> conditions, Span span) {
 
   static Comprehension ofClauses(Aggregate aggregate) {
     List<Expr> filters = aggregate.clauses().stream().flatMap(it -> it.filter().stream()).toList();
-    List<Domain> domains = aggregate.clauses().stream().map(Clause::domain).toList();
+    List<Domain> domains = Lists.map(aggregate.clauses(), Clause::domain);
     return new Comprehension(domains, List.of(), aggregate.span()).where(filters);
   }
 
@@ -39,7 +40,7 @@ record Comprehension(List<Domain> domains, List<Expr> conditions, Span span) {
   }
 
   private Comprehension where(List<Expr> more) {
-    List<Expr> all = Stream.concat(conditions.stream(), more.stream()).toList();
+    List<Expr> all = Lists.concat(conditions, more);
     return only(Connectives.conjuncts(Connectives.and(all, span)));
   }
 
@@ -48,12 +49,12 @@ record Comprehension(List<Domain> domains, List<Expr> conditions, Span span) {
   }
 
   Comprehension without(Expr condition) {
-    return only(conditions.stream().filter(it -> !it.equals(condition)).toList());
+    return only(Lists.filter(conditions, it -> !it.equals(condition)));
   }
 
   /** With the loops of another inside its own. */
   Comprehension around(Comprehension inner) {
-    List<Domain> all = Stream.concat(domains.stream(), inner.domains.stream()).toList();
+    List<Domain> all = Lists.concat(domains, inner.domains);
     return new Comprehension(all, conditions, span).where(inner.conditions);
   }
 
@@ -89,18 +90,17 @@ record Comprehension(List<Domain> domains, List<Expr> conditions, Span span) {
     for (int at = 0; at < names().size(); at++) {
       own.put(other.names().get(at), new StateRef.Bound(names().get(at)));
     }
-    return Optional.of(
-        only(other.conditions.stream().map(it -> Renaming.substituted(it, own)).toList()));
+    return Optional.of(only(Lists.map(other.conditions, it -> Renaming.substituted(it, own))));
   }
 
   private List<String> names() {
-    return domains.stream().flatMap(it -> it.names().stream()).toList();
+    return Lists.flatMap(domains, it -> it.names());
   }
 
   /** The conditions that another, with the same names, lacks. */
   List<Expr> beyond(Comprehension other) {
-    List<Expr> shapes = other.conditions.stream().map(Renaming::shape).toList();
-    return conditions.stream().filter(it -> !shapes.contains(Renaming.shape(it))).toList();
+    List<Expr> shapes = Lists.map(other.conditions, Renaming::shape);
+    return Lists.filter(conditions, it -> !shapes.contains(Renaming.shape(it)));
   }
 
   /** Each condition stands as early as it can. */

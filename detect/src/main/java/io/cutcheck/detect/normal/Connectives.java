@@ -1,6 +1,7 @@
 package io.cutcheck.detect.normal;
 
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class Connectives {
   }
 
   private static List<Expr> opposites(List<Expr> conditions) {
-    return conditions.stream().map(Connectives::not).toList();
+    return Lists.map(conditions, Connectives::not);
   }
 
   static Expr or(List<Expr> operands, Span span) {
@@ -40,7 +41,7 @@ public final class Connectives {
 
   static Expr and(List<Expr> operands, Span span) {
     List<Expr> kept = new ArrayList<>();
-    for (Expr operand : operands.stream().flatMap(it -> conjuncts(it).stream()).toList()) {
+    for (Expr operand : Lists.flatMap(operands, it -> conjuncts(it))) {
       if (operand instanceof Expr.BooleanLiteral) {
         return operand;
       }

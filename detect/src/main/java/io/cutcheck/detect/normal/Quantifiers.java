@@ -5,6 +5,7 @@ import io.cutcheck.query.Expr.Aggregate;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Renaming;
 import io.cutcheck.query.Span;
 import java.util.ArrayList;
@@ -27,8 +28,8 @@ final class Quantifiers {
           ? Connectives.and(fewer.get().conditions(), given.span())
           : any(fewer.get());
     }
-    List<Expr> inside = members.conditions().stream().filter(members::isReadBy).toList();
-    List<Expr> nested = inside.stream().filter(it -> it instanceof Aggregate).toList();
+    List<Expr> inside = Lists.filter(members.conditions(), members::isReadBy);
+    List<Expr> nested = Lists.filter(inside, it -> it instanceof Aggregate);
     // The loops of two would multiply.
     if (nested.size() == 1) {
       return any(
@@ -38,7 +39,7 @@ final class Quantifiers {
     }
     List<Expr> parts = new ArrayList<>(members.conditions());
     parts.removeAll(inside);
-    if (!inside.isEmpty() || !members.domains().stream().allMatch(Quantifiers::isNeverEmpty)) {
+    if (!inside.isEmpty() || !Lists.all(members.domains(), Quantifiers::isNeverEmpty)) {
       parts.add(members.only(inside).counted(Fold.ANY));
     }
     return Connectives.and(parts, given.span());
@@ -57,10 +58,7 @@ final class Quantifiers {
         Comprehension rest = members.replacing(domain);
         return Optional.of(
             rest.domains().isEmpty()
-                ? rest.only(
-                    rest.conditions().stream()
-                        .map(test -> Renaming.substituted(test, named))
-                        .toList())
+                ? rest.only(Lists.map(rest.conditions(), test -> Renaming.substituted(test, named)))
                 : Comprehension.of(
                     (Aggregate) Renaming.substituted(rest.counted(Fold.ANY), named)));
       }

@@ -2,6 +2,7 @@ package io.cutcheck.query.fit;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
@@ -92,15 +93,13 @@ final class EmptyReads {
   private ValueBounds selectsOnlyOthers(
       ScopedName chooser, String column, List<Guard> filters, BooleanSupplier hasColumn) {
     List<Guard> own =
-        filters.stream()
-            .filter(part -> dependsOnlyOn(chooser, part) && !reads(part.condition(), column))
-            .toList();
+        Lists.filter(
+            filters, part -> dependsOnlyOn(chooser, part) && !reads(part.condition(), column));
     ValueBounds found = passesOnlyOthers(chooser, own, hasColumn);
     // Filters on a state and on its history make pairs of states. Those on the one name never do.
     return found.isExact()
         ? found
-        : passesOnlyOthers(
-            chooser, own.stream().filter(part -> part.reads().size() == 1).toList(), hasColumn);
+        : passesOnlyOthers(chooser, Lists.filter(own, part -> part.reads().size() == 1), hasColumn);
   }
 
   private ValueBounds passesOnlyOthers(

@@ -5,6 +5,7 @@ import static io.cutcheck.query.fit.ScopedName.OPEN;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
@@ -58,16 +59,16 @@ final class GuardSolver {
   /** A name that only says whose history is meant adds no combinations to try. */
   private boolean hasValuesToTry(ScopedName name) {
     return !reads.get(name).isEmpty()
-        || open.stream()
-            .noneMatch(
-                other ->
-                    other.domain instanceof Domain.StateHistory history
-                        && history
-                                .state()
-                                .boundName()
-                                .map(source -> other.outer.find(source))
-                                .orElse(null)
-                            == name);
+        || Lists.none(
+            open,
+            other ->
+                other.domain instanceof Domain.StateHistory history
+                    && history
+                            .state()
+                            .boundName()
+                            .map(source -> other.outer.find(source))
+                            .orElse(null)
+                        == name);
   }
 
   private void addReads(Guard guard) {
@@ -223,7 +224,7 @@ final class GuardSolver {
           return state >= first && state <= last && choose(next);
         };
     boolean found =
-        reads.get(name).stream().allMatch(GuardSolver::changesOnlyByAssignment)
+        Lists.all(reads.get(name), GuardSolver::changesOnlyByAssignment)
             ? test.test(first) || anyAssignment(reads.get(name), process, test)
             : anyBetween(first, last + 1, test);
     name.state = OPEN;

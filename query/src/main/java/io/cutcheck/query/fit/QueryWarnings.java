@@ -9,6 +9,7 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.Json;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Span;
@@ -158,8 +159,8 @@ final class QueryWarnings {
    * unless they read integers: two doubtful reads must not excuse each other.
    */
   private void visitOperands(List<Expr> operands, boolean truth, Position place) {
-    List<Guard> all = operands.stream().map(one -> new Guard(one, truth, place.scope())).toList();
-    List<Guard> plain = all.stream().filter(guard -> !readsInteger(guard.condition())).toList();
+    List<Guard> all = Lists.map(operands, one -> new Guard(one, truth, place.scope()));
+    List<Guard> plain = Lists.filter(all, guard -> !readsInteger(guard.condition()));
     Position guarded = place.within(plain, false);
     for (int index = 0; index < operands.size(); index++) {
       visit(operands.get(index), guarded.within(all.subList(0, index), false));
@@ -169,7 +170,7 @@ final class QueryWarnings {
   private boolean readsInteger(Expr expr) {
     return expr instanceof Expr.VariableOf read
         ? schema.variableType(read.variable()) == ValueType.INTEGER
-        : expr.children().stream().anyMatch(this::readsInteger);
+        : Lists.any(expr.children(), this::readsInteger);
   }
 
   private void visitAggregate(Expr.Aggregate aggregate, Position outer) {
@@ -339,8 +340,7 @@ final class QueryWarnings {
       found.add(notWorkedOut("everything that is read has a value"));
       return Optional.empty();
     }
-    List<Guard> guards =
-        place.allGuards().stream().flatMap(guard -> guard.parts().stream()).toList();
+    List<Guard> guards = Lists.flatMap(place.allGuards(), guard -> guard.parts());
     guardsSeen += guards.size();
     return Optional.of(guards);
   }

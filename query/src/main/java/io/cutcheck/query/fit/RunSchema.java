@@ -9,6 +9,7 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.trace.MapVariable;
@@ -163,9 +164,7 @@ public final class RunSchema {
   /** The values that an expression chooses among: itself, unless it is a conditional. */
   static List<Expr> branches(Expr expr) {
     return expr instanceof Expr.Conditional choice
-        ? List.of(choice.then(), choice.otherwise()).stream()
-            .flatMap(branch -> branches(branch).stream())
-            .toList()
+        ? Lists.flatMap(List.of(choice.then(), choice.otherwise()), branch -> branches(branch))
         : List.of(expr);
   }
 }

@@ -7,6 +7,7 @@ import static io.cutcheck.trace.ValueType.STRING;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Json;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Span;
@@ -123,8 +124,9 @@ final class TypeChecker {
 
   /** A literal that is compared with the name of a process must name one. */
   private void requireProcessNames(Expr name, Expr other) {
-    if (RunSchema.branches(name).stream()
-        .allMatch(branch -> branch instanceof Expr.NameOf || branch instanceof Expr.EnvelopeOf)) {
+    if (Lists.all(
+        RunSchema.branches(name),
+        branch -> branch instanceof Expr.NameOf || branch instanceof Expr.EnvelopeOf)) {
       for (Expr branch : RunSchema.branches(other)) {
         if (branch instanceof Expr.StringLiteral(String process, Span span)) {
           names.requireProcess(process, span);

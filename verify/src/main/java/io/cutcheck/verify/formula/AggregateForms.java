@@ -1,6 +1,7 @@
 package io.cutcheck.verify.formula;
 
 import io.cutcheck.query.Expr.MessageStage;
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
@@ -27,15 +28,15 @@ public final class AggregateForms {
         .forEach(
             it -> (Collections.disjoint(it.names(), members.names()) ? outside : inside).add(it));
     List<JoinFormula> nested =
-        inside.stream().filter(it -> it instanceof Aggregate a && a.fold() == Fold.ANY).toList();
+        Lists.filter(inside, it -> it instanceof Aggregate a && a.fold() == Fold.ANY);
     if (nested.size() == 1) {
       inside.removeAll(nested);
       outside.add(
           any(new Block(members.names(), inside).and(((Aggregate) nested.getFirst()).members())));
     } else if (!inside.isEmpty()
-        || !members.names().stream()
-            .allMatch(
-                it -> it instanceof Name.States s && s.isCurrent() && s.processes().length > 0)) {
+        || !Lists.all(
+            members.names(),
+            it -> it instanceof Name.States s && s.isCurrent() && s.processes().length > 0)) {
       outside.add(JoinFormula.any(new Block(members.names(), inside)));
     }
     return JoinFormula.junction(Operator.AND, outside);
@@ -81,15 +82,13 @@ public final class AggregateForms {
             .toList();
     return whole.fold() == Fold.SUM
             && whole.value() instanceof Operation sum
-            && parts.stream()
-                .allMatch(
-                    it ->
-                        it instanceof Read read
-                            ? read.isEntry()
-                            : ((Operation) it).operator() == Operator.ADD)
-        ? sum.operands().stream()
-            .flatMap(it -> byMap(new Aggregate(Fold.SUM, whole.members(), it)).stream())
-            .toList()
+            && Lists.all(
+                parts,
+                it ->
+                    it instanceof Read read
+                        ? read.isEntry()
+                        : ((Operation) it).operator() == Operator.ADD)
+        ? Lists.flatMap(sum.operands(), it -> byMap(new Aggregate(Fold.SUM, whole.members(), it)))
         : List.of(whole);
   }
 
@@ -163,9 +162,9 @@ public final class AggregateForms {
       }
     }
     List<JoinFormula> conjuncts =
-        ConditionForms.both(members.conjuncts()).parts(Operator.AND).stream()
-            .flatMap(it -> ConditionForms.factored(it).stream())
-            .toList();
+        Lists.flatMap(
+            ConditionForms.both(members.conjuncts()).parts(Operator.AND),
+            it -> ConditionForms.factored(it));
     return new Aggregate(kind, new Block(members.names(), conjuncts), value);
   }
 }

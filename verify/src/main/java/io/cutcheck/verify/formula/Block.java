@@ -1,9 +1,9 @@
 package io.cutcheck.verify.formula;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The bindings of some names that meet some conjuncts. */
 public record Block(List<Name> names, List<JoinFormula> conjuncts) {
@@ -12,19 +12,14 @@ public record Block(List<Name> names, List<JoinFormula> conjuncts) {
   }
 
   public Block and(Block other) {
-    return new Block(
-        Stream.concat(names.stream(), other.names.stream()).toList(),
-        Stream.concat(conjuncts.stream(), other.conjuncts.stream()).toList());
+    return new Block(Lists.concat(names, other.names), Lists.concat(conjuncts, other.conjuncts));
   }
 
   /** Its conjuncts, without each "the map has the key" that a test of that entry implies. */
   public List<JoinFormula> neededConjuncts() {
-    List<Read> reads =
-        conjuncts.stream().filter(Read.class::isInstance).map(Read.class::cast).toList();
-    return conjuncts.stream()
-        .filter(
-            it -> !(it instanceof Read has && reads.stream().anyMatch(test -> implies(test, has))))
-        .toList();
+    List<Read> reads = Lists.map(Lists.filter(conjuncts, Read.class::isInstance), Read.class::cast);
+    return Lists.filter(
+        conjuncts, it -> !(it instanceof Read has && Lists.any(reads, test -> implies(test, has))));
   }
 
   private static boolean implies(Read test, Read has) {

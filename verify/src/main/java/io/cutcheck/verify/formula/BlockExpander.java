@@ -1,5 +1,6 @@
 package io.cutcheck.verify.formula;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
@@ -25,9 +26,7 @@ public record BlockExpander(Meter meter) {
 
   /** Each operand of an outermost {@code or} has blocks of its own. */
   public List<Block> of(JoinFormula predicate) {
-    return predicate.parts(Operator.OR).stream()
-        .flatMap(disjunct -> expand(disjunct, MOST_EXTREMES).stream())
-        .toList();
+    return Lists.flatMap(predicate.parts(Operator.OR), disjunct -> expand(disjunct, MOST_EXTREMES));
   }
 
   /** The blocks whose members are between them those of this one, which may now repeat. */
@@ -37,7 +36,7 @@ public record BlockExpander(Meter meter) {
       List<Block> expanded = product(blocks, expand(conjunct, MOST_EXTREMES));
       boolean fits =
           expanded.size() <= CheckerLimits.BLOCKS
-              && expanded.stream().allMatch(it -> it.names().size() <= CheckerLimits.BLOCK_NAMES);
+              && Lists.all(expanded, it -> it.names().size() <= CheckerLimits.BLOCK_NAMES);
       blocks = fits ? expanded : product(blocks, List.of(Block.of(conjunct)));
     }
     return blocks;
@@ -55,10 +54,8 @@ public record BlockExpander(Meter meter) {
       return of(Block.of(condition));
     }
     if (operator == Operator.OR) {
-      List<Block> blocks = operands.stream().flatMap(it -> expand(it, extremes).stream()).toList();
-      return blocks.stream().anyMatch(BlockExpander::isJoin)
-          ? blocks
-          : List.of(Block.of(condition));
+      List<Block> blocks = Lists.flatMap(operands, it -> expand(it, extremes));
+      return Lists.any(blocks, BlockExpander::isJoin) ? blocks : List.of(Block.of(condition));
     }
     if (extremes > 0 && (operator == Operator.LESS || operator == Operator.AT_MOST)) {
       Optional<Aggregate> extreme =
@@ -72,8 +69,9 @@ public record BlockExpander(Meter meter) {
               .or(() -> helpfulExtreme(operands.getFirst(), true))
               .filter(
                   it ->
-                      it.members().names().stream()
-                          .anyMatch(name -> !(name instanceof Name.States s && s.isCurrent())))
+                      Lists.any(
+                          it.members().names(),
+                          name -> !(name instanceof Name.States s && s.isCurrent())))
               .filter(_ -> condition.flattened().filter(Aggregate.class::isInstance).count() == 1);
       if (hindering.isPresent()) {
         return List.of(everyMember(hindering.get(), condition));

@@ -2,6 +2,7 @@ package io.cutcheck.verify.formula;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.JoinPlan;
@@ -55,8 +56,8 @@ public final class FormulaBuilder {
     Block members = enter(clauses, scope);
     return new Projection(
         members,
-        values.stream().map(it -> build(it, scope)).toList(),
-        values.stream().map(it -> isText(it, scope)).toList());
+        Lists.map(values, it -> build(it, scope)),
+        Lists.map(values, it -> isText(it, scope)));
   }
 
   /**
@@ -132,7 +133,7 @@ public final class FormulaBuilder {
   }
 
   private List<JoinFormula> children(Expr expr, Map<String, Name> scope) {
-    return expr.children().stream().map(child -> build(child, scope)).toList();
+    return Lists.map(expr.children(), child -> build(child, scope));
   }
 
   private static JoinFormula conditional(Expr.Conditional it, List<JoinFormula> parts) {
@@ -319,7 +320,7 @@ public final class FormulaBuilder {
     }
     return AggregateForms.any(
         new Block(
-            members.names().stream().filter(it -> !outright.containsKey(it)).toList(),
+            Lists.filter(members.names(), it -> !outright.containsKey(it)),
             new NameMatch(outright).in(members.conjuncts())));
   }
 

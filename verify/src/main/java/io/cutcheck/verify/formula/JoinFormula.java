@@ -1,5 +1,6 @@
 package io.cutcheck.verify.formula;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.order.Precedence;
 import java.util.ArrayList;
@@ -101,7 +102,7 @@ public sealed interface JoinFormula {
 
   /** An {@code and} or {@code or}, with those of its own kind inside it flattened. */
   static JoinFormula junction(Operator operator, List<JoinFormula> operands) {
-    List<JoinFormula> parts = operands.stream().flatMap(it -> it.parts(operator).stream()).toList();
+    List<JoinFormula> parts = Lists.flatMap(operands, it -> it.parts(operator));
     if (parts.isEmpty()) {
       return operator == Operator.AND ? Constant.TRUE : Constant.FALSE;
     }
@@ -140,8 +141,8 @@ public sealed interface JoinFormula {
       return of(Operator.NOT, this);
     }
     return switch (operator) {
-      case AND -> junction(Operator.OR, operands.stream().map(JoinFormula::negated).toList());
-      case OR -> junction(Operator.AND, operands.stream().map(JoinFormula::negated).toList());
+      case AND -> junction(Operator.OR, Lists.map(operands, JoinFormula::negated));
+      case OR -> junction(Operator.AND, Lists.map(operands, JoinFormula::negated));
       case NOT -> operands.getFirst();
       case EQUAL -> new Operation(Operator.NOT_EQUAL, operands);
       case NOT_EQUAL -> new Operation(Operator.EQUAL, operands);
@@ -156,8 +157,7 @@ public sealed interface JoinFormula {
     return switch (this) {
       case Read it -> List.of(it.key);
       case Apply it -> List.of(it.operand);
-      case Aggregate it ->
-          Stream.concat(it.members.conjuncts().stream(), Stream.of(it.value)).toList();
+      case Aggregate it -> Lists.concat(it.members.conjuncts(), List.of(it.value));
       default -> List.of();
     };
   }
@@ -237,7 +237,7 @@ public sealed interface JoinFormula {
       case Read it -> new Read(it.state, it.table, it.key.rewritten(change));
       case Apply it -> new Apply(it.function, it.operand.rewritten(change), it.least, it.greatest);
       case Operation it ->
-          new Operation(it.operator, it.operands.stream().map(o -> o.rewritten(change)).toList());
+          new Operation(it.operator, Lists.map(it.operands, o -> o.rewritten(change)));
       default -> this;
     };
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.formula;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
 import io.cutcheck.verify.formula.JoinFormula.Attribute;
@@ -76,13 +77,12 @@ record NameMatch(Map<Name, Name> replacements) {
               Fold fold,
               Block(List<Name> names, List<JoinFormula> conjuncts),
               JoinFormula value) ->
-          new Aggregate(
-              fold, new Block(names.stream().map(this::in).toList(), in(conjuncts)), in(value));
+          new Aggregate(fold, new Block(Lists.map(names, this::in), in(conjuncts)), in(value));
     };
   }
 
   List<JoinFormula> in(List<JoinFormula> formulas) {
-    return formulas.stream().map(this::in).toList();
+    return Lists.map(formulas, this::in);
   }
 
   private StatePath in(StatePath path) {
@@ -95,8 +95,6 @@ record NameMatch(Map<Name, Name> replacements) {
 
   /** Those of some formulas that are like none of the others. */
   static List<JoinFormula> except(List<JoinFormula> formulas, List<JoinFormula> others) {
-    return formulas.stream()
-        .filter(it -> others.stream().noneMatch(other -> alike(it, other)))
-        .toList();
+    return Lists.filter(formulas, it -> Lists.none(others, other -> alike(it, other)));
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.ground;
 
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.formula.FormulaBuilder;
@@ -98,8 +99,7 @@ public final class Grounding {
     boolean isCostly =
         formula instanceof Aggregate
             || formula.hasAggregate()
-                && formula.operands().stream()
-                    .allMatch(it -> it.hasAggregate() || names.of(it).isEmpty())
+                && Lists.all(formula.operands(), it -> it.hasAggregate() || names.of(it).isEmpty())
             || formula instanceof JoinFormula.Operation
                 && free.size() <= 1
                 && free.stream().allMatch(Name.States.class::isInstance);
@@ -125,7 +125,7 @@ public final class Grounding {
     boolean compares =
         relation != null
             && RELATIONS.contains(relation)
-            && formula.operands().stream().anyMatch(it -> isSum(it) || it instanceof Aggregate);
+            && Lists.any(formula.operands(), it -> isSum(it) || it instanceof Aggregate);
     Induction law = induction;
     if (law == null || !compares && !isSum(formula)) {
       return build(formula, scope);

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.Evaluator;
 import io.cutcheck.verify.batch.RowBatch;
@@ -30,8 +31,7 @@ final class ConjunctFilter implements Consumer<RowBatch> {
       Function<JoinFormula, Evaluator> compiler) {
     this.slot = slot;
     this.bits = conjuncts.stream().mapToInt(Conjunct::bit).toArray();
-    this.evaluators =
-        conjuncts.stream().map(it -> Lazy.of(() -> compiler.apply(it.formula()))).toList();
+    this.evaluators = Lists.map(conjuncts, it -> Lazy.of(() -> compiler.apply(it.formula())));
     this.kept = new int[context.sizes.batch()];
     this.hints = new long[kept.length];
     this.zeros = new long[kept.length];

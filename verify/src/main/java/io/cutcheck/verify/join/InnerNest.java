@@ -1,5 +1,6 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.Evaluator;
@@ -54,24 +55,19 @@ final class InnerNest extends LoopNest {
     this.value = aggregate.value();
     this.totals = totals;
     this.pastNames =
-        members.names().stream()
-            .filter(it -> it instanceof Name.States s && !s.isCurrent())
-            .toList();
+        Lists.filter(members.names(), it -> it instanceof Name.States s && !s.isCurrent());
     this.presence =
         Conjunct.mask(
-            conjuncts.stream()
-                .filter(
-                    it ->
-                        it.formula() instanceof Reached
-                            || it.formula().negated() instanceof Reached)
-                .toList());
+            Lists.filter(
+                conjuncts,
+                it ->
+                    it.formula() instanceof Reached || it.formula().negated() instanceof Reached));
     boolean takesFirst = fold == Fold.ANY && presence != 0 && !pastNames.isEmpty();
     this.beforePresence =
         takesFirst
             ? newFilter(
-                conjuncts.stream()
-                    .filter(it -> (it.bit() & presence) == 0 && !it.formula().hasAggregate())
-                    .toList())
+                Lists.filter(
+                    conjuncts, it -> (it.bit() & presence) == 0 && !it.formula().hasAggregate()))
             : null;
     this.filter = newFilter(conjuncts);
     this.values = compiler.compile(value);
@@ -83,10 +79,9 @@ final class InnerNest extends LoopNest {
 
   private static Block withPresence(BlockContext context, Block members) {
     List<JoinFormula> present =
-        members.names().stream()
-            .filter(name -> !isOneRow(context, members, name))
-            .flatMap(name -> Presence.of(name).stream())
-            .toList();
+        Lists.flatMap(
+            Lists.filter(members.names(), name -> !isOneRow(context, members, name)),
+            name -> Presence.of(name));
     return members.and(new Block(List.of(), present));
   }
 
@@ -111,8 +106,8 @@ final class InnerNest extends LoopNest {
             .filter(side -> side.names().equals(alone))
             .toList();
     return keys.isEmpty()
-        || !keys.stream().allMatch(key -> key.contains(changes))
-        || members.conjuncts().stream().anyMatch(it -> it.contains(readsMap))
+        || !Lists.all(keys, key -> key.contains(changes))
+        || Lists.any(members.conjuncts(), it -> it.contains(readsMap))
         || Arrays.equals(context.box.lower(), context.box.upper());
   }
 

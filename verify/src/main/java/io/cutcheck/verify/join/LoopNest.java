@@ -1,5 +1,6 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.CaseCuts;
@@ -127,11 +128,11 @@ abstract class LoopNest {
     }
     List<Access> accesses = accesses(order, value);
     List<Conjunct> earlier = takeReady(new ArrayList<>(conjuncts), order);
-    List<Name> names = accesses.getFirst().names().stream().filter(order::contains).toList();
+    List<Name> names = Lists.filter(accesses.getFirst().names(), order::contains);
     List<Name> rest = order.subList(names.size(), order.size());
     List<Conjunct> ready = takeReady(waiting, rest);
     List<TableSpec> specs =
-        accesses.stream().map(it -> TableSpec.of(this, it, ready, rest.isEmpty())).toList();
+        Lists.map(accesses, it -> TableSpec.of(this, it, ready, rest.isEmpty()));
     Sink next = tests(names, ready, rest.isEmpty(), bind(rest, waiting, false, value, last));
     if (!isFirst) {
       // A process has many keys, so the order is worth asking before a case meets them all.
@@ -144,7 +145,7 @@ abstract class LoopNest {
 
   private static List<Conjunct> takeReady(List<Conjunct> waiting, List<Name> unbound) {
     Predicate<Conjunct> isReady = it -> Collections.disjoint(it.formula().names(), unbound);
-    List<Conjunct> ready = waiting.stream().filter(isReady).toList();
+    List<Conjunct> ready = Lists.filter(waiting, isReady);
     waiting.removeIf(isReady);
     return ready;
   }
@@ -201,18 +202,18 @@ abstract class LoopNest {
     for (TableSpec spec : specs.reversed()) {
       joins = new TableJoin(this, spec, joins, next);
     }
-    return steady(specs.stream().flatMap(it -> it.probes().stream()).toList(), joins);
+    return steady(Lists.flatMap(specs, it -> it.probes()), joins);
   }
 
   /** After the last step of an aggregate, its own last operator does all the tests. */
   private Sink tests(List<Name> names, List<Conjunct> ready, boolean isLast, Sink next) {
     Sink sink = next;
     if (isOutermost() || !isLast) {
-      sink = filter(ready.stream().filter(it -> it.formula().hasAggregate()).toList(), sink);
+      sink = filter(Lists.filter(ready, it -> it.formula().hasAggregate()), sink);
       for (Name name : isOutermost() ? names : List.<Name>of()) {
         sink = Presence.assume(context, name, sink);
       }
-      sink = refine(ready.stream().filter(it -> !it.formula().hasAggregate()).toList(), sink);
+      sink = refine(Lists.filter(ready, it -> !it.formula().hasAggregate()), sink);
     }
     for (Name name : names) {
       if (name instanceof Name.States it && it.isCurrent()) {

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.CaseCuts;
@@ -51,7 +52,7 @@ final class OuterNest extends LoopNest {
             BindingOrder.withNamedProcesses(this.block, BindingOrder.of(this.block, plan)));
     asked.forEach(value -> names.addAll(value.names()));
     context.outerNames = List.copyOf(names);
-    this.values = asked.stream().map(compiler::compile).toList();
+    this.values = Lists.map(asked, compiler::compile);
     this.cuts = new CaseCuts(context);
     this.filter = newFilter(conjuncts);
     this.kept = new int[context.sizes.batch()];
@@ -59,7 +60,7 @@ final class OuterNest extends LoopNest {
 
   /** A cut of the context's box at which the block is true, or nothing if there is none. */
   static Optional<int[]> trueCut(BlockContext context, JoinPlan plan, Block block) {
-    if (block.conjuncts().stream().anyMatch(it -> ValueCombinations.refute(context, it))) {
+    if (Lists.any(block.conjuncts(), it -> ValueCombinations.refute(context, it))) {
       return Optional.empty();
     }
     var nest = new OuterNest(context, plan, block, List.of());

@@ -4,6 +4,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Clause;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -139,8 +140,7 @@ final class AggregateCompiler {
   }
 
   private List<CompiledExpr> takeTestable() {
-    List<CompiledExpr> ready =
-        untested.stream().filter(it -> !it.usesAny(unbound.keySet())).toList();
+    List<CompiledExpr> ready = Lists.filter(untested, it -> !it.usesAny(unbound.keySet()));
     untested.removeIf(it -> !it.usesAny(unbound.keySet()));
     return ready;
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.witness;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.run.MapChanges;
 import java.util.Collection;
 import java.util.List;
@@ -38,7 +39,7 @@ record CompiledExpr(
 
   /** A value that depends on the names only through these parts. */
   static CompiledExpr of(LongSupplier code, List<CompiledExpr> parts) {
-    List<NameRead> reads = parts.stream().flatMap(part -> part.reads.stream()).toList();
+    List<NameRead> reads = Lists.flatMap(parts, part -> part.reads);
     long size = 1 + parts.stream().mapToLong(CompiledExpr::size).sum();
     return new CompiledExpr(code, false, reads, List.of(), size);
   }
@@ -88,7 +89,7 @@ record CompiledExpr(
     return new CompiledExpr(
         read,
         false,
-        reads.stream().map(it -> new NameRead(it.name, read, null)).toList(),
+        Lists.map(reads, it -> new NameRead(it.name, read, null)),
         List.of(),
         size + 1);
   }
@@ -99,11 +100,7 @@ record CompiledExpr(
     LongSupplier version =
         () -> PackedState.of(PackedState.process(value()), PackedState.endOfChanges(value(), map));
     return new CompiledExpr(
-        code,
-        false,
-        reads.stream().map(it -> new NameRead(it.name, version, key)).toList(),
-        List.of(),
-        size);
+        code, false, Lists.map(reads, it -> new NameRead(it.name, version, key)), List.of(), size);
   }
 
   /** The same, as seen from outside the aggregate that binds these names. */
@@ -120,10 +117,10 @@ record CompiledExpr(
   }
 
   boolean usesAny(Collection<LoopName> names) {
-    return reads.stream().anyMatch(it -> names.contains(it.name));
+    return Lists.any(reads, it -> names.contains(it.name));
   }
 
   boolean usesOnly(Collection<LoopName> names) {
-    return reads.stream().allMatch(it -> names.contains(it.name));
+    return Lists.all(reads, it -> names.contains(it.name));
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.witness;
 
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.witness.CompiledExpr.NameRead;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -77,7 +78,7 @@ final class MemberSelector {
     IntStream.of(scan.processes).forEach(inDomain::set);
     reads = readsOfName(ahead);
     stepsPerMember = 4 + Math.max(2L * reads.size(), ahead.stepsForLength() / 4);
-    sourceNames = scan.source.reads().stream().map(NameRead::name).toList();
+    sourceNames = Lists.map(scan.source.reads(), NameRead::name);
     List<LoopName> own = new ArrayList<>(sourceNames);
     own.add(name);
     for (CompiledExpr condition : conditions) {
@@ -94,19 +95,19 @@ final class MemberSelector {
         }
       }
     }
-    keyedConditions = conditions.stream().filter(this::readsOnlyKeys).toList();
+    keyedConditions = Lists.filter(conditions, this::readsOnlyKeys);
     keyedBody = body != null && fold != Fold.ANY && readsOnlyKeys(body) ? body : null;
   }
 
   private List<NameRead> readsOfName(CompiledExpr expr) {
-    return expr.reads().stream().filter(read -> read.name() == name).toList();
+    return Lists.filter(expr.reads(), read -> read.name() == name);
   }
 
   private boolean readsOnlyKeys(CompiledExpr expr) {
     return name.isProcess()
         && expr.usesAny(List.of(name))
-        && readsOfName(expr).stream()
-            .allMatch(it -> it.key() != null && !it.key().number().usesAny(List.of(name)));
+        && Lists.all(
+            readsOfName(expr), it -> it.key() != null && !it.key().number().usesAny(List.of(name)));
   }
 
   /** Whether the domain has this member, and it meets the conditions. If so it is now bound. */

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.join.algebra;
 
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.query.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,20 +35,20 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
       // With more names, an aggregate beside it would be evaluated again for each of their members.
       boolean multiplies =
           Scalars.hasAggregate(condition)
-              && flat.conditions().stream()
-                  .anyMatch(
-                      it ->
-                          !it.equals(condition)
-                              && Scalars.hasAggregate(it)
-                              && !Collections.disjoint(Scalars.freeNames(it), flat.names()));
+              && Lists.any(
+                  flat.conditions(),
+                  it ->
+                      !it.equals(condition)
+                          && Scalars.hasAggregate(it)
+                          && !Collections.disjoint(Scalars.freeNames(it), flat.names()));
       if (options.size() > 1
           && !multiplies
           && options.size() <= mostAlternatives
-          && (options.stream().anyMatch(option -> helpsJoin(option, flat.names()))
-              || options.stream().allMatch(ConjunctiveQuery::needsKey))) {
+          && (Lists.any(options, option -> helpsJoin(option, flat.names()))
+              || Lists.all(options, ConjunctiveQuery::needsKey))) {
         for (Scalar option : options) {
           List<Scalar> chosen =
-              flat.conditions().stream().map(it -> it.equals(condition) ? option : it).toList();
+              Lists.map(flat.conditions(), it -> it.equals(condition) ? option : it);
           expand(flat.names(), chosen, mostAlternatives / options.size(), found);
         }
         return;
@@ -61,18 +62,17 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
    * bound, and so is better alone.
    */
   private static boolean helpsJoin(Scalar option, List<BoundName> names) {
-    return Scalars.operandsOf(ScalarOperator.AND, option).stream()
-        .anyMatch(
-            part ->
-                isLink(part)
-                    || part instanceof Scalar.Reduce
-                        && (names.isEmpty() || !Scalars.freeNames(part).isEmpty()));
+    return Lists.any(
+        Scalars.operandsOf(ScalarOperator.AND, option),
+        part ->
+            isLink(part)
+                || part instanceof Scalar.Reduce
+                    && (names.isEmpty() || !Scalars.freeNames(part).isEmpty()));
   }
 
   /** Then the holders of a map's keys can be listed for each side of an {@code or}. */
   private static boolean needsKey(Scalar option) {
-    return Scalars.requiredEntries(option).stream()
-        .anyMatch(it -> it.key() instanceof Scalar.OfKey);
+    return Lists.any(Scalars.requiredEntries(option), it -> it.key() instanceof Scalar.OfKey);
   }
 
   /** Whether this is an equality between the values of different names. */
@@ -88,11 +88,10 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
 
   /** Whether a side of a link is the name of a process. */
   public static boolean comparesProcess(Scalar link) {
-    return link.operands().stream()
-        .anyMatch(
-            side ->
-                side instanceof Scalar.OfState read
-                    && read.attribute() == Scalar.StateAttribute.NAME);
+    return Lists.any(
+        link.operands(),
+        side ->
+            side instanceof Scalar.OfState read && read.attribute() == Scalar.StateAttribute.NAME);
   }
 
   /** The processes that the conditions name with {@code proc("n1")}. */
@@ -111,9 +110,9 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
    */
   public List<ConjunctiveQuery> withoutTotals(boolean evenSimpleOnes) {
     List<Scalar> weaker =
-        conditions.stream()
-            .map(it -> isTotal(it, evenSimpleOnes) ? ScalarComparisons.memberNeededBy(it) : it)
-            .toList();
+        Lists.map(
+            conditions,
+            it -> isTotal(it, evenSimpleOnes) ? ScalarComparisons.memberNeededBy(it) : it);
     return weaker.equals(conditions)
         ? List.of(this)
         : alternativesOf(Scalars.exists(names, weaker));
@@ -133,7 +132,7 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
     return reduce.reduction() == Scalar.Reduction.EXISTS
         && reduce.names().size() == 1
         && name.sort() == BoundName.Sort.CURRENT_STATE
-        && reduce.conditions().stream().allMatch(it -> Scalars.readsOnly(it, name));
+        && Lists.all(reduce.conditions(), it -> Scalars.readsOnly(it, name));
   }
 
   /** The conditions, and all that is inside them. */

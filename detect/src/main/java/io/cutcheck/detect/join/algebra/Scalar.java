@@ -1,10 +1,10 @@
 package io.cutcheck.detect.join.algebra;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** An expression with an integer value, given a cut and a member for each of its free names. */
 public sealed interface Scalar {
@@ -89,7 +89,7 @@ public sealed interface Scalar {
       implements Scalar {
     @Override
     public List<Scalar> operands() {
-      return Stream.concat(conditions.stream(), Stream.of(body)).toList();
+      return Lists.concat(conditions, List.of(body));
     }
 
     /**
@@ -97,8 +97,7 @@ public sealed interface Scalar {
      */
     public Reduce withoutIdleProcesses() {
       for (BoundName name : names) {
-        List<Scalar> uses =
-            operands().stream().filter(it -> Scalars.freeNames(it).contains(name)).toList();
+        List<Scalar> uses = Lists.filter(operands(), it -> Scalars.freeNames(it).contains(name));
         for (BoundName past : names) {
           Scalar link =
               Scalars.apply(
@@ -111,8 +110,8 @@ public sealed interface Scalar {
               && uses.equals(List.of(link))) {
             return new Reduce(
                     reduction,
-                    names.stream().filter(it -> it != name).toList(),
-                    conditions.stream().filter(it -> !it.equals(link)).toList(),
+                    Lists.filter(names, it -> it != name),
+                    Lists.filter(conditions, it -> !it.equals(link)),
                     body)
                 .withoutIdleProcesses();
           }

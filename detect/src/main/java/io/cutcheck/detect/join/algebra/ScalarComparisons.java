@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.algebra;
 
+import io.cutcheck.query.Lists;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -36,9 +37,8 @@ final class ScalarComparisons {
     boolean negated = condition instanceof Scalar.Apply it && it.operator() == ScalarOperator.NOT;
     if ((negated ? Scalars.not(condition) : condition)
         instanceof Scalar.Apply(ScalarOperator operator, List<Scalar> sides)) {
-      for (Scalar count : sides.stream().filter(ScalarComparisons::isCount).toList()) {
-        List<Scalar> empty =
-            sides.stream().map(it -> it == count ? Scalar.Literal.FALSE : it).toList();
+      for (Scalar count : Lists.filter(sides, ScalarComparisons::isCount)) {
+        List<Scalar> empty = Lists.map(sides, it -> it == count ? Scalar.Literal.FALSE : it);
         if (Scalars.apply(operator, empty).equals(new Scalar.Literal(negated ? 1 : 0))) {
           return someMember((Scalar.Reduce) count, Scalar.Literal.TRUE);
         }
@@ -49,7 +49,7 @@ final class ScalarComparisons {
 
   /** As in a spread. Each extreme doubles a test, and copies any other aggregate in it. */
   private static boolean areTwoExtremes(List<Scalar> aggregates) {
-    return aggregates.size() == 2 && aggregates.stream().allMatch(ScalarComparisons::isExtreme);
+    return aggregates.size() == 2 && Lists.all(aggregates, ScalarComparisons::isExtreme);
   }
 
   /** Extremes double the test inside a nest too. Counting all that is in it counts those copies. */
@@ -100,7 +100,7 @@ final class ScalarComparisons {
   private static Scalar someMemberOrZero(Scalar.Reduce extreme, UnaryOperator<Scalar> test) {
     Scalar zeroPasses = test.apply(new Scalar.Literal(0));
     if (!zeroPasses.equals(Scalar.Literal.FALSE)
-        && extreme.conditions().stream().anyMatch(Scalars::hasAggregate)) {
+        && Lists.any(extreme.conditions(), Scalars::hasAggregate)) {
       return asWritten(extreme, test);
     }
     Scalar empty = Scalars.not(someMember(extreme, Scalar.Literal.TRUE));
@@ -116,8 +116,7 @@ final class ScalarComparisons {
   }
 
   private static Scalar someMember(Scalar.Reduce reduce, Scalar condition) {
-    return Scalars.exists(
-        reduce.names(), Stream.concat(reduce.conditions().stream(), Stream.of(condition)).toList());
+    return Scalars.exists(reduce.names(), Lists.concat(reduce.conditions(), List.of(condition)));
   }
 
   private static boolean isCount(Scalar scalar) {

@@ -2,6 +2,7 @@ package io.cutcheck.detect.join.algebra;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.trace.Field;
@@ -50,8 +51,8 @@ public final class ScalarTranslator {
     return new Selection(
         names,
         ConjunctiveQuery.alternativesOf(Scalars.exists(names, conditions)),
-        columns.stream().map(translator::scalar).toList(),
-        columns.stream().map(translator::isText).toList());
+        Lists.map(columns, translator::scalar),
+        Lists.map(columns, translator::isText));
   }
 
   private Scalar scalar(Expr expr) {
@@ -103,14 +104,14 @@ public final class ScalarTranslator {
               it.negated(),
               Scalars.apply(
                   ScalarOperator.OR,
-                  it.literals().stream().map(literal -> equality(it.value(), literal)).toList()));
+                  Lists.map(it.literals(), literal -> equality(it.value(), literal))));
       case Expr.Aggregate it -> aggregate(it);
       case Tabular it -> throw it.misplaced();
     };
   }
 
   private Scalar applied(ScalarOperator operator, Expr expr) {
-    return Scalars.apply(operator, expr.children().stream().map(this::scalar).toList());
+    return Scalars.apply(operator, Lists.map(expr.children(), this::scalar));
   }
 
   private Scalar comparison(Expr.Comparison comparison) {
@@ -224,10 +225,9 @@ public final class ScalarTranslator {
             && body instanceof Scalar.Apply it
             && Scalars.requiredEntries(body).isEmpty()
             && addsEntries(body)
-            && conditions.stream().noneMatch(Scalars::hasAggregate)
+            && Lists.none(conditions, Scalars::hasAggregate)
         ? Scalars.apply(
-            it.operator(),
-            it.operands().stream().map(part -> sum(names, conditions, part)).toList())
+            it.operator(), Lists.map(it.operands(), part -> sum(names, conditions, part)))
         : Scalars.reduce(Scalar.Reduction.SUM, names, conditions, body);
   }
 
@@ -235,7 +235,7 @@ public final class ScalarTranslator {
     return body instanceof Scalar.OfEntry
         || body instanceof Scalar.Apply(ScalarOperator operator, List<Scalar> parts)
             && (operator == ScalarOperator.ADD || operator == ScalarOperator.SUBTRACT)
-            && parts.stream().allMatch(ScalarTranslator::addsEntries);
+            && Lists.all(parts, ScalarTranslator::addsEntries);
   }
 
   /** The domain's names, or none if it is a map without keys. Adds the conditions it implies. */

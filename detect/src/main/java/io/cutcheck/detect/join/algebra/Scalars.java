@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.algebra;
 
+import io.cutcheck.query.Lists;
 import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +23,7 @@ public final class Scalars {
     if (operator == ScalarOperator.AND || operator == ScalarOperator.OR) {
       return connect(operator, operands);
     }
-    if (operands.stream().allMatch(Scalar.Literal.class::isInstance)) {
+    if (Lists.all(operands, Scalar.Literal.class::isInstance)) {
       long[] values = operands.stream().mapToLong(it -> ((Scalar.Literal) it).value()).toArray();
       return new Scalar.Literal(operator.apply(values));
     }
@@ -52,7 +53,7 @@ public final class Scalars {
       if (operator == ScalarOperator.AND || operator == ScalarOperator.OR) {
         return connect(
             operator == ScalarOperator.AND ? ScalarOperator.OR : ScalarOperator.AND,
-            inner.stream().map(Scalars::not).toList());
+            Lists.map(inner, Scalars::not));
       }
     }
     return new Scalar.Apply(ScalarOperator.NOT, List.of(operand));
@@ -205,8 +206,7 @@ public final class Scalars {
     UnaryOperator<StateTerm> replace = it -> it.equals(entry.state()) ? state : it;
     return switch (scalar) {
       case Scalar.Apply(ScalarOperator operator, List<Scalar> operands) ->
-          new Scalar.Apply(
-              operator, operands.stream().map(it -> restated(it, entry, state, key)).toList());
+          new Scalar.Apply(operator, Lists.map(operands, it -> restated(it, entry, state, key)));
       case Scalar.OfState it ->
           new Scalar.OfState(replace.apply(it.state()), it.attribute(), it.variable());
       case Scalar.OfEntry it
@@ -230,7 +230,7 @@ public final class Scalars {
     List<Scalar.OfEntry> required = new ArrayList<>();
     for (Scalar part : parts(scalar).toList()) {
       if (part instanceof Scalar.OfEntry entry
-          && required.stream().noneMatch(entry::isSameEntry)
+          && Lists.none(required, entry::isSameEntry)
           && withoutEntry(scalar, entry).equals(Scalar.Literal.FALSE)) {
         required.add(entry);
       }
@@ -243,15 +243,14 @@ public final class Scalars {
     return switch (scalar) {
       case Scalar.OfEntry entry when entry.isSameEntry(absent) -> Scalar.Literal.FALSE;
       case Scalar.Apply(ScalarOperator operator, List<Scalar> operands) ->
-          apply(operator, operands.stream().map(it -> withoutEntry(it, absent)).toList());
+          apply(operator, Lists.map(operands, it -> withoutEntry(it, absent)));
       default -> scalar;
     };
   }
 
   private static Scalar connect(ScalarOperator connective, List<Scalar> operands) {
     Scalar decisive = connective == ScalarOperator.AND ? Scalar.Literal.FALSE : Scalar.Literal.TRUE;
-    List<Scalar> flat =
-        operands.stream().flatMap(operand -> operandsOf(connective, operand).stream()).toList();
+    List<Scalar> flat = Lists.flatMap(operands, operand -> operandsOf(connective, operand));
     if (flat.contains(decisive)) {
       return decisive;
     }
@@ -271,14 +270,12 @@ public final class Scalars {
       return new Scalar.Apply(ScalarOperator.OR, options);
     }
     List<Scalar> rests =
-        options.stream()
-            .map(
-                option ->
-                    and(
-                        operandsOf(ScalarOperator.AND, option).stream()
-                            .filter(it -> !common.contains(it))
-                            .toList()))
-            .toList();
+        Lists.map(
+            options,
+            option ->
+                and(
+                    Lists.filter(
+                        operandsOf(ScalarOperator.AND, option), it -> !common.contains(it))));
     common.add(connect(ScalarOperator.OR, rests));
     return and(common);
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.algebra;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Field;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,7 +15,7 @@ public final class Stability {
   public static boolean staysTrue(ConjunctiveQuery query) {
     return query.namedProcesses().isEmpty()
         && onlyAccumulate(query.names())
-        && query.conditions().stream().allMatch(it -> movesOnly(it, true));
+        && Lists.all(query.conditions(), it -> movesOnly(it, true));
   }
 
   /** Whether, as the cut grows, the value never falls or, if not {@code up}, never rises. */
@@ -25,10 +26,10 @@ public final class Stability {
               && onlyAccumulate(reduce.names())
               && isNeverNegative(reduce.body())
               && reduce.reduction() != Scalar.Reduction.MIN
-              && reduce.conditions().stream().allMatch(it -> movesOnly(it, true));
+              && Lists.all(reduce.conditions(), it -> movesOnly(it, true));
       case Scalar.Apply(ScalarOperator operator, List<Scalar> operands) ->
           switch (operator) {
-            case AND, OR, ADD, MIN, MAX -> operands.stream().allMatch(it -> movesOnly(it, up));
+            case AND, OR, ADD, MIN, MAX -> Lists.all(operands, it -> movesOnly(it, up));
             case NOT -> movesOnly(operands.getFirst(), !up);
             case LESS -> movesOnly(operands.getFirst(), !up) && movesOnly(operands.getLast(), up);
             case SUBTRACT ->

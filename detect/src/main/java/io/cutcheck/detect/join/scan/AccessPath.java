@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.query.Lists;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,14 +29,12 @@ record AccessPath(
   record Fallback(Scalar when, AccessPath path) {}
 
   List<Scalar> hashedSides() {
-    return links.stream().map(Link::own).toList();
+    return Lists.map(links, Link::own);
   }
 
   /** The table's names, but for a key that the case has bound already. */
   List<BoundName> unknownNames() {
-    return table.names().stream()
-        .filter(name -> binds.contains(name) || name.asWritten().isEmpty())
-        .toList();
+    return Lists.filter(table.names(), name -> binds.contains(name) || name.asWritten().isEmpty());
   }
 
   /** Whether each row of the other table would look up its own bucket, and read nothing else. */
@@ -47,11 +46,11 @@ record AccessPath(
         && !links.isEmpty()
         && !zoneTests.isEmpty()
         && first.names().containsAll(read)
-        && links.stream()
-            .allMatch(
-                link ->
-                    first.determines(link.probe())
-                        && first.shapeOf(link.probe()).equals(table.shapeOf(link.own())));
+        && Lists.all(
+            links,
+            link ->
+                first.determines(link.probe())
+                    && first.shapeOf(link.probe()).equals(table.shapeOf(link.own())));
   }
 
   /** About how many rows each case is paired with. */

@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.StateTerm;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.MapVariable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,8 +97,7 @@ final class AccessPaths {
             ? name
             : BoundName.standIn(entry.map());
     Scalar ownKey = new Scalar.OfKey(key, entry.keyIsText());
-    List<Scalar> restated =
-        conditions.stream().map(it -> Scalars.restated(it, entry, state, ownKey)).toList();
+    List<Scalar> restated = Lists.map(conditions, it -> Scalars.restated(it, entry, state, ownKey));
     Table table =
         new TableBuilder(scope.context, List.of(state.name(), key), restated)
             .holders(
@@ -134,7 +134,7 @@ final class AccessPaths {
     Table table = source.table();
     boolean standsIn = table.member() != null && !binds.contains(table.member());
     boolean givesRange = !standsIn && !table.hasOneRowEach();
-    List<BoundName> stillUnbound = unbound.stream().filter(it -> !binds.contains(it)).toList();
+    List<BoundName> stillUnbound = Lists.filter(unbound, it -> !binds.contains(it));
     List<AccessPath.Link> links = new ArrayList<>(implied);
     List<Scalar> zoneTests = new ArrayList<>();
     Set<Scalar> guaranteed = new HashSet<>();

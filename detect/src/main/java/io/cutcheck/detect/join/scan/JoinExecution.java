@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.JoinPlan;
@@ -81,7 +82,7 @@ public final class JoinExecution {
 
   /** Splitting a range more finely than need be could make an unavoidable case avoidable. */
   private Stage lastStage(List<Scalar> conditions, Modality modality) {
-    List<Scalar> cheap = conditions.stream().filter(it -> !Scalars.hasAggregate(it)).toList();
+    List<Scalar> cheap = Lists.filter(conditions, it -> !Scalars.hasAggregate(it));
     Narrowing narrowing = new Narrowing(scope, cheap, matches);
     Stage onlyUnavoidable =
         batch -> {

@@ -4,6 +4,7 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.query.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -55,7 +56,7 @@ final class JoinOrder {
   private static List<Scalar.OfEntry> distinct(Stream<Scalar.OfEntry> entries) {
     List<Scalar.OfEntry> found = new ArrayList<>();
     for (Scalar.OfEntry entry : entries.toList()) {
-      if (found.stream().noneMatch(entry::isSameEntry) && !Scalars.hasAggregate(entry)) {
+      if (Lists.none(found, entry::isSameEntry) && !Scalars.hasAggregate(entry)) {
         found.add(entry);
       }
     }
@@ -88,8 +89,7 @@ final class JoinOrder {
     for (AccessPath path : order) {
       tuples *= path.fanOut();
       total += tuples + (path.links().isEmpty() ? 0 : costOfHashing * path.table().size());
-      tuples *=
-          path.zoneTests().stream().anyMatch(JoinOrder::isDisagreement) ? SHARE_THAT_DISAGREES : 1;
+      tuples *= Lists.any(path.zoneTests(), JoinOrder::isDisagreement) ? SHARE_THAT_DISAGREES : 1;
     }
     return total;
   }
@@ -98,7 +98,7 @@ final class JoinOrder {
     Scalar agreement = Scalars.not(test);
     return Scalars.isEquality(agreement)
         && !ConjunctiveQuery.comparesProcess(agreement)
-        && agreement.operands().stream().noneMatch(Scalar.Literal.class::isInstance);
+        && Lists.none(agreement.operands(), Scalar.Literal.class::isInstance);
   }
 
   /** A name's whole domain is considered only if its equalities may do better than a map's keys. */
@@ -110,13 +110,12 @@ final class JoinOrder {
     List<AccessPath> byKeys = List.copyOf(found);
     for (BoundName name : unbound) {
       List<Scalar> equalities = equalitiesOf(name, unbound);
-      if (byKeys.stream()
-          .noneMatch(path -> path.binds().contains(name) && hashes(path, equalities))) {
+      if (Lists.none(byKeys, path -> path.binds().contains(name) && hashes(path, equalities))) {
         AccessPath members = paths.toMembers(name, unbound);
         found.add(members);
         otherEntries.stream()
             .filter(entry -> entry.state().name() == name && isKnown(entry.key(), unbound))
-            .filter(entry -> neededEntries.stream().noneMatch(entry::isSameEntry))
+            .filter(entry -> Lists.none(neededEntries, entry::isSameEntry))
             .flatMap(entry -> mostlyByHolders(entry, members, unbound).stream())
             .findFirst()
             .ifPresent(found::add);
@@ -128,8 +127,8 @@ final class JoinOrder {
   private List<Scalar> equalitiesOf(BoundName name, List<BoundName> unbound) {
     return conditions.stream()
         .filter(ConjunctiveQuery::isLink)
-        .filter(link -> link.operands().stream().anyMatch(side -> Scalars.readsOnly(side, name)))
-        .filter(link -> link.operands().stream().anyMatch(side -> isKnown(side, unbound)))
+        .filter(link -> Lists.any(link.operands(), side -> Scalars.readsOnly(side, name)))
+        .filter(link -> Lists.any(link.operands(), side -> isKnown(side, unbound)))
         .toList();
   }
 

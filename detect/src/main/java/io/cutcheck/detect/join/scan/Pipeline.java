@@ -6,6 +6,7 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.Stability;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.proof.JoinPlan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,9 +44,8 @@ final class Pipeline {
     }
     this.expectedTuples = paths.stream().mapToDouble(AccessPath::fanOut).reduce(1, (a, b) -> a * b);
     this.conditions =
-        conditions.stream()
-            .filter(condition -> paths.stream().noneMatch(path -> path.guarantees(condition)))
-            .toList();
+        Lists.filter(
+            conditions, condition -> Lists.none(paths, path -> path.guarantees(condition)));
   }
 
   /** About how many tuples the probes make of each row. */
@@ -173,14 +173,13 @@ final class Pipeline {
   private List<Scalar> knownAfter(int place) {
     List<BoundName> unbound = new ArrayList<>(names);
     paths.subList(0, place + 1).forEach(path -> unbound.removeAll(path.binds()));
-    return conditions.stream()
-        .filter(it -> !Scalars.hasAggregate(it))
-        .filter(it -> Collections.disjoint(Scalars.freeNames(it), unbound))
-        .toList();
+    return Lists.filter(
+        Lists.filter(conditions, it -> !Scalars.hasAggregate(it)),
+        it -> Collections.disjoint(Scalars.freeNames(it), unbound));
   }
 
   private List<Scalar> completedBy(int place) {
     List<Scalar> earlier = knownAfter(place - 1);
-    return knownAfter(place).stream().filter(it -> !earlier.contains(it)).toList();
+    return Lists.filter(knownAfter(place), it -> !earlier.contains(it));
   }
 }

@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.query.Lists;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -45,7 +46,7 @@ final class Probe implements Stage {
     this.nest = nest;
     this.path = path;
     this.table = path.table();
-    List<Scalar> probes = path.links().stream().map(AccessPath.Link::probe).toList();
+    List<Scalar> probes = Lists.map(path.links(), AccessPath.Link::probe);
     this.keys = scope.compile(probes);
     this.cost = 2 + probes.stream().mapToInt(Scope::costOf).sum();
     this.pairing = new Pairing(scope, path, next);
@@ -53,7 +54,7 @@ final class Probe implements Stage {
 
   /** Lets it split a case until the values to look up are single. The conditions drop parts. */
   void splitKeys(Stage narrowing, List<Scalar> conditions) {
-    if (!keys.stream().allMatch(Node::isExact)) {
+    if (!Lists.all(keys, Node::isExact)) {
       Filter filter = new Filter(scope, conditions);
       keySplitting =
           new Halving(

@@ -7,6 +7,7 @@ import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.join.interval.Splits;
 import io.cutcheck.detect.range.Saturating;
+import io.cutcheck.query.Lists;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,9 +55,8 @@ final class ReduceNode extends Node implements Nest {
         reduction == Scalar.Reduction.SUM ? reduce.operands() : reduce.conditions();
     Pipeline loops = new Pipeline(scope, reduce.names(), reduce.conditions(), needed);
     List<Node> membership =
-        reduce.names().stream()
-            .flatMap(name -> scope.membership(name, reduction == Scalar.Reduction.SUM).stream())
-            .toList();
+        Lists.flatMap(
+            reduce.names(), name -> scope.membership(name, reduction == Scalar.Reduction.SUM));
     this.conditions = new Filter(scope, loops.remainingConditions(), membership);
     this.body = scope.compile(reduce.body());
     this.halving =

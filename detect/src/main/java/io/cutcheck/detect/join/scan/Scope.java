@@ -20,6 +20,7 @@ import io.cutcheck.detect.join.interval.PerStateNode;
 import io.cutcheck.detect.join.interval.ReachedStateNode;
 import io.cutcheck.detect.join.interval.StateRange;
 import io.cutcheck.detect.join.interval.WithinRowNode;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import java.util.Collection;
@@ -104,7 +105,7 @@ final class Scope {
   }
 
   List<Node> compile(List<Scalar> scalars) {
-    return scalars.stream().map(this::compile).toList();
+    return Lists.map(scalars, this::compile);
   }
 
   Node compile(Scalar scalar) {

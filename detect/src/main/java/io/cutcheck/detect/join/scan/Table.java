@@ -9,6 +9,7 @@ import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.join.interval.Split;
 import io.cutcheck.detect.join.interval.Splits;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -161,7 +162,7 @@ final class Table {
   }
 
   private double sampleBuckets(List<Scalar> sides) {
-    List<Node> nodes = sides.stream().map(this::compile).toList();
+    List<Node> nodes = Lists.map(sides, this::compile);
     int[] sample =
         size <= SAMPLES
             ? IntStream.range(0, size).toArray()

@@ -12,6 +12,7 @@ import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.order.RankedBitSet;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Fills a {@link Table}. A process gets a row for each stretch of its states in which its own
@@ -52,7 +52,7 @@ final class TableBuilder {
     this.scope = Scope.of(context, names);
     this.table = new Table(scope, names);
     this.name = names.getFirst();
-    this.conditions = new ArrayList<>(all.stream().filter(table::determines).toList());
+    this.conditions = new ArrayList<>(Lists.filter(all, table::determines));
     this.members = batch.column(scope.slotOf(name));
     if (name.isState()) {
       firstStates = batch.column(scope.slotOf(name) + 1);
@@ -73,7 +73,7 @@ final class TableBuilder {
   /** The stretches in which a process has the entry, which is of the table's state and key. */
   Table holders(Scalar.OfEntry entry, boolean oneRowEach, List<Scalar> sides) {
     conditions.removeIf(entry.reading(true)::equals);
-    List<Scalar> recipe = Stream.concat(Stream.of(entry), sides.stream()).toList();
+    List<Scalar> recipe = Lists.concat(List.of(entry), sides);
     return once(recipe, oneRowEach, () -> fillHolders(entry, oneRowEach, sides));
   }
 
@@ -87,7 +87,7 @@ final class TableBuilder {
             IntArrayList.wrap(name.processes()),
             table.key().map(),
             conditions.stream().map(table::shapeOf).collect(Collectors.toSet()),
-            scalars.stream().filter(table::determines).map(table::shapeOf).toList());
+            Lists.map(Lists.filter(scalars, table::determines), table::shapeOf));
     // An index merges the rows of a table that must have one for each process.
     Table known = oneRowEach ? null : context.tables.putIfAbsent(recipe, table);
     if (oneRowEach) {
@@ -104,12 +104,12 @@ final class TableBuilder {
   private void fillStates(boolean oneRowEach, List<Scalar> sides) {
     boolean single = bounds.isSingleCut() && name.sort() == BoundName.Sort.CURRENT_STATE;
     List<Scalar> ofColumn =
-        conditions.stream().filter(it -> !single && ColumnStore.onlyState(it).isPresent()).toList();
+        Lists.filter(conditions, it -> !single && ColumnStore.onlyState(it).isPresent());
     conditions.removeAll(ofColumn);
     ofColumn.forEach(table::markAsMet);
     fill(() -> addStretches(context.columns.columnOf(Scalars.and(ofColumn))));
     List<Scalar> changing =
-        sides.stream().filter(it -> table.determines(it) && !table.compile(it).isExact()).toList();
+        Lists.filter(sides, it -> table.determines(it) && !table.compile(it).isExact());
     table.joinRanges(oneRowEach && changing.isEmpty());
     changing.forEach(side -> cutAt(side, true));
   }

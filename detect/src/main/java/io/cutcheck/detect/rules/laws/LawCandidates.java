@@ -10,6 +10,7 @@ import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Relation;
 import java.util.ArrayList;
@@ -112,7 +113,7 @@ final class LawCandidates {
     boolean onEdge =
         gap == 0 && compare.relation() == Relation.NOT_EQUAL
             || Math.abs(gap) <= 1
-                && later.stream().anyMatch(cut -> cut.isTrue(compare) != atStart.isTrue(compare));
+                && Lists.any(later, cut -> cut.isTrue(compare) != atStart.isTrue(compare));
     chargeEvaluations();
     return onEdge;
   }
@@ -126,9 +127,7 @@ final class LawCandidates {
     long first = atStart.valueOf(left) - atStart.valueOf(right);
     boolean many = hasManyProducts(addends, place);
     boolean promising =
-        many
-            || onEdge
-            || later.stream().allMatch(cut -> cut.valueOf(left) - cut.valueOf(right) == first);
+        many || onEdge || Lists.all(later, cut -> cut.valueOf(left) - cut.valueOf(right) == first);
     chargeEvaluations();
     if (promising) {
       Term sum = context.linearizer().withoutMessages(context.terms().minus(left, right));
@@ -152,7 +151,7 @@ final class LawCandidates {
   }
 
   private static boolean areLocal(List<Term> addends) {
-    return addends.stream().allMatch(StepFunction.class::isInstance);
+    return Lists.all(addends, StepFunction.class::isInstance);
   }
 
   private static List<Term> varyingAddends(Term left, Term right) {

@@ -9,6 +9,7 @@ import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.GroupClocks;
 import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Staircase;
 import io.cutcheck.trace.Events;
@@ -46,7 +47,7 @@ final class StaircaseBuilder {
     this.meter = context.meter();
     this.greatest = extreme.greatest() == factor > 0;
     List<Term> signed =
-        extreme.options().stream().map(it -> context.terms().times(factor, it.value())).toList();
+        Lists.map(extreme.options(), it -> context.terms().times(factor, it.value()));
     this.values =
         signed.stream().filter(StepFunction.class::isInstance).toArray(StepFunction[]::new);
     this.constants =
@@ -66,12 +67,11 @@ final class StaircaseBuilder {
   static boolean accepts(Term.Addend addend) {
     return addend.term() instanceof Term.Extreme(_, List<Term.Option> options)
         && options.size() <= EngineLimits.STAIRCASE_PROCESSES
-        && options.stream()
-            .allMatch(
-                it ->
-                    it.guard() instanceof Formula.Truth
-                        && (it.value() instanceof StepFunction
-                            || it.value() instanceof Term.Constant));
+        && Lists.all(
+            options,
+            it ->
+                it.guard() instanceof Formula.Truth
+                    && (it.value() instanceof StepFunction || it.value() instanceof Term.Constant));
   }
 
   Staircase build() {

@@ -12,6 +12,7 @@ import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
+import io.cutcheck.query.Lists;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -50,8 +51,9 @@ public final class BalanceRule implements Rule<SymbolicGoal> {
 
   /** Writing it out may itself leave only conditions on single processes, or none. */
   private static boolean hasCancelled(Formula bound) {
-    return FormulaFactory.disjuncts(bound).stream()
-        .allMatch(it -> it instanceof Formula.Local || it instanceof Formula.Truth);
+    return Lists.all(
+        FormulaFactory.disjuncts(bound),
+        it -> it instanceof Formula.Local || it instanceof Formula.Truth);
   }
 
   /** Not for each message, event or pair, or only at the end: joins are better at those. */
@@ -62,20 +64,18 @@ public final class BalanceRule implements Rule<SymbolicGoal> {
           when !ranges(
               it, Domain.Processes.class, Domain.AllKeys.class, Domain.PresentKeys.class) ->
           false;
-      case Expr.And and when and.operands().stream().anyMatch(Expr.Ended.class::isInstance) ->
-          false;
-      default -> expr.children().stream().anyMatch(BalanceRule::hasBalance);
+      case Expr.And and when Lists.any(and.operands(), Expr.Ended.class::isInstance) -> false;
+      default -> Lists.any(expr.children(), BalanceRule::hasBalance);
     };
   }
 
   private static boolean ranges(Expr.Aggregate aggregate, Class<?>... kinds) {
-    return aggregate.clauses().stream()
-        .allMatch(it -> List.of(kinds).contains(it.domain().getClass()));
+    return Lists.all(aggregate.clauses(), it -> List.of(kinds).contains(it.domain().getClass()));
   }
 
   private static boolean isBalance(Expr comparison) {
     List<Expr> amounts = amountsIn(comparison).toList();
-    return amounts.size() > 1 && amounts.stream().anyMatch(BalanceRule::isTotal);
+    return amounts.size() > 1 && Lists.any(amounts, BalanceRule::isTotal);
   }
 
   /** The aggregates and the reads of states that an arithmetical expression combines. */
