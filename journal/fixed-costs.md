@@ -25,6 +25,26 @@ But counting zeros with the processor's instruction changed nothing, nor did a l
 
 Not built: a parser generated as bytecode for each graph of shapes. It might halve the parsing, but each new graph would cost seconds of compiling.
 
+Taking work away showed that no cure lies in the parser alone. With no value stored and no string or key looked up, a payments read was only a fifth shorter. Reading words with no test of bounds gained 0 to 3% there, and 8 to 10% on Tollgate; it needs `Unsafe`, and is not kept.
+
+## The JVM and the copies
+
+A profile of three warm nodes with TLS, on a busy machine, had 9.9 s a payments run: reading 29%, the engine 23%, the checker 22%, receiving, hashing and copying 13%, the collector 5%, and the compilers 4%.
+Of the 13%, SHA-256 has 2.4, sockets 2.0, files 1.8 and ciphers 1.1. Lone nodes then shared two cores, four at a time, so that they met the same neighbours. CPU seconds a run, over six runs:
+
+| options | runs 7 to 12 | 13 to 18 | 19 to 24 |
+| --- | --- | --- | --- |
+| the launcher's | 8.19 | 7.37 | 7.98 |
+| the JVM's own limits on inlining | 8.48 | 7.93 | 7.95 |
+| marking from 75% of the heap, a small young generation, no unloading | 8.25 | 7.18 | 7.91 |
+| compact headers, and no safe points in counted loops | 8.38 | 7.22 | 7.97 |
+| the launcher's, in a second set | 10.33 | 8.24 | |
+| higher thresholds for the optimising compiler | 10.63 | 8.44 | |
+| the serial collector | 10.11 | 8.46 | |
+| only the quick compiler | 15.76 | 12.86 | |
+
+I had hoped for 3% from fewer marking cycles, of which a run has two to five. **No option is worth its line.**
+
 ## Fitting
 
 - A query's contradictions with itself depend on its text alone, but were found again for each run, by lexing its parts. That was 2.6 of the 15 ms in the profile, and now happens once.

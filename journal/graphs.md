@@ -119,6 +119,17 @@ The packages grew, from 3,664 and 2,112 lines to 3,969 and 2,419, mostly by the 
 **Memory.** By `bench/CheckMemory.java`, sampled four times a second, the live heap with the trace was 330 MiB for deadlock, 344 for registers, 534 for clients with no order, 590 for serializability and 810 for all four isolation levels, where a node reserved 498 to 556.
 A suite with generators now gets 200 more bytes an event. A node with one core and a heap of 2.4 GiB, sent five such runs at once, answered all 14 questions in 150 s.
 
+## Third round
+
+Shares of deciding and confirming serializability, in one profile before and one after. Whole runs differed by more than this from one to the next.
+
+| change | engine | checker |
+| --- | --- | --- |
+| nodes with small integers are found in an array (`HybridTable`) | 8.1% to 4.5 | 3.3% to 1.9 |
+| sources are taken away before any search for components, which leaves nothing of a healthy graph | 4.5% to 3.3 | 8.2% to 4.8 |
+
+Finding a register's values in one such array, and not by key, changed nothing, and is not kept. The aim of three times the reading stays missed.
+
 ## Left out
 
 Repeated values, deletes, queues and models of the user's own, for which one schedule is NP-complete already; isolation without versions, which needs a solver; and nested temporal operators.

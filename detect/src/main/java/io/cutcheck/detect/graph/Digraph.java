@@ -46,7 +46,7 @@ final class Digraph {
     int[] targets = new int[leaving.members().length];
     Arrays.setAll(targets, place -> heads[leaving.member(place)]);
     // 0 until it is seen; then the least height in unplaced that it reaches; then its component.
-    int[] low = new int[nodes];
+    int[] low = withoutSources(targets);
     int[] unplaced = new int[nodes + 1];
     int[] path = new int[nodes];
     int[] places = new int[nodes];
@@ -76,6 +76,33 @@ final class Digraph {
       }
     }
     Arrays.setAll(low, node -> Integer.MAX_VALUE - low[node]);
+    return low;
+  }
+
+  /**
+   * Makes a component of each node that no cycle leads to, by taking sources away (Kahn 1962). That
+   * is often every node, and a queue's misses of the cache overlap where a search's don't.
+   */
+  private int[] withoutSources(int[] targets) {
+    int[] entering = new int[nodes];
+    for (int target : targets) {
+      entering[target]++;
+    }
+    int[] queue = new int[nodes + 1];
+    int queued = 0;
+    for (int node = 0; node < nodes; node++) {
+      queue[queued] = node;
+      queued += entering[node] - 1 >>> 31;
+    }
+    int[] low = new int[nodes];
+    for (int at = 0; at < queued; at++) {
+      int node = queue[at];
+      low[node] = Integer.MAX_VALUE - node;
+      for (int place = leaving.start(node), end = leaving.end(node); place < end; place++) {
+        queue[queued] = targets[place];
+        queued += --entering[targets[place]] - 1 >>> 31;
+      }
+    }
     return low;
   }
 

@@ -5,7 +5,7 @@ import io.cutcheck.detect.join.scan.RowCursor;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Tabular;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.cutcheck.trace.HybridTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.util.List;
@@ -16,13 +16,13 @@ import java.util.stream.Stream;
 
 /** Numbers nodes, or registers' keys, from 0. An integer and its decimal text are one node. */
 final class NodeTable {
-  private static final int NONE = -1;
+  private static final int NONE = HybridTable.ABSENT;
   private static final Pattern DECIMAL = Pattern.compile("0|-?[1-9][0-9]{0,18}");
 
   private final StringCodes codes;
-  private final Long2IntOpenHashMap byCode = new Long2IntOpenHashMap();
-  private final Long2IntOpenHashMap byInteger = new Long2IntOpenHashMap();
-  private final Long2IntOpenHashMap tuples = new Long2IntOpenHashMap();
+  private final HybridTable byCode = new HybridTable();
+  private final HybridTable byInteger = new HybridTable();
+  private final HybridTable tuples = new HybridTable();
 
   /**
    * By node, its key in one of the maps. A tuple's is two nodes: all but its last value, or {@link
@@ -32,7 +32,6 @@ final class NodeTable {
 
   NodeTable(StringCodes codes) {
     this.codes = codes;
-    List.of(byCode, byInteger, tuples).forEach(map -> map.defaultReturnValue(NONE));
   }
 
   StringCodes codes() {
@@ -51,12 +50,11 @@ final class NodeTable {
 
   /** The node in a row's columns, from this one on. */
   int of(Tabular.NodeExpr shape, RowCursor row, int first) {
-    return combine(
-        shape,
-        at ->
-            row.isText(first + at)
-                ? text(row.value(first + at))
-                : intern(byInteger, row.value(first + at)));
+    return shape.isTuple() ? combine(shape, at -> single(row, first + at)) : single(row, first);
+  }
+
+  private int single(RowCursor row, int column) {
+    return row.isText(column) ? text(row.value(column)) : intern(byInteger, row.value(column));
   }
 
   /** The node with these values, each a {@code Long} or a {@code String}. */
@@ -84,13 +82,12 @@ final class NodeTable {
     return intern(tuples, (long) prefix << Integer.SIZE | last);
   }
 
-  private int intern(Long2IntOpenHashMap known, long content) {
-    int node = known.putIfAbsent(content, size());
-    if (node != NONE) {
-      return node;
+  private int intern(HybridTable known, long content) {
+    int node = known.intern(content, size());
+    if (node == size()) {
+      contents.add(content);
     }
-    contents.add(content);
-    return size() - 1;
+    return node;
   }
 
   private int text(long code) {
@@ -100,7 +97,7 @@ final class NodeTable {
       boolean isInteger =
           DECIMAL.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
       node = isInteger ? intern(byInteger, Long.parseLong(text)) : intern(byCode, code);
-      byCode.put(code, node);
+      byCode.intern(code, node);
     }
     return node;
   }

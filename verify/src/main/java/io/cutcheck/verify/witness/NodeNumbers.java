@@ -2,8 +2,8 @@ package io.cutcheck.verify.witness;
 
 import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Tabular;
+import io.cutcheck.trace.HybridTable;
 import io.cutcheck.verify.run.Run;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -14,24 +14,23 @@ import java.util.List;
  * text.
  */
 public final class NodeNumbers {
-  private static final int ABSENT = -1;
+  private static final int ABSENT = HybridTable.ABSENT;
   private static final int MOST_DIGITS = 20;
 
   private final Run run;
-  private final Long2IntOpenHashMap ofCode = new Long2IntOpenHashMap();
-  private final Long2IntOpenHashMap ofInteger = new Long2IntOpenHashMap();
+  private final HybridTable ofCode = new HybridTable();
+  private final HybridTable ofInteger = new HybridTable();
 
   /**
    * A tuple is a pair of numbers: that of the shorter tuple, or {@link #ABSENT}, and of a value.
    */
-  private final Long2IntOpenHashMap ofPair = new Long2IntOpenHashMap();
+  private final HybridTable ofPair = new HybridTable();
 
   /** By number, what one of the maps has it under. */
   private final LongArrayList keys = new LongArrayList();
 
   public NodeNumbers(Run run) {
     this.run = run;
-    List.of(ofCode, ofInteger, ofPair).forEach(map -> map.defaultReturnValue(ABSENT));
   }
 
   /** The node whose values start at this place of a row. */
@@ -66,7 +65,7 @@ public final class NodeNumbers {
       String text = run.text(value);
       number =
           isDecimal(text) ? numberIn(ofInteger, Long.parseLong(text)) : numberIn(ofCode, value);
-      ofCode.put(value, number);
+      ofCode.intern(value, number);
     }
     return number;
   }
@@ -79,11 +78,9 @@ public final class NodeNumbers {
         && Long.toString(new BigInteger(text).longValue()).equals(text);
   }
 
-  private int numberIn(Long2IntOpenHashMap numbers, long key) {
-    int number = numbers.get(key);
-    if (number == ABSENT) {
-      number = count();
-      numbers.put(key, number);
+  private int numberIn(HybridTable numbers, long key) {
+    int number = numbers.intern(key, count());
+    if (number == count()) {
       keys.add(key);
     }
     return number;
