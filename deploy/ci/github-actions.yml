@@ -28,7 +28,7 @@ jobs:
           CUTCHECK_TOKEN: ${{ secrets.CUTCHECK_TOKEN }}
         run: |
           printenv CA > ca.pem
-          cutcheck submit runs --server "$SERVER" --cacert ca.pem --suite pay-ledger.toml \
+          cutcheck submit 'runs/*' --server "$SERVER" --cacert ca.pem --suite pay-ledger.toml \
             --batch "pay-night-$GITHUB_RUN_ID" --run-prefix pay- --runs 200 --tag "commit=$GITHUB_SHA" \
             --wait --fail-on-new --line main --junit cutcheck.xml --html cutcheck.html
       - if: ${{ !cancelled() }}
@@ -49,7 +49,7 @@ jobs:
           CUTCHECK_TOKEN: ${{ secrets.CUTCHECK_TOKEN }}
         run: |
           printenv CA > ca.pem
-          cutcheck submit runs --server "$SERVER" --cacert ca.pem --suite pay-ledger.toml \
+          cutcheck submit 'runs/*' --server "$SERVER" --cacert ca.pem --suite pay-ledger.toml \
             --batch "pay-pr-$GITHUB_RUN_ID-$GITHUB_RUN_ATTEMPT" --run-prefix pay- --runs 20 --tag "commit=$GITHUB_SHA" \
             --wait --fail-on-new --base main --junit cutcheck.xml --html cutcheck.html
       - if: ${{ !cancelled() }}

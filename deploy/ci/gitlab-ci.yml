@@ -17,7 +17,7 @@ night:
   script:
     - ./simulate --seeds 200 --out runs
     - >
-      cutcheck submit runs --server "$CUTCHECK_SERVER" --cacert "$CUTCHECK_CA" --suite pay-ledger.toml
+      cutcheck submit 'runs/*' --server "$CUTCHECK_SERVER" --cacert "$CUTCHECK_CA" --suite pay-ledger.toml
       --batch "pay-night-$CI_PIPELINE_ID" --run-prefix pay- --runs 200 --tag "commit=$CI_COMMIT_SHA"
       --wait --fail-on-new --line main --junit cutcheck.xml --html cutcheck.html
 
@@ -28,6 +28,6 @@ merge-request:
   script:
     - ./simulate --seeds 20 --out runs
     - >
-      cutcheck submit runs --server "$CUTCHECK_SERVER" --cacert "$CUTCHECK_CA" --suite pay-ledger.toml
+      cutcheck submit 'runs/*' --server "$CUTCHECK_SERVER" --cacert "$CUTCHECK_CA" --suite pay-ledger.toml
       --batch "pay-mr-$CI_MERGE_REQUEST_IID-$CI_JOB_ID" --run-prefix pay- --runs 20 --tag "commit=$CI_COMMIT_SHA"
       --wait --fail-on-new --base main --junit cutcheck.xml --html cutcheck.html

@@ -71,13 +71,23 @@ public final class FolderOfRuns {
 
   /** One of a night's tars that was unpacked in place must not stand for the night. */
   private static void requireNoOtherRunIn(Path run) throws IOException, AmbiguousRuns {
-    for (Path child : childrenOf(run)) {
-      if (!Archive.matters(nameOf(child))
-          && isTarWithLogs(child)
-          && !RunCopies.contentOf(child).equals(RunCopies.contentOf(run))) {
+    List<Path> children = childrenOf(run);
+    var archives = new ArrayList<Path>();
+    for (Path child : children) {
+      if (!Archive.matters(nameOf(child)) && Files.isRegularFile(child) && mayBeRun(child)) {
+        archives.add(child);
+      }
+    }
+    // Where the content can't tell, as with xz, the names do.
+    boolean numbered = RunsOrHosts.areNumberedAsRuns(archives);
+    var logs = new ArchivedLogs(children);
+    for (Path archive : archives) {
+      ArchivedLogs.Finding found = logs.in(archive);
+      boolean isSure = found == ArchivedLogs.Finding.OTHER_LOGS;
+      if (isSure || numbered && found == ArchivedLogs.Finding.UNKNOWN) {
         throw new AmbiguousRuns(
-            "%s has logs or a manifest of its own, as one run does, but %s has other logs: move either to another folder"
-                .formatted(run, child));
+            "%s has logs or a manifest of its own, as one run does, but %s %s other logs: move either to another folder"
+                .formatted(run, archive, isSure ? "has" : "may have"));
       }
     }
   }

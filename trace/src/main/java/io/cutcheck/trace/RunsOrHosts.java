@@ -17,9 +17,14 @@ import java.util.regex.Pattern;
  */
 final class RunsOrHosts {
   private static final Pattern RUN_NUMBER = Pattern.compile("(?i)(?<![a-z])(seed|run)[-_=.]?\\d+");
+
+  /** Also within a word, as in datanode1; but not in ghost, replication, or a size like 5nodes. */
   private static final Pattern MACHINE =
       Pattern.compile(
-          "(?i)host|node|server|machine|replica|(?<![a-z])(pod|vm|ip)(?![a-z])|^\\d+(\\.\\d+){3}");
+          "(?i)(?!(?<=\\d[-_]?)(host|node|server|machine|replica)s)"
+              + "((?<!(?<![a-z])g)host|node|server|machine|replica(?!t))"
+              + "|(?<![a-z])(pod|vm|ip)(?![a-z])|^\\d+(\\.\\d+){3}");
+
   private static final Pattern DESTINATION = Pattern.compile("\"to\"\\s*:\\s*\"([^\"]{1,128})\"");
 
   private static final int MOST_RUNS_READ = 16;
@@ -28,28 +33,30 @@ final class RunsOrHosts {
   private RunsOrHosts() {}
 
   static boolean areRuns(List<Path> folders) {
-    List<String> names =
-        folders.stream()
-            .map(it -> RunCopies.stemOf(it.getFileName().toString()))
-            .distinct()
-            .toList();
-    if (areNumberedAsRuns(names)) {
+    if (areNumberedAsRuns(folders)) {
       return true;
     }
-    return names.stream().noneMatch(MACHINE.asPredicate())
+    return stemsOf(folders).stream().noneMatch(MACHINE.asPredicate())
         && folders.stream().limit(MOST_RUNS_READ).anyMatch(RunsOrHosts::looksWhole);
   }
 
   /** Two with one number, as {@code run-7-east} and {@code run-7-west}, may be parts of it. */
-  private static boolean areNumberedAsRuns(List<String> names) {
+  static boolean areNumberedAsRuns(List<Path> runs) {
     var seen = new HashSet<List<String>>();
-    for (String name : names) {
+    for (String name : stemsOf(runs)) {
       List<String> numbers = RUN_NUMBER.matcher(name).results().map(MatchResult::group).toList();
       if (!numbers.isEmpty() && !seen.add(numbers)) {
         return false;
       }
     }
     return seen.size() > 1;
+  }
+
+  private static List<String> stemsOf(List<Path> runs) {
+    return runs.stream()
+        .map(it -> RunCopies.stemOf(it.getFileName().toString()))
+        .distinct()
+        .toList();
   }
 
   /** Whether it has a manifest, or one of its processes sends to another. */

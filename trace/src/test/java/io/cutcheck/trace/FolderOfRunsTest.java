@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +104,12 @@ class FolderOfRunsTest {
     "x,app,false",
     "x,elsewhere,false",
     "host-,db,false",
+    "datanode,db,false",
+    "loghost,db,false",
+    "servers-,db,false",
+    "5nodes-,db,true",
+    "replication-,db,true",
+    "ghost-write-,db,true",
     "10.0.0.,db,false"
   })
   void aRunsProcessesSendToEachOther(String prefix, String to, boolean areRuns) throws Exception {
@@ -136,6 +145,40 @@ class FolderOfRunsTest {
 
     tar(run(scratch.resolve("b"), "n1", "n2"), night.resolve("seed-2.tar"));
     assertThatThrownBy(() -> FolderOfRuns.runsIn(night)).hasMessageContaining("seed-2.tar");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "zstd", "bzip2"})
+  void norDoesOneThatIsCompressed(String format) throws Exception {
+    Path first = run(scratch.resolve("a"), "n1");
+    compress(first, format, night.resolve("a.tar." + format));
+    Files.copy(first.resolve("n1.jsonl"), night.resolve("n1.jsonl"));
+    assertThat(FolderOfRuns.runsIn(night)).isEmpty();
+    Files.writeString(first.resolve("n1.jsonl"), "{}\n{\"end\":1}\n");
+    compress(first, format, night.resolve("b.tar." + format));
+    assertThatThrownBy(() -> FolderOfRuns.runsIn(night))
+        .hasMessageContaining("b.tar." + format + " has other logs");
+  }
+
+  @Test
+  void aZipOfOtherLogsIsNotIgnored() throws Exception {
+    Path run = run(night.resolve("a"), "n1");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(run.resolve("b.zip")))) {
+      zip.putNextEntry(new ZipEntry("b/n1.jsonl"));
+    }
+    assertThatThrownBy(() -> FolderOfRuns.runsIn(run)).hasMessageContaining("b.zip has other");
+  }
+
+  @Test
+  void aRunMayKeepItsHostsArchivesAndUnreadableOnesThatAreNotNamedAsRuns() throws Exception {
+    Path run = run(night.resolve("a"), "n1", "n2");
+    tar(run(scratch.resolve("east"), "n1"), run.resolve("east.tar"));
+    compress(run(scratch.resolve("west"), "n2"), "gz", run.resolve("west.tgz"));
+    Files.writeString(run.resolve("cores.tar.xz"), "packed somehow");
+    Files.writeString(run.resolve("seed-1.tar.xz"), "packed somehow");
+    assertThat(FolderOfRuns.runsIn(run)).isEmpty();
+    Files.writeString(run.resolve("seed-2.tar.xz"), "packed somehow");
+    assertThatThrownBy(() -> FolderOfRuns.runsIn(run)).hasMessageContaining("may have other logs");
   }
 
   @ParameterizedTest
@@ -190,6 +233,14 @@ class FolderOfRunsTest {
       Files.writeString(folder.resolve(process + ".jsonl"), "{\"end\":0}\n");
     }
     return folder;
+  }
+
+  private void compress(Path folder, String format, Path file) throws IOException {
+    try (var out =
+        new CompressorStreamFactory()
+            .createCompressorOutputStream(format, Files.newOutputStream(file))) {
+      Files.copy(tar(folder, scratch.resolve("plain.tar")), out);
+    }
   }
 
   private static Path tar(Path folder, Path tar) throws IOException {

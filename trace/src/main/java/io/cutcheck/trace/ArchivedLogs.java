@@ -1,0 +1,114 @@
+package io.cutcheck.trace;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.commons.compress.archivers.ArchiveEntry;
+import org.apache.commons.compress.archivers.ArchiveInputStream;
+import org.apache.commons.compress.archivers.ArchiveStreamFactory;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.CloseShieldInputStream;
+
+/**
+ * Compares the logs in an archive with those of the folder that it lies in. The archive may be that
+ * run, one of its hosts, its core dumps, or another run.
+ */
+final class ArchivedLogs {
+  /** Nobody should wait for a core dump to be decompressed. */
+  private static final long MOST_SKIPPED_BYTES = 64 << 20;
+
+  private static final Set<String> READABLE =
+      Set.of(
+          CompressorStreamFactory.GZIP,
+          CompressorStreamFactory.ZSTANDARD,
+          CompressorStreamFactory.BZIP2);
+
+  enum Finding {
+    NO_OTHER_LOGS,
+    OTHER_LOGS,
+    UNKNOWN
+  }
+
+  private final Map<String, Path> logsByProcess = new HashMap<>();
+
+  ArchivedLogs(List<Path> filesOfTheRun) {
+    for (Path file : filesOfTheRun) {
+      String name = file.getFileName().toString();
+      if (Compression.of(name) instanceof Compression kind) {
+        logsByProcess.put(kind.processOf(name), file);
+      }
+    }
+  }
+
+  Finding in(Path archive) {
+    try (Archive tar = TarArchive.open(archive, Limits.DEFAULT)) {
+      for (Archive.Entry entry : tar.entries()) {
+        if (entry.content() != null && isOtherLog(entry.name(), entry.content().open())) {
+          return Finding.OTHER_LOGS;
+        }
+      }
+      return Finding.NO_OTHER_LOGS;
+    } catch (IOException | RejectedRun | BadLogException _) {
+      return inStream(archive);
+    }
+  }
+
+  /** For what has no index: it is compressed, a zip, or cut off. */
+  private Finding inStream(Path archive) {
+    try (var file = new BufferedInputStream(Files.newInputStream(archive));
+        var plain = new BufferedInputStream(decompressed(file));
+        ArchiveInputStream<?> entries =
+            ArchiveStreamFactory.DEFAULT.createArchiveInputStream(plain)) {
+      long bytesLeft = MOST_SKIPPED_BYTES;
+      while (entries.getNextEntry() instanceof ArchiveEntry entry) {
+        String name = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);
+        if (isOtherLog(name, CloseShieldInputStream.wrap(entries))) {
+          return Finding.OTHER_LOGS;
+        }
+        bytesLeft -= IOUtils.skip(entries, bytesLeft);
+        if (bytesLeft == 0) {
+          return Finding.UNKNOWN;
+        }
+      }
+      return Finding.NO_OTHER_LOGS;
+    } catch (IOException _) {
+      return Finding.UNKNOWN;
+    }
+  }
+
+  private boolean isOtherLog(String name, InputStream content) throws IOException {
+    Compression kind = Compression.of(name);
+    if (kind == null || name.startsWith(AppleDouble.PREFIX)) {
+      return false;
+    }
+    Path own = logsByProcess.get(kind.processOf(name));
+    if (own == null || !Files.isRegularFile(own)) {
+      return true;
+    }
+    try (var file = new BufferedInputStream(Files.newInputStream(own));
+        InputStream ours = decompressed(file);
+        InputStream theirs = decompressed(new BufferedInputStream(content))) {
+      return !IOUtils.contentEquals(ours, theirs);
+    }
+  }
+
+  private static InputStream decompressed(BufferedInputStream in) throws IOException {
+    String format;
+    try {
+      format = CompressorStreamFactory.detect(in);
+    } catch (CompressorException _) {
+      return in;
+    }
+    return READABLE.contains(format)
+        ? new CompressorStreamFactory(true).createCompressorInputStream(format, in)
+        : in;
+  }
+}
