@@ -42,9 +42,6 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
       Pattern.compile(
           "(?<pattern>[ \\t]*)\\n(?<delimiter>.*\\(\\?P?<trace>.*)\\n", Pattern.UNIX_LINES);
 
-  /** What a terminal obeys and does not show, such as a colour. */
-  private static final Pattern TERMINAL_CODE = Pattern.compile("\\e(\\[[0-?]*[ -/]*[@-~]|\\(B)");
-
   private static final Pattern ESCAPE_IN_PATTERN =
       Pattern.compile("\\e|\\\\(x1[bB]|u001[bB]|033|e)");
 
@@ -96,9 +93,7 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
   private static String withoutTerminalCodes(String text, Optional<String> pattern) {
     Matcher settings = SETTINGS.matcher(text);
     String stated = pattern.orElse(settings.lookingAt() ? settings.group("pattern") : "");
-    return ESCAPE_IN_PATTERN.matcher(stated).find()
-        ? text
-        : TERMINAL_CODE.matcher(text).replaceAll("");
+    return ESCAPE_IN_PATTERN.matcher(stated).find() ? text : TerminalText.withoutCodes(text);
   }
 
   /** By the first of the patterns that fit best. */

@@ -242,10 +242,10 @@ final class ShiVizParser {
         host, clock(clock, line), file, line, captured(match, "event"), variables);
   }
 
-  /** Without the padding around it, which nobody sees in a log and a query would have to repeat. */
+  /** Without what nobody sees in a log, and a query would have to repeat. */
   private String captured(MatchResult match, String group) {
     String value = pattern.group(match, group);
-    return value == null ? null : value.strip();
+    return value == null ? null : TerminalText.visible(value);
   }
 
   private Map<String, Long> clock(String source, int line) throws ImportException {

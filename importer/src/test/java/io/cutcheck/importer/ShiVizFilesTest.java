@@ -35,6 +35,10 @@ class ShiVizFilesTest {
         "enter\na {'a':1}\nleave\nb {'b':1}",
         "a {'a':1}\r\nenter\r\nb {'b':1}\r\nleave\r",
         A + B + "  ",
+        "a {'a':1}\n\033[1men\033[m\017ter\nb {'b':1}\nleave\u00a0\n",
+        "a {'a':1}\n\033]8;;file:///a\033\\enter\033]8;;\033\\\nb {'b':1}\n\033]0;b\007leave\n",
+        "(?:\\x1b\\[1m)?(?<host>\\w) (?<clock>{.*}) (?<event>.*)\n\n"
+            + "a {'a':1} enter\n\033[1mb {'b':1} leave\033[0m\n",
         "a {'a':1}\nenter \t\nb {'b':1}\n  leave\n",
         "\033[32ma {'a':1}\033[0m\n\033[1;31menter\033(B\033[m \nb {'b':1}\nleave\033[K\n",
         "(?<host>\\w) (?<clock>{.*}) \\x1b\\[1m(?<event>.*)\n\n"
