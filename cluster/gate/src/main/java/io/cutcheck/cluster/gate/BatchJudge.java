@@ -14,16 +14,24 @@ import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** Holds one count of a batch against the records, as one gate does or as all of its gates do. */
 final class BatchJudge {
   private static final int MOST_ISSUES = 100;
-  private static final Comparator<Judgement> GRAVITY =
-      Comparator.comparing(Judgement::state).thenComparingInt(Judgement::news);
+
+  /** A reader's gate that fails for other issues must not hide the one that failed a build. */
+  private static final Comparator<Answer> GRAVITY =
+      Comparator.comparing((Answer it) -> it.judgement().state())
+          .thenComparing(it -> !it.gate().readOnly())
+          .thenComparingInt(it -> it.judgement().news());
+
+  private record Answer(GateRow gate, DigestService.Judged judged) {
+    Judgement judgement() {
+      return judged.digest().gate();
+    }
+  }
 
   private final Catalog catalog;
   private final Counted counted;
@@ -52,14 +60,11 @@ final class BatchJudge {
 
   /** The reader's own options count until a token that may write has gated the batch. */
   DigestService.Judged gravest(GateRow own, Baseline asked) throws Unavailable {
-    var answers = new ArrayList<DigestService.Judged>();
-    if (records.gates().stream().allMatch(GateRow::readOnly)) {
-      answers.add(by(own, asked));
+    var gates = new ArrayList<>(records.gates());
+    if (gates.stream().allMatch(GateRow::readOnly)) {
+      gates.addFirst(own);
     }
-    for (GateRow gate : records.gates()) {
-      answers.add(by(gate, asked));
-    }
-    return Collections.max(answers, Comparator.comparing(it -> it.digest().gate(), GRAVITY));
+    return Collections.max(answers(gates, asked), GRAVITY).judged();
   }
 
   /** The options of the gate that readers would miss least; null while there is room for more. */
@@ -68,11 +73,15 @@ final class BatchJudge {
     if (alike.size() < GateTable.MOST_GATES) {
       return null;
     }
-    var answers = new LinkedHashMap<String, Judgement>();
-    for (GateRow gate : alike) {
-      answers.put(gate.options(), by(gate, Baseline.NONE).digest().gate());
+    return Collections.min(answers(alike, Baseline.NONE), GRAVITY).gate().options();
+  }
+
+  private List<Answer> answers(List<GateRow> gates, Baseline asked) throws Unavailable {
+    var answers = new ArrayList<Answer>();
+    for (GateRow gate : gates) {
+      answers.add(new Answer(gate, by(gate, asked)));
     }
-    return Collections.min(answers.entrySet(), Map.Entry.comparingByValue(GRAVITY)).getKey();
+    return answers;
   }
 
   DigestService.Judged by(GateRow gate, Baseline asked) throws Unavailable {

@@ -86,6 +86,19 @@ class StoredGatesTest {
   }
 
   @Test
+  void aReadersGateDoesNotExcuseTheIssueThatFailedTheBuild() throws Exception {
+    played.add("mon", 10, "hn");
+    played.gate("mon", MAIN);
+    played.add("trial", 10, "nh");
+    played.add("tue", 5, "hn");
+    played.add("tue", 5, "nh");
+    assertThat(played.gate("tue", MAIN)).isOne();
+    var reported = played.digest("tue").issues();
+    assertThat(readersGate("tue", new Baseline(null, null, "trial"))).isOne();
+    assertThat(played.digest("tue").issues()).isEqualTo(reported);
+  }
+
+  @Test
   void theLineThatAReaderCouldNotDeclareCountsToo() throws Exception {
     played.night("mon", 0).gate("mon", MAIN);
     played.add("tue", 1, "nn");

@@ -26,7 +26,9 @@ record Caller(String name, Role role, Prefixes prefixes) {
   void requireAllowed(Routes.Route route, HttpCall call) {
     if (!role.includes(route.role())) {
       throw new HttpProblem(
-          403, "this token does not allow that; it takes " + Credentials.tokenName(route.role()));
+          403,
+          "this token does not allow that; it takes %s, or a named token with that role"
+              .formatted(Credentials.tokenName(route.role())));
     }
     if (prefixes.equals(Prefixes.ANY)) {
       return;
