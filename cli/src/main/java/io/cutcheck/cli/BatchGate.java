@@ -84,11 +84,13 @@ final class BatchGate {
       throws IOException, InterruptedException {
     ExitCode listed = exit.code();
     var answer = new GateAnswer(client.read(suite, Reference.NONE));
-    exit.add(answer.isOnlyShort() ? ExitCode.OK : answer.code());
+    // Other shards may still come, but to have checked nothing is no pass.
+    boolean hasRuns = answer.digest().path("runs").asInt() > 0;
+    exit.add(answer.isOnlyShort() && hasRuns ? ExitCode.OK : answer.code());
     exit.add(answer.digest().path("failed").asInt() > 0 ? ExitCode.UNEXPECTED : ExitCode.OK);
     exit.add(strict && answer.isDoubted() ? ExitCode.INVALID : ExitCode.OK);
     answer.shortfall().ifPresent(this::say);
-    if (exit.code() != listed) {
+    if (hasRuns && exit.code() != listed && exit.code() != ExitCode.OK) {
       say("the batch has runs that did not pass, and are not listed, as when they have expired");
       answer.digest().path("notices").forEach(notice -> say(notice.path("key").asText()));
     }
