@@ -163,34 +163,10 @@ public final class Checker {
     return verdict.withOutcome(verdict.outcome().withReplay(Optional.of(schedule)));
   }
 
-  /** Haste may spare a question only the search that would have ended without a warning. */
+  /** The engine settles what fitting leaves in doubt, with the work that any budget allows. */
   private Fit fit(Question question, SafePoint safePoint) {
-    Fit hasty = fitter.fitHastily(question, safePoint);
-    Fit settled = settled(hasty, safePoint);
-    if (hasty.doubts().isEmpty() || settled.warnings().isEmpty()) {
-      return settled;
-    }
-    Fit patient = fitter.fit(question, safePoint);
-    return patient.equals(hasty) ? settled : settled(patient, safePoint);
-  }
-
-  /** Has the engine settle what fitting left in doubt, with the work that any budget allows. */
-  private Fit settled(Fit fit, SafePoint safePoint) {
-    List<String> warnings = new ArrayList<>(fit.warnings());
-    for (Fit.Doubt doubt : fit.doubts()) {
-      Decision decision =
-          detector.decide(
-              doubt.query(),
-              ClockSkew.UNBOUNDED,
-              new Budget(trace, 0, safePoint),
-              CheckOptions.DEFAULT.workers());
-      if (decision instanceof Decision.Incomplete) {
-        warnings.add(doubt.ifUndecided());
-      } else if (decision instanceof Decision.Held == doubt.warnsIfHeld()) {
-        warnings.add(doubt.warning());
-      }
-    }
-    return new Fit(fit.query(), fit.error(), warnings.stream().distinct().toList(), List.of());
+    return fitter.fit(
+        question, query -> detector.holds(query, new Budget(trace, 0, safePoint)), safePoint);
   }
 
   /** A {@code definitely} that is true at the empty cut gets that cut as its witness. */

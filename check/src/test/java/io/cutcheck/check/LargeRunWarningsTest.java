@@ -3,12 +3,16 @@ package io.cutcheck.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.query.Query;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.fit.Decider;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.testkit.RandomRun;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,8 +115,14 @@ class LargeRunWarningsTest {
     String early = "any(m.amount < 0 for m in sent for n in sent if m.txn + 49999 == n.txn)";
     Question question = Question.adHoc("possibly " + early);
     var fitter = new Fitter(payments().trace());
-    assertThat(fitter.fit(question).doubts()).isEmpty();
-    assertThat(fitter.fitHastily(question, SafePoint.ON_INTERRUPT).doubts()).hasSize(1);
+    var asked = new ArrayList<Query>();
+    Decider denying =
+        query -> {
+          asked.add(query);
+          return Optional.of(false);
+        };
+    assertThat(fitter.fit(question, denying, SafePoint.ON_INTERRUPT).warnings()).isEmpty();
+    assertThat(asked).hasSize(1);
     assertThat(warnings(early)).isEmpty();
   }
 

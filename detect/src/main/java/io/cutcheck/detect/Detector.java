@@ -5,7 +5,10 @@ import io.cutcheck.detect.graph.GraphContext;
 import io.cutcheck.detect.graph.GraphSolver;
 import io.cutcheck.detect.graph.RegisterSolver;
 import io.cutcheck.detect.graph.WholeQueryAnswer;
+import io.cutcheck.detect.join.JoinQuery;
+import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.join.column.RunIndexes;
+import io.cutcheck.detect.join.scan.JoinResult;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Plan;
@@ -19,6 +22,7 @@ import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Tabular;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.trace.Trace;
@@ -41,6 +45,11 @@ public final class Detector {
 
   private static final String OUT_OF_STEPS =
       "joining it and writing it out took all the steps that planning gets, whatever the budget";
+
+  /** The start of a run is one in so many of its events, and gets so many steps for each of all. */
+  private static final int START_SHARE = 32;
+
+  private static final long STEPS_AT_START = 8;
 
   private final Trace trace;
   private final RunIndexes indexes;
@@ -76,6 +85,28 @@ public final class Detector {
     return query.predicate().hasTabularForm()
         ? GraphSolver.decide(query, contextOf(budget, workers.spill()))
         : byRules(query, budget, workers);
+  }
+
+  /**
+   * Whether a {@code possibly} holds that is expected to, if that can be found out. What is common
+   * shows soon, so a join first looks at the start of the run.
+   */
+  Optional<Boolean> holds(Query query, Budget budget) {
+    Optional<JoinQuery> join =
+        query.predicate().hasTabularForm()
+            ? Optional.empty()
+            : JoinQuery.of(query.predicate(), trace);
+    Meter meter = budget.planning().forOtherThread(STEPS_AT_START * order.openCount());
+    int[] start = order.cutAt(order.openCount() / START_SHARE);
+    if (join.isPresent()
+        && new JoinSolver(order, indexes).solve(join.get(), order.least(), start, meter)
+            instanceof JoinResult.Match) {
+      return Optional.of(true);
+    }
+    Decision decision = decide(query, budget, Workers.inline());
+    return decision instanceof Decision.Incomplete
+        ? Optional.empty()
+        : Optional.of(decision instanceof Decision.Held);
   }
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */

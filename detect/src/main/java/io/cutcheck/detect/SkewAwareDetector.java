@@ -11,6 +11,7 @@ import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Decides queries under a bound on clock skew. It gives a {@link Detector} the run with a process
@@ -38,6 +39,11 @@ public final class SkewAwareDetector {
       return unbounded.decide(query, budget, workers);
     }
     return withoutTicks(under(skew).decide(query, budget, workers));
+  }
+
+  /** {@link Detector#holds}, with no bound on skew. */
+  public Optional<Boolean> holds(Query query, Budget budget) {
+    return unbounded.holds(query, budget);
   }
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */

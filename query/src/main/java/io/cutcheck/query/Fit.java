@@ -11,15 +11,5 @@ import java.util.Optional;
  * @param query the query to decide. Each read of a name that is declared unset and that the run
  *     lacks has become a literal, so the run alone gives every type. Only a domain may still name a
  *     map that the run lacks, and then has no members.
- * @param doubts the warnings that only the engine can work out
  */
-public record Fit(
-    Query query, Optional<QueryError> error, List<String> warnings, List<Doubt> doubts) {
-  /**
-   * A warning that depends on whether another query, which fits the run too, possibly holds.
-   *
-   * @param warnsIfHeld whether the warning is due if that query holds, or else if it never does
-   * @param ifUndecided what to say if the engine can't tell either
-   */
-  public record Doubt(Query query, boolean warnsIfHeld, String warning, String ifUndecided) {}
-}
+public record Fit(Query query, Optional<QueryError> error, List<String> warnings) {}

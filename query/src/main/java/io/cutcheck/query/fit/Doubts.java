@@ -2,14 +2,15 @@ package io.cutcheck.query.fit;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Fold;
-import io.cutcheck.query.Fit;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.UnboundNames;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -23,46 +24,61 @@ final class Doubts {
 
   private final Query query;
   private final RunSchema schema;
-  private final List<Fit.Doubt> doubts = new ArrayList<>();
+  private final Decider engine;
+  private final Map<Expr, Optional<Boolean>> answers = new HashMap<>();
+  private final List<String> warnings = new ArrayList<>();
 
-  Doubts(Query query, RunSchema schema) {
+  Doubts(Query query, RunSchema schema, Decider engine) {
     this.query = query;
     this.schema = schema;
+    this.engine = engine;
   }
 
-  List<Fit.Doubt> all() {
-    return List.copyOf(doubts);
+  List<String> warnings() {
+    return warnings;
   }
 
-  /** Returns false if there are too many. The guards are of this scope, or of those around it. */
-  boolean add(
+  /** To spare a long search. Half of the engine's answers are kept for when one has failed. */
+  boolean areSeenTogether(List<Guard> guards, ScopedName scope) {
+    return answers.size() < MOST / 2 && ask(together(guards, scope)).orElse(false);
+  }
+
+  /** The guards are of this scope, or of those around it. */
+  void add(
       List<Guard> guards,
       ScopedName scope,
       boolean warnsIfHeld,
       String warning,
       String ifUndecided) {
-    if (doubts.size() == MOST) {
-      return false;
-    }
-    Expr together = Fitter.withZeros(together(guards, scope), schema);
-    return doubts.add(
-        new Fit.Doubt(
-            query.asking(Modality.POSSIBLY, together), warnsIfHeld, warning, ifUndecided));
+    settle(together(guards, scope), warnsIfHeld, warning, ifUndecided);
   }
 
-  /**
-   * Warns if the predicate, which may read the scope's names, never holds. False if there are too
-   * many.
-   */
-  boolean addUnlessPossible(Expr predicate, ScopedName scope, String warning, String ifUndecided) {
+  /** Warns if the predicate, which may read the scope's names, never holds. */
+  void addUnlessPossible(Expr predicate, ScopedName scope, String warning, String ifUndecided) {
     Expr closed = predicate;
     for (ScopedName name = scope; name != null; name = name.outer) {
       if (name.domain.names().stream().anyMatch(UnboundNames.of(closed)::contains)) {
         closed = new Expr.Aggregate(Fold.ANY, closed, name.domain, Optional.empty(), closed.span());
       }
     }
-    Query asked = query.asking(Modality.POSSIBLY, Fitter.withZeros(closed, schema));
-    return doubts.size() < MOST && doubts.add(new Fit.Doubt(asked, false, warning, ifUndecided));
+    settle(closed, false, warning, ifUndecided);
+  }
+
+  private void settle(Expr predicate, boolean warnsIfHeld, String warning, String ifUndecided) {
+    if (engine != Decider.NONE) {
+      Optional<Boolean> held = ask(predicate);
+      if (held.orElse(warnsIfHeld) == warnsIfHeld) {
+        warnings.add(held.isPresent() ? warning : ifUndecided);
+      }
+    }
+  }
+
+  private Optional<Boolean> ask(Expr predicate) {
+    if (!answers.containsKey(predicate) && answers.size() < MOST) {
+      Query asked = query.asking(Modality.POSSIBLY, Fitter.withZeros(predicate, schema));
+      answers.put(predicate, engine.holds(asked));
+    }
+    return answers.getOrDefault(predicate, Optional.empty());
   }
 
   /** An aggregate for each clause, so that a name hides just what it hides in the query. */

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Finds a variable, map or field that is read only on processes or messages that never have it,
@@ -58,10 +57,15 @@ final class EmptyReads {
       return ValueBounds.FALSE;
     }
     BitSet owners = owners(name);
+    int[] candidates = schema.processes(state, scope);
+    int lacking = 0;
+    for (int process : candidates) {
+      lacking += owners.get(process) ? 0 : 1;
+    }
     ScopedName.Origin origin = ScopedName.origin(state, scope);
     ScopedName chooser = origin.chooser();
-    if (chooser == null) {
-      return ValueBounds.of(IntStream.of(schema.processes(state, scope)).noneMatch(owners::get));
+    if (chooser == null || lacking == 0) {
+      return ValueBounds.of(lacking == candidates.length);
     }
     return selectsOnlyOthers(
         new ColumnRead(chooser, origin.reference().getClass(), name),
@@ -119,6 +123,6 @@ final class EmptyReads {
 
   /** A filter reads its own columns on everything, even if it keeps only those without them. */
   private static boolean reads(Expr expr, String column) {
-    return expr.descendants().anyMatch(it -> it.column().equals(Optional.of(column)));
+    return expr.contains(it -> it.column().equals(Optional.of(column)));
   }
 }

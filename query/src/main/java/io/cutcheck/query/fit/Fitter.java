@@ -12,6 +12,7 @@ import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,27 +37,24 @@ public final class Fitter {
   }
 
   public Fit fit(Question question, SafePoint safePoint) {
-    return fit(question.query(), question.unset(), question.skew(), false, safePoint);
+    return fit(question, Decider.NONE, safePoint);
   }
 
-  /**
-   * The same, but a filter on several names soon becomes a doubt. That is much quicker where the
-   * engine then finds that it selects something. If not, the warnings are those of {@link #fit}.
-   */
-  public Fit fitHastily(Question question, SafePoint safePoint) {
-    return fit(question.query(), question.unset(), question.skew(), true, safePoint);
+  /** The same, and with the warnings that take an engine. */
+  public Fit fit(Question question, Decider engine, SafePoint safePoint) {
+    return fit(question.query(), question.unset(), question.skew(), engine, safePoint);
   }
 
   /** {@code unset} has the types of the names that the run is allowed to lack. */
   public Fit fit(Query query, Map<String, UnsetType> unset, ClockSkew skew) {
-    return fit(query, unset, skew, false, SafePoint.ON_INTERRUPT);
+    return fit(query, unset, skew, Decider.NONE, SafePoint.ON_INTERRUPT);
   }
 
   private Fit fit(
       Query query,
       Map<String, UnsetType> unset,
       ClockSkew skew,
-      boolean hasty,
+      Decider engine,
       SafePoint safePoint) {
     RunSchema schema = new RunSchema(trace, unset);
     try {
@@ -67,23 +65,21 @@ public final class Fitter {
         throw new QueryError(fault, query.predicate().span());
       }
     } catch (QueryError e) {
-      return new Fit(query, Optional.of(query.source().locate(e)), List.of(), List.of());
+      return new Fit(query, Optional.of(query.source().locate(e)), List.of());
     }
     List<String> warnings = new ArrayList<>(query.contradictions().warnings());
-    var found = QueryWarnings.about(query, schema, columns, hasty, safePoint);
-    warnings.addAll(found.warnings());
+    warnings.addAll(QueryWarnings.about(query, schema, columns, engine, safePoint));
     if (trace.events().count() == 0) {
       warnings.add("this run has no events, so only its initial state was checked");
     }
     if (skew.isBounded() && !trace.timestamps().any()) {
       warnings.add("skew = " + skew + " orders nothing, because no event of this run has a ts");
     }
-    Expr resolved = withZeros(query.predicate(), schema);
+    Expr resolved = unset.isEmpty() ? query.predicate() : withZeros(query.predicate(), schema);
     return new Fit(
         query.asking(query.modality(), resolved),
         Optional.empty(),
-        List.copyOf(warnings),
-        found.doubts());
+        List.copyOf(new LinkedHashSet<>(warnings)));
   }
 
   /** Found once. The run's timestamps must all be comparable. */

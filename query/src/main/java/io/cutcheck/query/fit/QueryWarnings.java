@@ -1,13 +1,10 @@
 package io.cutcheck.query.fit;
 
 import static java.util.Comparator.comparingInt;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
-import io.cutcheck.query.Fit;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Lists;
 import io.cutcheck.query.Query;
@@ -25,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -47,7 +45,6 @@ final class QueryWarnings {
   private final RunSchema schema;
   private final Trace trace;
   private final boolean imported;
-  private final boolean hasty;
   private final IntervalEvaluator evaluator;
   private final OccurringStrings strings;
   private final UnsetReads unsetReads;
@@ -80,33 +77,26 @@ final class QueryWarnings {
   }
 
   private QueryWarnings(
-      Query query, RunSchema schema, ColumnBounds columns, boolean hasty, SafePoint safePoint) {
+      Query query, RunSchema schema, ColumnBounds columns, Decider engine, SafePoint safePoint) {
     this.query = query;
     this.schema = schema;
     this.trace = schema.trace();
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
-    this.hasty = hasty;
     this.safePoint = safePoint;
     this.evaluator = new IntervalEvaluator(schema, columns, safePoint);
-    this.doubts = new Doubts(query, schema);
+    this.doubts = new Doubts(query, schema, engine);
     this.strings = new OccurringStrings(schema, trace);
     this.unsetReads = new UnsetReads(schema, trace, evaluator);
     this.emptyReads = new EmptyReads(schema, trace, evaluator);
   }
 
-  static QueryWarnings about(
-      Query query, RunSchema schema, ColumnBounds columns, boolean hasty, SafePoint safePoint) {
-    QueryWarnings warnings = new QueryWarnings(query, schema, columns, hasty, safePoint);
+  static List<String> about(
+      Query query, RunSchema schema, ColumnBounds columns, Decider engine, SafePoint safePoint) {
+    QueryWarnings warnings = new QueryWarnings(query, schema, columns, engine, safePoint);
     warnings.visit(query.predicate(), new Position(null, List.of(), null, List.of(), false));
-    return warnings;
-  }
-
-  List<String> warnings() {
-    return found.stream().limit(MOST_WARNINGS).toList();
-  }
-
-  List<Fit.Doubt> doubts() {
-    return doubts.all();
+    List<String> found = List.copyOf(warnings.found);
+    return Lists.concat(
+        found.subList(0, Math.min(found.size(), MOST_WARNINGS)), warnings.doubts.warnings());
   }
 
   private void visit(Expr expr, Position place) {
@@ -143,7 +133,7 @@ final class QueryWarnings {
       }
       case Expr.Extreme _ -> visitChildren(expr, place.within(List.of(), true));
       case Tabular form -> {
-        found.addAll(TabularDoubts.about(form, place.scope(), query, schema, doubts));
+        TabularDoubts.about(form, place.scope(), query, schema, doubts);
         visitChildren(expr, place.within(List.of(), false));
       }
       default -> visitChildren(expr, place);
@@ -213,7 +203,7 @@ final class QueryWarnings {
   }
 
   private boolean readsAbsent(Guard filter) {
-    return filter.condition().descendants().anyMatch(schema::isAbsent)
+    return filter.condition().contains(schema::isAbsent)
         || filter.reads().keySet().stream().anyMatch(name -> schema.isAbsent(name.domain));
   }
 
@@ -224,31 +214,39 @@ final class QueryWarnings {
             ? schema.processes(domain).length < 2
             : !solver(List.of()).anySubject(filter.scope(), _ -> true);
     List<Guard> parts = filter.parts();
-    // The parts on each set of names first: if those fail, that spares the search through more.
-    var groups =
-        parts.stream()
-            .collect(groupingBy(part -> part.reads().keySet(), LinkedHashMap::new, toList()));
-    evaluator.setHasty(hasty);
-    boolean selects =
-        !empty
-            && groups.entrySet().stream()
-                .sorted(comparingInt(group -> group.getKey().size()))
-                .allMatch(group -> solver(group.getValue()).maySatisfy())
-            && (groups.size() == 1 || solver(parts).maySatisfy());
+    evaluator.setHasty(true);
+    boolean selects = !empty && maySelect(parts);
     evaluator.setHasty(false);
+    if (selects && evaluator.isExhausted()) {
+      if (doubts.areSeenTogether(parts, filter.scope())) {
+        return;
+      }
+      // The search ignores causality, so it may yet find what the engine has not.
+      selects = maySelect(parts);
+    }
     if (selects && !evaluator.isExhausted()) {
       return;
     }
     String subject = "the filter " + query.quote(filter.condition().span());
     String warning = subject + " never selects anything in this run";
-    if (!selects) {
-      found.add(warning);
-    } else {
+    if (selects) {
       String undecided = notWorkedOut(subject + " ever selects anything");
-      if (!doubts.add(parts, filter.scope(), false, warning, undecided)) {
-        found.add(undecided);
-      }
+      doubts.add(parts, filter.scope(), false, warning, undecided);
+    } else {
+      found.add(warning);
     }
+  }
+
+  /** The parts on each set of names come first: if those fail, that spares the search of more. */
+  private boolean maySelect(List<Guard> parts) {
+    Map<Set<ScopedName>, List<Guard>> byNames = new LinkedHashMap<>();
+    for (Guard part : parts) {
+      byNames.computeIfAbsent(part.reads().keySet(), _ -> new ArrayList<>()).add(part);
+    }
+    var groups = new ArrayList<>(byNames.entrySet());
+    groups.sort(comparingInt(group -> group.getKey().size()));
+    return Lists.all(groups, group -> solver(group.getValue()).maySatisfy())
+        && (groups.size() == 1 || solver(parts).maySatisfy());
   }
 
   /** Silence would say that all is well. */
@@ -358,9 +356,7 @@ final class QueryWarnings {
     String ifHeld =
         warning.apply(reached.processes().cardinality() == 1 ? where : "some of " + where);
     String undecided = notWorkedOut(query.quote(read.span()) + " is read where it has no value");
-    if (!doubts.add(reached.unjudged(), place.scope(), true, ifHeld, undecided)) {
-      found.add(undecided);
-    }
+    doubts.add(reached.unjudged(), place.scope(), true, ifHeld, undecided);
   }
 
   private void checkIsHad(Expr.MapRef map, Position place) {

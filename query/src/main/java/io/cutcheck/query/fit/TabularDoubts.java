@@ -17,26 +17,18 @@ import java.util.Optional;
  * node.
  */
 record TabularDoubts(ScopedName scope, RunSchema schema) {
-  /**
-   * Adds the doubts about the form itself. Returns the warnings of those for which there was no
-   * room.
-   */
-  static List<String> about(
-      Tabular form, ScopedName scope, Query query, RunSchema schema, Doubts doubts) {
-    List<String> unasked = new ArrayList<>();
+  /** Adds the doubts about the form itself. */
+  static void about(Tabular form, ScopedName scope, Query query, RunSchema schema, Doubts doubts) {
     Span span = form.span();
     if (form instanceof Tabular.ForEach(Expr.Aggregate bindings, _)) {
       Expr any =
           new Expr.Aggregate(
               Expr.Fold.ANY, new Expr.BooleanLiteral(true, span), bindings.clauses(), span);
-      String undecided = QueryWarnings.notWorkedOut("the \"for\" has any binding");
-      if (!doubts.addUnlessPossible(
+      doubts.addUnlessPossible(
           new Expr.And(List.of(new Expr.Ended(span), any), span),
           null,
           "the \"for\" has no bindings in this run, so it holds whatever follows the colon",
-          undecided)) {
-        unasked.add(undecided);
-      }
+          QueryWarnings.notWorkedOut("the \"for\" has any binding"));
     } else if (form instanceof Tabular.Graph graph
         && graph.ends().isPresent()
         && !lacksSomething(graph, schema)) {
@@ -45,18 +37,14 @@ record TabularDoubts(ScopedName scope, RunSchema schema) {
         if (texts.size() == node.values().size()) {
           var literal = new GraphNode(texts, node.isTuple());
           String subject = "the node " + literal.inWords();
-          String undecided = QueryWarnings.notWorkedOut("any edge has " + subject);
-          if (!doubts.addUnlessPossible(
+          doubts.addUnlessPossible(
               new TabularDoubts(scope, schema).anyEdgeAt(literal, graph),
               scope,
               "no edge of %s ever has %s in this run".formatted(query.quote(span), subject),
-              undecided)) {
-            unasked.add(undecided);
-          }
+              QueryWarnings.notWorkedOut("any edge has " + subject));
         }
       }
     }
-    return unasked;
   }
 
   /** What the suite declares unset earns no warning for being absent. */
