@@ -7,12 +7,14 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The event that a reason leads with, and what it does to the deciding facts. */
 record Culprit(Trace trace, DecidingFacts facts, EventDescriptions descriptions, int event) {
   private static final int MOST_CHANGES = 4;
+  private static final Pattern INTEGER = Pattern.compile("-?[0-9]+");
 
   /** As in {@code g1.jsonl:8, where "topup" on g1 changes credit from 1 to 6 (+5).} */
   String inWords() {
@@ -44,9 +46,12 @@ record Culprit(Trace trace, DecidingFacts facts, EventDescriptions descriptions,
   private String change(ValueHistory history) {
     String from = history.valueAt(number() - 1);
     String to = history.valueAt(number());
-    boolean integers = (from + " " + to).matches("-?[0-9]+ -?[0-9]+");
-    return "%s from %s to %s".formatted(history.form(), from, to)
-        + (integers ? " (%+d)".formatted(new BigInteger(to).subtract(new BigInteger(from))) : "");
+    String words = history.form() + " from " + from + " to " + to;
+    if (!INTEGER.matcher(from).matches() || !INTEGER.matcher(to).matches()) {
+      return words;
+    }
+    BigInteger change = new BigInteger(to).subtract(new BigInteger(from));
+    return words + (change.signum() < 0 ? " (" : " (+") + change + ")";
   }
 
   private Stream<String> messageActs() {

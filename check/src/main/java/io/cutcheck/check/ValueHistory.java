@@ -9,6 +9,7 @@ import io.cutcheck.trace.Variable;
 import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +22,8 @@ import java.util.stream.IntStream;
  */
 public record ValueHistory(
     int process, String name, String form, IntFunction<String> values, IntUnaryOperator changes) {
+  private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,19}");
+
   public static ValueHistory ofVariable(Trace trace, int process, String name) {
     return of(trace, process, name, name, trace.variables().get(name));
   }
@@ -71,7 +74,7 @@ public record ValueHistory(
   }
 
   static String spellKey(MapVariable map, String text) {
-    return map != null && map.hasIntegerKeys() && text.matches("-?[0-9]{1,19}")
+    return map != null && map.hasIntegerKeys() && INTEGER.matcher(text).matches()
         ? text
         : Json.quote(Reason.shorten(text));
   }

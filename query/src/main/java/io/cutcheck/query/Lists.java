@@ -1,6 +1,5 @@
 package io.cutcheck.query;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -41,7 +40,7 @@ public final class Lists {
     for (int at = 0; at < changed.length; at++) {
       changed[at] = change.apply(list.get(at));
     }
-    return of(changed);
+    return of(changed, changed.length);
   }
 
   public static <T> List<T> filter(List<T> list, Predicate<? super T> test) {
@@ -53,16 +52,22 @@ public final class Lists {
         kept[count++] = member;
       }
     }
-    return of(count == kept.length ? kept : Arrays.copyOf(kept, count));
+    return of(kept, count);
   }
 
   public static <T, R> List<R> flatMap(
       List<T> list, Function<? super T, ? extends List<? extends R>> parts) {
-    List<R> all = new ArrayList<>();
+    Object[] all = new Object[list.size()];
+    int count = 0;
     for (int at = 0, size = list.size(); at < size; at++) {
-      all.addAll(parts.apply(list.get(at)));
+      List<? extends R> some = parts.apply(list.get(at));
+      int more = some.size();
+      all = count + more > all.length ? Arrays.copyOf(all, 2 * count + more) : all;
+      for (int inner = 0; inner < more; inner++) {
+        all[count++] = some.get(inner);
+      }
     }
-    return List.copyOf(all);
+    return of(all, count);
   }
 
   public static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
@@ -71,11 +76,17 @@ public final class Lists {
     for (int at = 0; at < both.length; at++) {
       both[at] = at < middle ? first.get(at) : second.get(at - middle);
     }
-    return of(both);
+    return of(both, both.length);
   }
 
   @SuppressWarnings("unchecked")
-  private static <T> List<T> of(Object[] members) {
-    return (List<T>) List.of(members);
+  private static <T> List<T> of(Object[] members, int count) {
+    return (List<T>)
+        switch (count) {
+          case 0 -> List.of();
+          case 1 -> List.of(members[0]);
+          case 2 -> List.of(members[0], members[1]);
+          default -> List.of(count == members.length ? members : Arrays.copyOf(members, count));
+        };
   }
 }

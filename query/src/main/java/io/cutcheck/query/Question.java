@@ -32,6 +32,9 @@ public record Question(
 
     /** The texts that it has, by their keys in a suite and in a verdict. */
     Map<String, String> texts() {
+      if (description.isEmpty() && owner.isEmpty()) {
+        return Map.of();
+      }
       Map<String, String> texts = new TreeMap<>(Map.of("description", description, "owner", owner));
       texts.values().removeIf(String::isEmpty);
       return texts;

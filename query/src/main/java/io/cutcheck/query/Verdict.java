@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +33,11 @@ public record Verdict(
 
   public Verdict {
     warnings = List.copyOf(warnings);
-    details = Collections.unmodifiableMap(new LinkedHashMap<>(details));
-    stats = Collections.unmodifiableMap(new TreeMap<>(stats));
+    details =
+        details.size() < 2
+            ? Map.copyOf(details)
+            : Collections.unmodifiableMap(new LinkedHashMap<>(details));
+    stats = stats.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(stats));
   }
 
   public static Verdict of(Question question, Outcome outcome, List<String> warnings) {
@@ -105,7 +107,7 @@ public record Verdict(
   }
 
   public Verdict withStat(String key, long value) {
-    Map<String, Long> more = new HashMap<>(stats);
+    Map<String, Long> more = new TreeMap<>(stats);
     more.put(key, value);
     return withStats(more);
   }

@@ -11,6 +11,9 @@ public final class Events {
   private static final int BLOCK_BITS = 7;
   private static final char MIXED = Character.MAX_VALUE;
 
+  /** So few stay in the cache anyway, and whether a block is mixed would be hard to predict. */
+  private static final int MOST_WITHOUT_BLOCKS = 1 << 17;
+
   private final int[] first;
   private final char[] processes;
 
@@ -26,7 +29,9 @@ public final class Events {
       Arrays.fill(processes, first[process], first[process + 1], (char) process);
       int end = first[process + 1] >> BLOCK_BITS;
       int start = Math.ceilDiv(first[process], 1 << BLOCK_BITS);
-      Arrays.fill(blocks, Math.min(start, end), end, (char) process);
+      if (processes.length > MOST_WITHOUT_BLOCKS) {
+        Arrays.fill(blocks, Math.min(start, end), end, (char) process);
+      }
     }
   }
 

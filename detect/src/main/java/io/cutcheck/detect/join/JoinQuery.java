@@ -11,11 +11,11 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A predicate that fits a run, as the alternatives that a {@link JoinSolver} works on. */
@@ -119,27 +119,17 @@ public final class JoinQuery {
       return true;
     }
     if (query.names().isEmpty()
-        || query.parts().anyMatch(part -> readsWholeChannels(part) || readsWholeMap(part))) {
+        || query.contains(part -> readsWholeChannels(part) || readsWholeMap(part))) {
       return false;
     }
     return Lists.any(query.names(), name -> name.sort() != BoundName.Sort.CURRENT_STATE)
-        || allConditions(query).anyMatch(this::isSelectiveLink)
-        || query
-            .parts()
-            .anyMatch(
-                part -> part instanceof Scalar.OfEntry || part instanceof Scalar.HappensBefore);
-  }
-
-  private static Stream<Scalar> allConditions(ConjunctiveQuery query) {
-    return Stream.concat(
-        query.conditions().stream(),
-        query
-            .parts()
-            .flatMap(
-                part ->
-                    part instanceof Scalar.Reduce reduce
-                        ? reduce.conditions().stream()
-                        : Stream.empty()));
+        || Lists.any(query.conditions(), this::isSelectiveLink)
+        || query.contains(
+            part ->
+                part instanceof Scalar.Reduce it
+                    && Lists.any(it.conditions(), this::isSelectiveLink))
+        || query.contains(
+            part -> part instanceof Scalar.OfEntry || part instanceof Scalar.HappensBefore);
   }
 
   private boolean isSelectiveLink(Scalar condition) {
@@ -155,12 +145,11 @@ public final class JoinQuery {
     Variable variable = trace.variables().get(read.variable());
     int processes = trace.processNames().size();
     int enough = read.state().name().processes().length / LARGEST_GROUP;
-    return IntStream.range(0, variable.first(processes))
-            .mapToLong(variable::value)
-            .distinct()
-            .limit(enough)
-            .count()
-        < enough;
+    LongSet values = new LongOpenHashSet();
+    for (int at = 0; at < variable.first(processes) && values.size() < enough; at++) {
+      values.add(variable.value(at));
+    }
+    return values.size() < enough;
   }
 
   /** An aggregate over messages that no equality narrows beyond their sender and receiver. */
@@ -202,22 +191,26 @@ public final class JoinQuery {
   }
 
   static boolean isTooLong(Expr predicate) {
-    List<Expr> parts = new ArrayList<>(List.of(predicate));
-    int literals = 0;
-    int names = 0;
-    for (int i = 0; i < parts.size(); i++) {
-      parts.addAll(parts.get(i).children());
-      literals += parts.get(i) instanceof Expr.InList list ? list.literals().size() : 0;
-      names += parts.get(i) instanceof Expr.Aggregate aggregate ? aggregate.clauses().size() : 0;
-    }
-    return parts.size() + literals > EngineLimits.JOIN_PARTS
-        || names > EngineLimits.JOIN_NAMES
-        || expandedSize(predicate) > MOST_EXPANDED_PARTS;
+    Length length = Length.of(predicate);
+    return length.parts() > EngineLimits.JOIN_PARTS
+        || length.names() > EngineLimits.JOIN_NAMES
+        || length.expanded() > MOST_EXPANDED_PARTS;
   }
 
   /** A join repeats the left side of {@code in} for each literal, which multiplies when nested. */
-  private static double expandedSize(Expr expr) {
-    double inside = expr.children().stream().mapToDouble(JoinQuery::expandedSize).sum();
-    return 1 + inside * (expr instanceof Expr.InList list ? list.literals().size() : 1);
+  private record Length(int parts, int names, double expanded) {
+    static Length of(Expr expr) {
+      int literals = expr instanceof Expr.InList list ? list.literals().size() : 0;
+      int parts = 1 + literals;
+      int names = expr instanceof Expr.Aggregate it ? it.clauses().size() : 0;
+      double inside = 0;
+      for (Expr child : expr.children()) {
+        Length length = of(child);
+        parts += length.parts;
+        names += length.names;
+        inside += length.expanded;
+      }
+      return new Length(parts, names, 1 + inside * (expr instanceof Expr.InList ? literals : 1));
+    }
   }
 }

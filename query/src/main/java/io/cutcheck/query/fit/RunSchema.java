@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * The variables, maps, fields and processes of one run, and the types that they give to a query.
@@ -72,9 +71,7 @@ public final class RunSchema {
 
   /** The processes whose names match, in ascending order. The array is shared: only read it. */
   public int[] matching(Glob glob) {
-    List<String> all = trace.processNames();
-    return matches.computeIfAbsent(
-        glob, _ -> IntStream.range(0, all.size()).filter(p -> glob.matches(all.get(p))).toArray());
+    return matches.computeIfAbsent(glob, _ -> glob.placesIn(trace.processNames()));
   }
 
   /** The map that a domain of keys draws from. */

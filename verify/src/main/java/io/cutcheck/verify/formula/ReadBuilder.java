@@ -46,7 +46,7 @@ final class ReadBuilder {
     this.run = columns.run();
     this.columns = columns;
     this.meter = meter;
-    this.nameOfProcess = new ProcessName(run.names().stream().mapToLong(run::code).toArray());
+    this.nameOfProcess = new ProcessName(run.nameCodes());
   }
 
   /** Null if the run lacks it. */

@@ -44,6 +44,7 @@ public final class Run {
   private final Set<String> audited;
 
   private volatile Texts texts;
+  private volatile long[] nameCodes;
 
   /** A view for work on which no verdict rests, such as its reason. */
   public Run(Trace trace) {
@@ -232,6 +233,14 @@ public final class Run {
     return texts().code(text);
   }
 
+  /** The code of each process's name. Shared: only read it. */
+  public long[] nameCodes() {
+    if (nameCodes == null) {
+      nameCodes = names().stream().mapToLong(this::code).toArray();
+    }
+    return nameCodes;
+  }
+
   /** The string with this code. */
   public String text(long code) {
     return texts().text(code);
@@ -283,7 +292,7 @@ public final class Run {
   }
 
   public int[] matching(Glob glob) {
-    return IntStream.range(0, processes()).filter(p -> glob.matches(names().get(p))).toArray();
+    return glob.placesIn(names());
   }
 
   /** The process of this name, or a negative number. */

@@ -40,7 +40,10 @@ record CompiledExpr(
   /** A value that depends on the names only through these parts. */
   static CompiledExpr of(LongSupplier code, List<CompiledExpr> parts) {
     List<NameRead> reads = Lists.flatMap(parts, part -> part.reads);
-    long size = 1 + parts.stream().mapToLong(CompiledExpr::size).sum();
+    long size = 1;
+    for (CompiledExpr part : parts) {
+      size += part.size;
+    }
     return new CompiledExpr(code, false, reads, List.of(), size);
   }
 

@@ -8,6 +8,7 @@ import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -55,12 +56,10 @@ final class DomainScan {
   boolean anyMatch(LongPredicate test) {
     return switch (domain) {
       case Domain.Processes _, Domain.ProcessPairs _ ->
-          IntStream.of(processes).anyMatch(process -> test.test(stateAtCut(process)));
-      case Domain.EventStates _ ->
-          IntStream.of(processes).anyMatch(process -> anyState(1, stateAtCut(process), test));
+          anyProcess(process -> test.test(stateAtCut(process)));
+      case Domain.EventStates _ -> anyProcess(process -> anyState(1, stateAtCut(process), test));
       case Domain.StateHistory _ -> anyState(0, source.value(), test);
-      case Domain.MessageSet it ->
-          IntStream.of(processes).anyMatch(process -> anyMessage(process, it.stage(), test));
+      case Domain.MessageSet it -> anyProcess(process -> anyMessage(process, it.stage(), test));
       case Domain.PresentKeys _ -> map != null && keysIn(source.value()).anyMatch(test::test);
       case Domain.AllKeys it ->
           run.map(it.map()).stream()
@@ -84,6 +83,15 @@ final class DomainScan {
 
   long stateAtCut(int process) {
     return PackedState.of(process, cut[process]);
+  }
+
+  private boolean anyProcess(IntPredicate test) {
+    for (int process : processes) {
+      if (test.test(process)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean anyState(int first, long last, LongPredicate test) {

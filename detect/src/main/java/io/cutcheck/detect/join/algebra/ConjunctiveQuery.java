@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -122,8 +123,8 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
     return Collections.disjoint(names, Scalars.freeNames(condition))
         && (evenSimpleOnes && !Scalars.ignoresCut(condition)
             || Scalars.not(condition) instanceof Scalar.AtFullCut
-            || Scalars.parts(condition)
-                .anyMatch(part -> part instanceof Scalar.Reduce it && !isOfOneProcess(it)));
+            || Scalars.contains(
+                condition, part -> part instanceof Scalar.Reduce it && !isOfOneProcess(it)));
   }
 
   /** Whether it only asks for some process that meets a condition of its own. */
@@ -133,6 +134,11 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
         && reduce.names().size() == 1
         && name.sort() == BoundName.Sort.CURRENT_STATE
         && Lists.all(reduce.conditions(), it -> Scalars.readsOnly(it, name));
+  }
+
+  /** Whether one of its {@link #parts} passes the test. */
+  public boolean contains(Predicate<Scalar> test) {
+    return Lists.any(conditions, it -> Scalars.contains(it, test));
   }
 
   /** The conditions, and all that is inside them. */

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -303,8 +302,7 @@ public final class ScalarTranslator {
   }
 
   private int[] matching(Glob glob) {
-    List<String> names = trace.processNames();
-    return IntStream.range(0, names.size()).filter(p -> glob.matches(names.get(p))).toArray();
+    return glob.placesIn(trace.processNames());
   }
 
   private Scalar numberOf(String message) {

@@ -97,11 +97,27 @@ public final class Scalars {
 
   /** The scalar and all that is inside it. */
   public static Stream<Scalar> parts(Scalar scalar) {
-    List<Scalar> found = new ArrayList<>(List.of(scalar));
+    return breadthFirst(scalar).stream();
+  }
+
+  /** Those of its {@link #parts} that read a map. */
+  public static List<Scalar.OfEntry> entries(Scalar scalar) {
+    List<Scalar.OfEntry> entries = new ArrayList<>();
+    for (Scalar part : breadthFirst(scalar)) {
+      if (part instanceof Scalar.OfEntry entry) {
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
+  private static List<Scalar> breadthFirst(Scalar scalar) {
+    List<Scalar> found = new ArrayList<>();
+    found.add(scalar);
     for (int i = 0; i < found.size(); i++) {
       found.addAll(found.get(i).operands());
     }
-    return found.stream();
+    return found;
   }
 
   /** Whether the scalar, or one inside it, passes the test. */
@@ -228,9 +244,8 @@ public final class Scalars {
   /** The map entries without whose key the scalar is 0. */
   public static List<Scalar.OfEntry> requiredEntries(Scalar scalar) {
     List<Scalar.OfEntry> required = new ArrayList<>();
-    for (Scalar part : parts(scalar).toList()) {
-      if (part instanceof Scalar.OfEntry entry
-          && Lists.none(required, entry::isSameEntry)
+    for (Scalar.OfEntry entry : entries(scalar)) {
+      if (Lists.none(required, entry::isSameEntry)
           && withoutEntry(scalar, entry).equals(Scalar.Literal.FALSE)) {
         required.add(entry);
       }

@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Chooses the {@link AccessPath}s of one nest of loops, and their order. From each possible first
@@ -42,20 +41,16 @@ final class JoinOrder {
     this.names = names;
     this.conditions = conditions;
     this.paths = new AccessPaths(scope, conditions, needed.size() > conditions.size());
-    this.neededEntries =
-        distinct(needed.stream().flatMap(it -> Scalars.requiredEntries(it).stream()));
+    this.neededEntries = distinct(Lists.flatMap(needed, Scalars::requiredEntries));
     this.otherEntries =
         distinct(
-            conditions.stream()
-                .filter(it -> !Scalars.hasAggregate(it))
-                .flatMap(Scalars::parts)
-                .filter(Scalar.OfEntry.class::isInstance)
-                .map(Scalar.OfEntry.class::cast));
+            Lists.flatMap(
+                Lists.filter(conditions, it -> !Scalars.hasAggregate(it)), Scalars::entries));
   }
 
-  private static List<Scalar.OfEntry> distinct(Stream<Scalar.OfEntry> entries) {
+  private static List<Scalar.OfEntry> distinct(List<Scalar.OfEntry> entries) {
     List<Scalar.OfEntry> found = new ArrayList<>();
-    for (Scalar.OfEntry entry : entries.toList()) {
+    for (Scalar.OfEntry entry : entries) {
       if (Lists.none(found, entry::isSameEntry) && !Scalars.hasAggregate(entry)) {
         found.add(entry);
       }
@@ -64,11 +59,18 @@ final class JoinOrder {
   }
 
   List<AccessPath> choose() {
-    return candidates(names).stream()
-        .limit(MOST_STARTS)
-        .map(this::startingWith)
-        .min(Comparator.comparingDouble(this::cost))
-        .orElse(List.of());
+    List<AccessPath> starts = candidates(names);
+    List<AccessPath> best = List.of();
+    double least = 0;
+    for (int at = 0; at < Math.min(MOST_STARTS, starts.size()); at++) {
+      List<AccessPath> order = startingWith(starts.get(at));
+      double cost = starts.size() == 1 ? 0 : cost(order);
+      if (at == 0 || cost < least) {
+        best = order;
+        least = cost;
+      }
+    }
+    return best;
   }
 
   private List<AccessPath> startingWith(AccessPath first) {
@@ -125,18 +127,18 @@ final class JoinOrder {
   }
 
   private List<Scalar> equalitiesOf(BoundName name, List<BoundName> unbound) {
-    return conditions.stream()
-        .filter(ConjunctiveQuery::isLink)
-        .filter(link -> Lists.any(link.operands(), side -> Scalars.readsOnly(side, name)))
-        .filter(link -> Lists.any(link.operands(), side -> isKnown(side, unbound)))
-        .toList();
+    return Lists.filter(
+        conditions,
+        it ->
+            ConjunctiveQuery.isLink(it)
+                && Lists.any(it.operands(), side -> Scalars.readsOnly(side, name))
+                && Lists.any(it.operands(), side -> isKnown(side, unbound)));
   }
 
   private static boolean hashes(AccessPath path, List<Scalar> equalities) {
-    return path.links().stream()
-        .flatMap(link -> link.condition().stream())
-        .toList()
-        .containsAll(equalities);
+    return Lists.all(
+        equalities,
+        it -> Lists.any(path.links(), link -> link.condition().equals(Optional.of(it))));
   }
 
   /** The key's holders are enough for a case in which a process without the key can't match. */

@@ -11,6 +11,7 @@ import io.cutcheck.detect.join.interval.Split;
 import io.cutcheck.detect.join.interval.Splits;
 import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Trace;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,14 +19,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /**
  * The members of a name that its own conditions allow, as rows: messages, keys, or ranges of a
  * process's states. A table of a map's holders has both a range and a key in each row.
  */
 final class Table {
-  private static final int SAMPLES = 8 * Batch.CAPACITY;
+  private static final int MOST_SAMPLES = 8 * Batch.CAPACITY;
+
+  /** So many times the root of the rows give 32 collisions for each row of a typical bucket. */
+  private static final int SAMPLES_A_ROOT = 8;
 
   /** Binds the table's names to its rows, whatever the cut. */
   final Scope scope;
@@ -40,19 +43,22 @@ final class Table {
   private Set<Object> met = new HashSet<>();
 
   private Map<Object, Boolean> singleValued = new HashMap<>();
-  private final Map<List<Scalar>, Double> expectedBuckets = new HashMap<>();
+  private Map<List<Object>, Double> expectedBuckets = new HashMap<>();
   private final Batch batch = new Batch();
 
   /** A key comes last among the names. */
   Table(Scope scope, List<BoundName> names) {
     this.scope = scope;
     this.names = names;
-    this.slots =
-        names.stream()
-            .flatMapToInt(
-                it -> IntStream.range(scope.slotOf(it), scope.slotOf(it) + (it.isState() ? 3 : 1)))
-            .toArray();
-    this.columns = new int[slots.length][Batch.CAPACITY];
+    var all = new IntArrayList(4);
+    for (BoundName name : names) {
+      for (int offset = 0; offset < (name.isState() ? 3 : 1); offset++) {
+        all.add(scope.slotOf(name) + offset);
+      }
+    }
+    this.slots = all.toIntArray();
+    this.columns = new int[slots.length][];
+    Arrays.setAll(columns, _ -> new int[Batch.CAPACITY]);
   }
 
   /** The name of a state or a message, or null if there is only a key. */
@@ -104,6 +110,7 @@ final class Table {
     size = other.size;
     met = other.met;
     singleValued = other.singleValued;
+    expectedBuckets = other.expectedBuckets;
   }
 
   boolean sharesRowsWith(Table other) {
@@ -153,7 +160,8 @@ final class Table {
   double expectedBucket(List<Scalar> sides) {
     return sides.isEmpty() || size == 0
         ? size
-        : expectedBuckets.computeIfAbsent(sides, this::sampleBuckets);
+        : expectedBuckets.computeIfAbsent(
+            Lists.map(sides, this::shapeOf), _ -> sampleBuckets(sides));
   }
 
   /** About how many different values the rows have on these sides. */
@@ -163,10 +171,12 @@ final class Table {
 
   private double sampleBuckets(List<Scalar> sides) {
     List<Node> nodes = Lists.map(sides, this::compile);
-    int[] sample =
-        size <= SAMPLES
-            ? IntStream.range(0, size).toArray()
-            : new SplittableRandom(0).ints(SAMPLES, 0, size).toArray();
+    long enough = (long) (SAMPLES_A_ROOT * Math.sqrt(size));
+    int[] sample = new int[Math.min(size, Math.clamp(enough, Batch.CAPACITY, MOST_SAMPLES))];
+    var random = new SplittableRandom(0);
+    for (int at = 0; at < sample.length; at++) {
+      sample[at] = sample.length == size ? at : random.nextInt(size);
+    }
     TupleIndex tuples = new TupleIndex(nodes, sample.length, 1);
     int[] ids = new int[Batch.CAPACITY];
     int[] counts = new int[sample.length];
@@ -180,7 +190,9 @@ final class Table {
       }
     }
     double others = 2.0 * collisions / sample.length * size / sample.length;
-    return size <= SAMPLES ? 1 + others : Math.max(1, others); // a sample may draw a row twice
+    return size == sample.length
+        ? 1 + others
+        : Math.max(1, others); // a sample may draw a row twice
   }
 
   /** The event that a cut must have for the row to be in its domain, or -1. */
