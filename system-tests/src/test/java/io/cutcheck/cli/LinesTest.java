@@ -64,6 +64,18 @@ class LinesTest {
   }
 
   @Test
+  void askingADeletedBatchIsNoPass() throws IOException {
+    Team team = team("kept", Role.WRITE);
+    Path run = team.runs("x").getFirst();
+    assertThat(team.submit("mon", "", run).exit()).isOne();
+    assertThat(team.command("pin", run.getFileName()).exit()).isZero();
+    assertThat(team.command("delete", "batch", "kept-mon").exit()).isZero();
+    Ran asked = team.submit("mon", "");
+    assertThat(asked.exit()).isEqualTo(3);
+    assertThat(asked.err()).contains("it was deleted").doesNotContain("did not pass");
+  }
+
+  @Test
   void aBatchThatIsShortSaysSoEverywhere() throws Exception {
     Team team = team("few", Role.WRITE);
     Path junit = folder.resolve("few.xml");

@@ -79,7 +79,7 @@ final class ArchivedLogs {
         }
       }
       return Finding.NO_OTHER_LOGS;
-    } catch (IOException _) {
+    } catch (IOException | IllegalArgumentException _) {
       return Finding.UNKNOWN;
     }
   }
