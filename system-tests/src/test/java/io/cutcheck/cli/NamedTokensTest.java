@@ -232,7 +232,9 @@ class NamedTokensTest {
     create(name, "--role=write", "--prefix", name);
     Team team = team(name, folder.resolve(name));
     assertThat(team.submit("1", ".").exit()).isZero();
-    Ran refused = team.submit("1", "", admin.runs(runs).toArray());
+    List<Path> misnamed = admin.runs(runs);
+    Ran refused = team.submit("1", "", misnamed.toArray());
+    assertThat(refused.out()).contains("--run-prefix");
     assertThat(refused.exit()).as(refused.err()).isEqualTo(2);
     assertThat(team.command("digest", name + "-1", "--fail-on-new").exit()).isEqualTo(2);
     assertThat(
@@ -243,11 +245,9 @@ class NamedTokensTest {
 
     Ran renamed =
         team.submit(
-            "2",
+            "1",
             "",
-            Stream.concat(
-                    admin.runs(runs).stream(),
-                    Stream.of("--run-prefix", name + "-", "--fail-on-new"))
+            Stream.concat(misnamed.stream(), Stream.of("--run-prefix", name + "-", "--fail-on-new"))
                 .toArray());
     assertThat(renamed.exit()).as(renamed.err()).isZero();
   }

@@ -109,9 +109,8 @@ final class BulkUpload {
       throw new HttpProblem(400, "the name of a run must match " + NameRule.RULE);
     }
     if (!call.caller().prefixes().cover(run)) {
-      HttpProblem foreign = call.caller().foreign(run);
-      refusals.rejected(sent, batch, run, UploadCall.refused(run, foreign));
-      throw foreign;
+      refusals.misnamed(sent, batch, run, tars.get(run));
+      throw call.caller().foreignUpload(run);
     }
     if (tooLarge || !tar.isFolder(run)) {
       UploadReceipt receipt =

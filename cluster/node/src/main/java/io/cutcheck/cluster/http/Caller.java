@@ -57,12 +57,12 @@ record Caller(String name, Role role, Prefixes prefixes) {
 
   void requireOwn(String name) {
     if (!prefixes.cover(name)) {
-      throw foreign(name);
+      throw new HttpProblem(403, "%s, unlike %.200s".formatted(limit(), name));
     }
   }
 
-  HttpProblem foreign(String name) {
-    return new HttpProblem(403, "%s, unlike %.200s".formatted(limit(), name));
+  HttpProblem foreignUpload(String run) {
+    return new HttpProblem(403, "%s, unlike %s; submit has --run-prefix".formatted(limit(), run));
   }
 
   /** For what is not any one team's. */

@@ -62,10 +62,14 @@ public final class UploadRoutes {
   private void upload(HttpCall call) throws IOException, InterruptedException {
     call.drainUpTo(mostTarBytes);
     String batch = call.batch().orElse(null);
-    if (batch != null && !NameRule.isValid(call.uncheckedName("run"))) {
+    boolean isOwn = call.caller().prefixes().cover(call.uncheckedName("run"));
+    if (batch != null && !(isOwn && NameRule.isValid(call.uncheckedName("run")))) {
       tellBatchOfIllegalName(call, batch);
     }
     String run = call.name("run");
+    if (!isOwn) {
+      throw call.caller().foreignUpload(run);
+    }
     try {
       upload(call, run, batch);
     } catch (HttpProblem why) {
@@ -80,7 +84,6 @@ public final class UploadRoutes {
   private void upload(HttpCall call, String run, String batch)
       throws IOException, InterruptedException {
     long arrivedAt = stages.now();
-    call.caller().requireOwn(run);
     UploadCall upload = UploadCall.of(call, batch, lookup, intake);
     UploadTargets.Targets targets = upload.targets(List.of(run));
     if (call.length() > mostTarBytes) {

@@ -28,7 +28,7 @@ public record BatchRefusals(Catalog catalog, Clock clock) {
   }
 
   /**
-   * For logs that came under an illegal name.
+   * For logs that came under a name that is illegal, or else not their token's to give.
    *
    * @param received null if the logs could not be had. Then nothing mends it
    */
@@ -38,7 +38,7 @@ public record BatchRefusals(Catalog catalog, Clock clock) {
         "the name \"%.150s\" does not match %s; %sdelete the batch"
             .formatted(
                 name.replaceAll("[^ -~]", "?"),
-                NameRule.RULE,
+                NameRule.isValid(name) ? "its token's prefixes" : NameRule.RULE,
                 received == null ? "" : "upload this same tar under another name, or ");
     byLogs(call, batch, received, Rejections.problem("malformed", message));
   }
