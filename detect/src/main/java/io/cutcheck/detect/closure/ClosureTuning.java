@@ -8,8 +8,7 @@ package io.cutcheck.detect.closure;
  * @param windowStep how many new nodes each window takes in
  * @param windowOverlap how many nodes it keeps of the one before
  * @param repairStepsPerNode how long the windows' flow is repaired before it is thrown away
- * @param sparseness a sum is sparse if at most one event in so many changes it
- * @param rareness likewise for a sum that seldom changes
+ * @param rareness a sum seldom changes if at most one event in so many changes it
  */
 record ClosureTuning(
     int sweepSamples,
@@ -17,7 +16,6 @@ record ClosureTuning(
     int windowStep,
     int windowOverlap,
     int repairStepsPerNode,
-    int sparseness,
     int rareness) {
-  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 15, 1 << 14, 4096, 2048, 8, 4, 128);
+  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 15, 1 << 14, 4096, 2048, 8, 128);
 }

@@ -96,11 +96,9 @@ final class Contraction {
   private void addLinks(int process, RankedBitSet.Numbering segmentAt, int[] latestLink) {
     int firstOfProcess = firstLink[segments.first[process]];
     int links = firstOfProcess;
-    int edge = needs.first(segments.deaf.get(process) ? box.to[process] : box.from[process]);
+    int edge = needs.first(box.from[process]);
     for (int segment = segments.first[process]; segment < segments.first[process + 1]; segment++) {
-      int after = segments.anchor[segment] + 1;
-      edge = Math.max(edge, needs.first(Math.max(0, after - segments.memory)));
-      for (int end = needs.first(after); edge < end; edge++) {
+      for (int end = needs.first(segments.anchor[segment] + 1); edge < end; edge++) {
         int target = needs.target(edge);
         int sender = events.processOf(target);
         if (sender == process || target < box.from[sender]) {

@@ -11,6 +11,7 @@ import io.cutcheck.trace.Events;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Finds how much a cut can weigh: the maximum-weight closure problem (Picard 1976; Chase and Garg
@@ -20,9 +21,8 @@ import java.util.Optional;
  * stretch of ticks where the ceiling reaches the bound is a <em>window</em>: a box of cuts, and a
  * small flow problem of its own. Windows overlap by the events that are open at a single tick. One
  * ends only where the next starts at least that many events later, so together they hold at most
- * about twice the order. Where they would hold much of it, {@link SparseSegments} are tried first.
- * For a sum that seldom changes, such as a count of lease holders, a cheap kind of those comes
- * before all else.
+ * about twice the order. Where they would hold much of it, a {@link CausalFlow} is tried first. For
+ * a sum that seldom changes, such as a count of lease holders, that comes before all else.
  */
 public final class MaximumClosure {
   /** Whether some cut reaches a bound. */
@@ -49,6 +49,7 @@ public final class MaximumClosure {
 
   private static final int SIZE_TO_OVERLAP = 6;
   private static final int PASSES_PER_FLOW = 20;
+  private static final int EVENTS_PER_TRIED = 16;
 
   private static final long[] ONCE = {1};
 
@@ -73,22 +74,13 @@ public final class MaximumClosure {
 
   public Result reach(long bound) {
     return firstInSweep(bound)
-        .or(
-            () ->
-                sum.changes() <= order.openCount() / tuning.rareness()
-                    ? refuteSparsely(bound, true)
-                    : Optional.empty())
-        .or(() -> suitsSparseSegments(bound) ? refuteSparsely(bound, false) : Optional.empty())
+        .or(() -> suitsCausalFlow(bound) ? refuteCausally(bound) : Optional.empty())
         .orElseGet(() -> firstInWindows(bound));
   }
 
   /** Whether the ceiling and a few small flows show that no cut reaches the bound. */
   public boolean plainlyStaysBelow(long bound) {
-    long events = 0;
-    for (Window next = window(0, bound); next != null; next = window(next.lastTick + 1, bound)) {
-      events += order.timeline().eventsOpenDuring(next.firstTick, next.lastTick);
-    }
-    return events <= order.openCount() / PASSES_PER_FLOW
+    return eventsInWindows(bound) <= order.openCount() / PASSES_PER_FLOW
         && firstInWindows(bound) instanceof NotReached;
   }
 
@@ -143,21 +135,27 @@ public final class MaximumClosure {
     return Optional.of(new Reached(cut));
   }
 
-  /** Worth a try where windows would cover much of the run, and few events weigh anything. */
-  private boolean suitsSparseSegments(long bound) {
-    return sum.changes() <= order.events().count() / tuning.sparseness()
-        && ceiling().ticksReaching(bound) > order.timeline().lastTick() / TICKS_PER_HIGH_TICK
-        && sum.weightAt(goodGuess()) < bound;
+  private boolean suitsCausalFlow(long bound) {
+    return sum.changes() <= order.openCount() / tuning.rareness()
+        || eventsInWindows(bound) > sum.changes();
   }
 
-  private Optional<Result> refuteSparsely(long bound, boolean recentOnly) {
-    meter.charge(2L * (recentOnly ? sum.changes() : order.openCount()));
-    Contraction sparse = new Contraction(SparseSegments.of(order, sum, recentOnly));
-    long needed = bound - sum.weightAt(order.least());
-    SlidingWindowFlow.solve(sparse.network, needed, tuning, meter);
-    return sparse.network.surplus() < needed
-        ? Optional.of(new NotReached(new int[0], List.of(new SumBound.Window(0, 0, sparse.flow()))))
-        : Optional.empty();
+  private long eventsInWindows(long bound) {
+    long events = 0;
+    for (Window next = window(0, bound); next != null; next = window(next.lastTick + 1, bound)) {
+      events += order.timeline().eventsOpenDuring(next.firstTick, next.lastTick);
+    }
+    return events;
+  }
+
+  /** A sum on which this fails mostly shows that in the first part of the run. */
+  private Optional<Result> refuteCausally(long bound) {
+    long gain = bound - sum.weightAt(order.least());
+    Function<int[], Optional<Flow>> upTo =
+        cut -> CausalFlow.below(gain, new EventBox(order, order.least(), cut), sum, meter);
+    return upTo.apply(order.cutAt(order.openCount() / EVENTS_PER_TRIED))
+        .flatMap(_ -> upTo.apply(order.greatest()))
+        .map(flow -> new NotReached(new int[0], List.of(new SumBound.Window(0, 0, flow))));
   }
 
   private Result firstInWindows(long bound) {
@@ -224,4 +222,13 @@ public final class MaximumClosure {
     }
     return ceiling;
   }
+
+  String dbg(long bound) {
+    long ev = 0, n = 0;
+    for (Window next = window(0, bound); next != null; next = window(next.lastTick + 1, bound)) {
+      n++;
+      ev += order.timeline().eventsOpenDuring(next.firstTick, next.lastTick);
+    }
+    return "windows " + n + " of " + ev;
+  } // DEBUG
 }

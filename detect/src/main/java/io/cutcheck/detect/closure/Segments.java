@@ -1,7 +1,6 @@
 package io.cutcheck.detect.closure;
 
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * Stretches of a box's events that each become one node of a flow network. They are listed process
@@ -13,12 +12,6 @@ final class Segments {
 
   /** Process {@code p} has the segments {@code first[p]} up to {@code first[p + 1]}. */
   final int[] first;
-
-  /** The processes whose receipts are left out. */
-  final BitSet deaf = new BitSet();
-
-  /** Receipts that lie so many events before the next anchor, or more, are left out too. */
-  int memory = Integer.MAX_VALUE;
 
   int count;
   int[] start;

@@ -3,6 +3,8 @@ package io.cutcheck.detect.closure;
 import io.cutcheck.detect.formula.EventChanges;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.range.Range;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.SumId;
 import io.cutcheck.trace.Events;
 import java.util.Arrays;
@@ -102,6 +104,22 @@ public final class WeightedSum {
       weight += parts[process].valueAt(cut[process]) - parts[process].value(0);
     }
     return weight;
+  }
+
+  /** The weights between two cuts, if each process were free of the others. */
+  public Range rangeBetween(int[] least, int[] greatest, Meter meter) {
+    long lightest = 0;
+    long heaviest = 0;
+    for (int process = 0; process < parts.length; process++) {
+      StepFunction part = parts[process];
+      int first = part.stepAt(least[process]);
+      int last = part.stepAt(greatest[process]);
+      Range range = part.rangeOfSteps(first, last);
+      meter.charge(1 + last - first);
+      lightest += range.least() - part.value(0);
+      heaviest += range.greatest() - part.value(0);
+    }
+    return new Range(lightest, heaviest);
   }
 
   public long weightOf(int event) {

@@ -83,6 +83,17 @@ public final class StepFunction implements Term {
     return new Range(least, greatest);
   }
 
+  /** From the first step to the last, both included. */
+  public Range rangeOfSteps(int first, int last) {
+    long low = Math.min(values[first], values[last]);
+    long high = values[last];
+    for (int step = first; step < last && !neverFalls; step++) {
+      low = Math.min(low, values[step]);
+      high = Math.max(high, values[step]);
+    }
+    return new Range(low, high);
+  }
+
   /** Whether no step goes down. */
   public boolean neverFalls() {
     return neverFalls;

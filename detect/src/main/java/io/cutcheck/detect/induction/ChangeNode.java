@@ -83,16 +83,9 @@ final class ChangeNode {
 
   private Range valuesFrom(int state, int last) {
     int first = cell.stepAt(state);
-    if (!cell.neverFalls() && last - first > LONGEST_SCAN) {
-      return cell.range();
-    }
-    long least = Math.min(cell.value(first), cell.value(last));
-    long greatest = cell.value(last);
-    for (int each = first; each < last && !cell.neverFalls(); each++) {
-      least = Math.min(least, cell.value(each));
-      greatest = Math.max(greatest, cell.value(each));
-    }
-    return new Range(least, greatest);
+    return cell.neverFalls() || last - first <= LONGEST_SCAN
+        ? cell.rangeOfSteps(first, last)
+        : cell.range();
   }
 
   /** For an operator, once its operands are bounded. */

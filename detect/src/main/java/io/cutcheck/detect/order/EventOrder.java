@@ -241,7 +241,7 @@ public final class EventOrder {
   }
 
   /** Whether it has just the trace's own edges, and all its cuts. */
-  boolean isWholeRun() {
+  public boolean isWholeRun() {
     return sweep == trace.order() && !total;
   }
 

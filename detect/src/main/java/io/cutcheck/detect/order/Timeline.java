@@ -4,6 +4,7 @@ import io.cutcheck.trace.ClockTicks;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.TickedOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A logical clock for the cuts of an order. The <em>tick</em> of a cut is how many events of one
@@ -128,14 +129,26 @@ public final class Timeline {
     return indexes;
   }
 
-  /** The cut of the open events whose label is at most the tick. */
+  /**
+   * The cut of the open events whose label is at most the tick. The binary searches of all
+   * processes go in step, so that their misses of the cache overlap.
+   */
   private int[] cutUpTo(int[] labels, int tick) {
+    Events events = order.events();
     int[] cut = order.least();
-    int[] high = order.greatest();
-    for (int process = 0; process < cut.length; process++) {
-      int first = order.events().first(process);
-      cut[process] =
-          Galloping.firstAbove(labels, tick, first + cut[process], first + high[process]) - first;
+    int[] lengths = order.greatest();
+    int[] open = IntStream.range(0, cut.length).filter(it -> cut[it] < lengths[it]).toArray();
+    Arrays.setAll(lengths, process -> lengths[process] - cut[process]);
+    for (int count = open.length, kept = 0; count > 0; count = kept, kept = 0) {
+      for (int at = 0; at < count; at++) {
+        int process = open[at];
+        int half = lengths[process] >> 1;
+        int isAbove = tick - labels[events.first(process) + cut[process] + half] >> 31;
+        cut[process] += lengths[process] - half & ~isAbove;
+        lengths[process] = half;
+        open[kept] = process;
+        kept += -half >>> 31;
+      }
     }
     return cut;
   }

@@ -7,8 +7,10 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.MovingCut;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.detect.plan.Conclusion;
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.SumBound;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -73,20 +75,24 @@ public final class BranchAndCut {
     Timeline timeline = order.timeline();
     IntArrayList chain = new IntArrayList();
     List<Derivation> windows = new ArrayList<>();
-    for (int first = 0, last; first <= timeline.lastTick(); first = last + 1) {
-      int overlap = timeline.eventsOpenDuring(first, first);
-      long most = Math.max(WINDOW_EVENTS + overlap, (long) WINDOW_TO_OVERLAP * overlap);
-      last = first;
-      while (last < timeline.lastTick() && timeline.eventsOpenDuring(first, last + 1) <= most) {
-        last++;
+    long stretch = 1;
+    for (int first = 0; first <= timeline.lastTick(); ) {
+      int last = endOfWindow(timeline, first, stretch);
+      int[] least = timeline.leastFrom(first);
+      int[] greatest = timeline.greatestUpTo(last);
+      Optional<Conclusion> plainly = withoutFlows(least, greatest);
+      if (plainly.isEmpty() && stretch > 1) {
+        stretch = Math.ceilDiv(stretch, 4);
+        continue;
       }
-
+      stretch = plainly.isPresent() ? 2 * stretch : 1;
       Optional<Conclusion> result =
-          settle(timeline.leastFrom(first), timeline.greatestUpTo(last), List.of(), List.of(), 0);
+          plainly.or(() -> settle(least, greatest, List.of(), List.of(), 0));
       if (!(result.orElse(null) instanceof Conclusion.Refuted(Derivation derivation))) {
         return result;
       }
       windows.add(derivation);
+      first = last + 1;
       if (last < timeline.lastTick()) {
         chain.add(timeline.hubEvent(last + 1));
       }
@@ -95,6 +101,36 @@ public final class BranchAndCut {
         chain.isEmpty()
             ? windows.getFirst()
             : new Derivation.TimeSplit(chain.toIntArray(), windows));
+  }
+
+  /** The last tick of a window that is so many times the usual size. */
+  private static int endOfWindow(Timeline timeline, int first, long stretch) {
+    int overlap = timeline.eventsOpenDuring(first, first);
+    long most = stretch * Math.max(WINDOW_EVENTS + overlap, (long) WINDOW_TO_OVERLAP * overlap);
+    int last = first;
+    while (last < timeline.lastTick() && timeline.eventsOpenDuring(first, last + 1) <= most) {
+      last++;
+    }
+    return last;
+  }
+
+  /** Far from its thresholds, the function is false even if each process is free of the others. */
+  private Optional<Conclusion> withoutFlows(int[] least, int[] greatest) {
+    if (MixMaximiser.isEmpty(least, greatest)) {
+      return Optional.empty();
+    }
+    List<CuttingPlane> planes = new ArrayList<>();
+    for (int sum = 0; sum < ids.length; sum++) {
+      Range range = function.sums.get(sum).rangeBetween(least, greatest, meter);
+      for (long sign : new long[] {1, -1}) {
+        long[] factors = new long[ids.length];
+        factors[sum] = sign;
+        planes.add(new CuttingPlane(factors, range.times(sign).greatest(), Flow.NONE));
+      }
+    }
+    return new SumSpaceSearch(function, ids, scales, planes, meter)
+        .refute()
+        .map(derivation -> withBounds(planes, Conclusion.refuted(derivation)));
   }
 
   /** The planes hold in this box, and the cuts lie in it. */
@@ -135,7 +171,7 @@ public final class BranchAndCut {
         }
 
         seen.add(optimum);
-        planes.add(new CuttingPlane(mix, optimum));
+        planes.add(new CuttingPlane(mix, SumBox.at(optimum.sums()).leastOf(mix), optimum.flow()));
       }
       SumSpaceSearch search = new SumSpaceSearch(function, ids, scales, planes, meter);
       if (search.refute().orElse(null) instanceof Derivation derivation) {

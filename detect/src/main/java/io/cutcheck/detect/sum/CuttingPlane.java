@@ -1,6 +1,5 @@
 package io.cutcheck.detect.sum;
 
-import io.cutcheck.detect.closure.MixMaximiser;
 import io.cutcheck.query.proof.Flow;
 import io.cutcheck.query.proof.SumBound;
 import java.util.List;
@@ -15,11 +14,10 @@ final class CuttingPlane {
   /** Whether a refutation rests on it. The others are left out of the proof. */
   boolean needed;
 
-  /** For the box in which this is the mix's optimum. */
-  CuttingPlane(long[] factors, MixMaximiser.Optimum optimum) {
+  CuttingPlane(long[] factors, long most, Flow flow) {
     this.factors = factors;
-    this.most = SumBox.at(optimum.sums()).leastOf(factors);
-    this.flow = optimum.flow();
+    this.most = most;
+    this.flow = flow;
   }
 
   boolean excludes(SumBox box) {

@@ -38,7 +38,6 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
             1 << random.nextInt(7),
             random.nextInt(40),
             random.nextInt(4),
-            random.nextInt(1, 3),
             random.nextInt(1, 6));
     return new WeightedOrder(
         order, weights(trace, random), random.nextInt(4) == 0 ? ClosureTuning.DEFAULT : small);
@@ -153,11 +152,12 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
     for (int arc = 0; arc < flow.arcs(); arc++) {
       int from = flow.from()[arc];
       int to = flow.to()[arc];
-      boolean isEdge =
+      boolean isImplied =
           IntStream.range(needs.first(from), needs.first(from + 1))
-              .anyMatch(edge -> needs.target(edge) == to);
+                  .anyMatch(edge -> needs.target(edge) == to)
+              || order.isWholeRun() && events.isIn(to, order.leastCutWith(from));
       assertThat(
-              isEdge
+              isImplied
                   && flow.amounts()[arc] > 0
                   && events.isIn(from, greatest)
                   && !events.isIn(to, least))

@@ -3,6 +3,7 @@ package io.cutcheck.verify.sums;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.RelevantEvents;
@@ -22,6 +23,7 @@ final class ArcCheck {
   private final ConjunctSlice slice;
   private final Meter meter;
   private Map<IntList, List<GroundTerm>> conjunctsByProcesses;
+  private Precedence precedence;
 
   ArcCheck(CutInterval cuts, ConjunctSlice slice, Meter meter) {
     this.cuts = cuts;
@@ -34,7 +36,17 @@ final class ArcCheck {
   boolean isImplied(int from, int to) {
     return order.directlyNeeds(from, to)
         || Math.max(from, to) < run.events()
-            && (isNeverInFlight(from, to) || followsFromPair(from, to));
+            && (isNeverInFlight(from, to)
+                || followsFromPair(from, to)
+                || followsFromOrder(from, to));
+  }
+
+  private boolean followsFromOrder(int from, int to) {
+    if (precedence == null) {
+      precedence = new Precedence(order, List.of(), meter);
+    }
+    return precedence.isBefore(
+        run.processOf(to), run.number(to), run.processOf(from), run.number(from));
   }
 
   private boolean isNeverInFlight(int send, int receive) {
