@@ -105,7 +105,7 @@ public final class JoinSolver {
     Selection selection = ScalarTranslator.select(clauses, columns, order.trace(), codes);
     ColumnStore store = new ColumnStore(indexes, codes, meter);
     for (ConjunctiveQuery alternative : selection.alternatives()) {
-      CutBounds bounds = new CutBounds(order, clusters, least, greatest, meter);
+      CutBounds bounds = new CutBounds(order, indexes, least, greatest, meter);
       if (!RowCursor.list(
           selection, alternative, new JoinContext(order, indexes, store, bounds, meter), action)) {
         return false;
@@ -169,7 +169,7 @@ public final class JoinSolver {
       }
 
       CutBounds bounds =
-          new CutBounds(order, clusters, range.get().least(), range.get().greatest(), meter);
+          new CutBounds(order, indexes, range.get().least(), range.get().greatest(), meter);
       JoinContext context = new JoinContext(order, indexes, columns, bounds, meter);
       return new JoinExecution(alternative, context).run(modality);
     } catch (OutOfSteps _) {

@@ -27,11 +27,13 @@ public final class RunIndexes {
   private final Map<Field, Recomputable<Optional<BitmapIndex>>> fields = new ConcurrentHashMap<>();
   private volatile Boolean timestampsNeverFall;
   private final Recomputable<ClusterClocks> clusters;
+  private final Recomputable<ReceiptSenders> senders;
   private final Recomputable<Optional<BitmapIndex>> labels;
 
   public RunIndexes(Trace trace) {
     this.trace = trace;
     this.clusters = new Recomputable<>(() -> new ClusterClocks(trace));
+    this.senders = new Recomputable<>(() -> new ReceiptSenders(trace));
     this.labels = new Recomputable<>(() -> BitmapIndex.of(trace.labels(), trace.events().count()));
     this.origins = new int[trace.processNames().size() + 1];
     Arrays.setAll(origins, process -> trace.events().first(process) + process);
@@ -50,6 +52,10 @@ public final class RunIndexes {
 
   public ClusterClocks clusters() {
     return clusters.get();
+  }
+
+  public ReceiptSenders senders() {
+    return senders.get();
   }
 
   public EntryIndex entriesOf(MapVariable map) {

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.interval;
 
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.order.ClusterClocks;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.GroupClocks;
@@ -38,12 +39,11 @@ public final class CutBounds {
   public final int[] lastTick = new int[Batch.CAPACITY];
 
   /** Both bounds must be consistent cuts of the order. */
-  public CutBounds(
-      EventOrder order, ClusterClocks clusters, int[] least, int[] greatest, Meter meter) {
+  public CutBounds(EventOrder order, RunIndexes indexes, int[] least, int[] greatest, Meter meter) {
     this.order = order;
     this.events = order.events();
-    this.clusters = clusters;
-    this.trail = new ReceiptTrail(order);
+    this.clusters = indexes.clusters();
+    this.trail = new ReceiptTrail(order, indexes);
     this.meter = meter;
     this.least = least;
     this.greatest = greatest;
@@ -64,8 +64,12 @@ public final class CutBounds {
     return events.isIn(event, greatest);
   }
 
-  public boolean isWholeRun() {
-    return Arrays.equals(least, order.least()) && Arrays.equals(greatest, order.greatest());
+  public boolean hasEmptyCut() {
+    return Arrays.equals(least, order.least());
+  }
+
+  public boolean hasFullCut() {
+    return Arrays.equals(greatest, order.greatest());
   }
 
   public boolean isSingleCut() {
@@ -85,7 +89,7 @@ public final class CutBounds {
     if (!singleCut) {
       boolean byClocks = true;
       for (int window : batch.windows()) {
-        byClocks &= narrowByWindow(batch, window, process, from, to, ReceiptTrail.RECENT_RECEIPTS);
+        byClocks &= narrowByWindow(batch, window, process, from, to, true);
       }
       // Within a cluster the ticks add little, unless they follow the wall clocks.
       if ((!byClocks || order.trace().ticked().isPresent()) && findTicks(batch)) {
@@ -103,12 +107,7 @@ public final class CutBounds {
    */
   public boolean narrowByWindow(
       Batch batch, int window, int[] process, int[] from, int[] to, boolean byOrder) {
-    return narrowByWindow(batch, window, process, from, to, byOrder ? 2 : 0);
-  }
 
-  /** With no receipts to look at, it leaves the order out. */
-  private boolean narrowByWindow(
-      Batch batch, int window, int[] process, int[] from, int[] to, int receipts) {
     int size = batch.size();
     meter.charge(size);
     boolean byClocks = true;
@@ -121,7 +120,7 @@ public final class CutBounds {
       if (other[row] == process[row]) {
         from[row] = Math.max(from[row], otherFrom[row]);
         to[row] = Math.min(to[row], otherTo[row]);
-      } else if (receipts > 0 && clusters.areClustered(other[row], process[row])) {
+      } else if (byOrder && clusters.areClustered(other[row], process[row])) {
         if (other[row] != owner) {
           owner = other[row];
           group = clusters.clocksOf(owner);
@@ -130,12 +129,12 @@ public final class CutBounds {
         int place = clusters.positionOf(process[row]);
         from[row] = Math.max(from[row], group.least(member, otherFrom[row], place));
         to[row] = Math.min(to[row], group.greatest(member, otherTo[row], place));
-      } else if (receipts > 0) {
+      } else if (byOrder) {
         byClocks = false;
       }
     }
-    if (!byClocks) {
-      meter.charge((long) size * trail.raise(other, otherFrom, process, from, size, receipts));
+    if (!byClocks && differs(other, otherFrom, least, size)) {
+      meter.charge((long) size * trail.raise(other, otherFrom, process, from, size));
     }
     return byClocks;
   }
@@ -160,7 +159,7 @@ public final class CutBounds {
       int[] process = batch.column(window);
       int[] from = batch.column(window + 1);
       int[] to = batch.column(window + 2);
-      if (excludesAny(process, from, to, batch.size())) {
+      if (differs(process, from, least, batch.size()) || lacksAnEvent(batch, window)) {
         found = true;
         addTicks(order.timeline(), process, from, to, batch.size());
       }
@@ -169,9 +168,14 @@ public final class CutBounds {
     return found;
   }
 
-  private boolean excludesAny(int[] process, int[] from, int[] to, int size) {
+  /** Whether, in some row, the window ends before the greatest cut. */
+  public boolean lacksAnEvent(Batch batch, int window) {
+    return differs(batch.column(window), batch.column(window + 2), greatest, batch.size());
+  }
+
+  private static boolean differs(int[] process, int[] states, int[] cut, int size) {
     int row = 0;
-    while (row < size && from[row] <= least[process[row]] && to[row] >= greatest[process[row]]) {
+    while (row < size && states[row] == cut[process[row]]) {
       row++;
     }
     return row < size;

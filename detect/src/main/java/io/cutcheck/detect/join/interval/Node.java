@@ -22,6 +22,11 @@ public abstract class Node {
 
   public abstract void evaluate(Batch batch);
 
+  /** The same, for a batch that has only lost rows since it was tested. */
+  public void reevaluate(Batch batch) {
+    evaluate(batch);
+  }
+
   public final boolean isExact() {
     return low == high;
   }

@@ -25,7 +25,18 @@ public final class OperatorNode extends Node {
     for (Node operand : operands) {
       operand.evaluate(batch);
     }
-    int size = batch.size();
+    compute(batch.size());
+  }
+
+  @Override
+  public void reevaluate(Batch batch) {
+    for (Node operand : operands) {
+      operand.reevaluate(batch);
+    }
+    compute(batch.size());
+  }
+
+  private void compute(int size) {
     switch (operator) {
       case NOT -> not(size);
       case AND, MIN -> least(size);

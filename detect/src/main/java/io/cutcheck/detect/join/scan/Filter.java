@@ -17,6 +17,9 @@ final class Filter {
   /** What a batch counts as beside its rows. */
   static final int STEPS_PER_BATCH = 16;
 
+  private static final int ROWS_PER_DROPPED = 4;
+  private static final int LONGEST_PAUSE = 16 * Batch.CAPACITY;
+
   private final List<Node> conditions;
   private final int[] costs;
   private final Meter meter;
@@ -27,6 +30,9 @@ final class Filter {
 
   /** By row that is left: 1 if all conditions are true throughout, and otherwise 0. */
   final int[] sure = new int[Batch.CAPACITY];
+
+  private int pause;
+  private int rowsToSkip;
 
   Filter(Scope scope, List<Scalar> conditions) {
     this(scope, conditions, List.of());
@@ -50,7 +56,8 @@ final class Filter {
   boolean apply(Batch batch) {
     Arrays.fill(sure, 0, batch.size(), 1);
     for (int i = 0; i < costs.length && batch.size() > 0; i++) {
-      Node condition = evaluate(i, batch);
+      Node condition = charged(i, batch);
+      condition.evaluate(batch);
       int count = 0;
       long doubts = 0;
       for (int row = 0; row < batch.size(); row++) {
@@ -63,6 +70,21 @@ final class Filter {
         doubted.set(i);
       }
       keep(batch, kept, count);
+    }
+    return batch.size() > 0;
+  }
+
+  /**
+   * For a test that a later stage repeats: it is made less and less often while it drops few rows.
+   */
+  boolean applyIfUseful(Batch batch) {
+    int before = batch.size();
+    rowsToSkip -= before;
+    if (rowsToSkip < 0) {
+      apply(batch);
+      boolean useful = ROWS_PER_DROPPED * (before - batch.size()) >= before;
+      pause = useful ? 0 : Math.min(2 * pause + before, LONGEST_PAUSE);
+      rowsToSkip = pause - before;
     }
     return batch.size() > 0;
   }
@@ -95,7 +117,8 @@ final class Filter {
     for (int i = 0; i < costs.length; i++) {
       if (!conditions.get(i).isExact()) {
         scratch.reset(best.level());
-        Node condition = evaluate(i, batch);
+        Node condition = charged(i, batch);
+        condition.reevaluate(batch);
         condition.proposeSplits(batch, Batch.ALL_ROWS, batch.size(), scratch);
         for (int row = 0; row < batch.size(); row++) {
           best.preferFewer(row, scratch.of(row));
@@ -104,10 +127,8 @@ final class Filter {
     }
   }
 
-  private Node evaluate(int place, Batch batch) {
+  private Node charged(int place, Batch batch) {
     meter.charge(STEPS_PER_BATCH + (long) costs[place] * batch.size());
-    Node condition = conditions.get(place);
-    condition.evaluate(batch);
-    return condition;
+    return conditions.get(place);
   }
 }

@@ -95,7 +95,11 @@ final class Matches {
   }
 
   private boolean hasConsistentCut(Batch batch, int row) {
-    return allPairs(batch, row, this::canLack);
+    boolean has = allPairs(batch, row, this::canLack);
+    if (!has) {
+      bounds.countMiss();
+    }
+    return has;
   }
 
   private boolean canLack(int process, int needed, int otherProcess, int excluded) {

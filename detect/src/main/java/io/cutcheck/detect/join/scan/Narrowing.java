@@ -30,12 +30,23 @@ final class Narrowing implements Stage {
   @Override
   public void push(Batch batch) {
     withoutOrder(batch);
-    if (batch.windows().length > 1) {
+    if (batch.windows().length > 1 && mayNarrow(batch)) {
       byWindows(batch, true);
-      if (filter.apply(batch) && bounds.repaysTicks(batch.size()) && bounds.findTicks(batch)) {
+      if (filter.applyIfUseful(batch)
+          && bounds.repaysTicks(batch.size())
+          && bounds.findTicks(batch)) {
         byTicks(batch);
       }
     }
+  }
+
+  /** Events that a cut only has to have are always in some cut together. */
+  private boolean mayNarrow(Batch batch) {
+    return Arrays.stream(batch.windows())
+        .anyMatch(
+            it ->
+                context.windowAt(it) == JoinContext.Window.CURRENT_STATE
+                    || bounds.lacksAnEvent(batch, it));
   }
 
   /** All that is needed while there is only one name, whose windows always have a cut. */
@@ -63,11 +74,13 @@ final class Narrowing implements Stage {
     }
   }
 
-  /** Nothing reads a message's window, so it only has to meet each other one once. */
+  /** Nothing reads a message's window, so it only has to meet those that could leave it empty. */
   private void byWindows(Batch batch, boolean byOrder) {
     for (int window : batch.windows()) {
+      boolean isRead = !isOfMessage(window);
+      boolean mayEmpty = !isRead && bounds.lacksAnEvent(batch, window);
       for (int other : batch.windows()) {
-        if (isOfMessage(window) ? isOfMessage(other) && other > window : other != window) {
+        if (other != window && (isRead || mayEmpty && isOfMessage(other))) {
           bounds.narrowByWindow(
               batch,
               other,

@@ -65,7 +65,18 @@ final class Pipeline {
 
   /** The conditions that the last stage must test. */
   List<Scalar> remainingConditions() {
-    return conditions;
+    return scope.isOutermost() ? inexact(conditions) : conditions;
+  }
+
+  private List<Scalar> inexact(List<Scalar> some) {
+    return some.stream().filter(it -> !isExact(it)).toList();
+  }
+
+  /** Whether its first test, as soon as its names are bound, decides it for good. */
+  private boolean isExact(Scalar condition) {
+    return !Collections.disjoint(names, Scalars.freeNames(condition))
+        && Scalars.ignoresCut(condition)
+        && Scalars.parts(condition).flatMap(it -> it.states().stream()).allMatch(scope::isSingle);
   }
 
   /** The stages of the join itself. The order is asked only about cases that pass without it. */
@@ -74,11 +85,20 @@ final class Pipeline {
     Stage following = null;
     for (int place = paths.size() - 1; place >= 0; place--) {
       if (place < paths.size() - 1) {
-        Narrowing after = new Narrowing(scope, knownAfter(place), matches);
+        Narrowing after = new Narrowing(scope, inexact(knownAfter(place)), matches);
         stage = then(place == 0 ? after::withoutOrder : after, stage);
       }
       Narrowing narrowing = new Narrowing(scope, List.of(), matches);
-      stage = then(narrowing::byMessages, new Filter(scope, completedBy(place)).before(stage));
+      Filter ofRanges = new Filter(scope, inexact(completedBy(place)));
+      stage =
+          then(
+              narrowing::byMessages,
+              place == paths.size() - 1
+                  ? then(ofRanges::applyIfUseful, stage)
+                  : ofRanges.before(stage));
+      stage =
+          new Filter(scope, completedBy(place).stream().filter(this::isExact).toList())
+              .before(stage);
       stage =
           place == 0 && paths.getFirst().links().isEmpty()
               ? scan(following, stage)

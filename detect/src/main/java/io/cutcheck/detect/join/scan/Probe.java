@@ -85,14 +85,14 @@ final class Probe implements Stage {
     Node test = summaries.testWithin(first);
     index.summarise(table, summaries);
     boolean[] admitted = new boolean[index.bucketCount()];
-    Batch anyCases = new Batch();
+
     for (int start = 0; start < admitted.length; start += Batch.CAPACITY) {
-      anyCases.setSize(Math.min(Batch.CAPACITY, admitted.length - start));
-      for (int i = 0; i < anyCases.size(); i++) {
+      int count = Math.min(Batch.CAPACITY, admitted.length - start);
+      for (int i = 0; i < count; i++) {
         buckets[i] = start + i;
       }
-      long[] passes = summaries.admits(test, anyCases, buckets);
-      for (int i = 0; i < anyCases.size(); i++) {
+      long[] passes = summaries.admits(test, Batch.ALL_ROWS, buckets, count);
+      for (int i = 0; i < count; i++) {
         admitted[start + i] = passes[i] != 0;
       }
     }
@@ -165,7 +165,8 @@ final class Probe implements Stage {
 
   private int dropBySummaries(Batch batch, int count) {
     found.copy(batch, selected, count);
-    long[] admitted = summaries.admits(found, buckets);
+    summaries.load(found);
+    long[] admitted = summaries.admits(Batch.ALL_ROWS, buckets, count);
     int kept = 0;
     for (int i = 0; i < count; i++) {
       selected[kept] = selected[i];

@@ -35,6 +35,9 @@ final class ReduceNode extends Node implements Nest {
   /** To propose splits, it goes through the members of the undecided rows again. */
   private boolean proposing;
 
+  /** The batch that the intervals are of, if they may be used again. */
+  private Batch evaluated;
+
   private final Batch undecided = new Batch();
   private final Batch openMembers = new Batch();
   private final int[] openRows = new int[Batch.CAPACITY];
@@ -105,6 +108,22 @@ final class ReduceNode extends Node implements Nest {
     for (int row = 0; row < batch.size(); row++) {
       totals.writeTo(row, this);
     }
+    evaluated = batch;
+  }
+
+  /** Each row still has the number that it had then. */
+  @Override
+  public void reevaluate(Batch batch) {
+    if (batch == evaluated) {
+      int[] numbers = batch.column(parentSlot);
+      for (int row = 0; row < batch.size(); row++) {
+        low[row] = low[numbers[row]];
+        high[row] = high[numbers[row]];
+      }
+    } else {
+      evaluate(batch);
+    }
+    evaluated = null;
   }
 
   @Override

@@ -162,6 +162,11 @@ final class Scope {
         range(ColumnStore.onlyState(scalar).orElseThrow()), context.columns.columnOf(scalar));
   }
 
+  /** Whether the term stands for one state in every row. */
+  boolean isSingle(StateTerm state) {
+    return state.anchor() != StateTerm.Anchor.ITSELF || slots.get(state.name()).single();
+  }
+
   private StateRange range(StateTerm state) {
     return new StateRange(state, slots.get(state.name()), context.trace);
   }
@@ -200,7 +205,7 @@ final class Scope {
 
   /** Not for a single state, which is exact anyway, nor for what changes at every event. */
   private boolean isWorthAColumn(Scalar scalar) {
-    return ColumnStore.onlyState(scalar).filter(state -> !range(state).isSingle()).isPresent()
+    return ColumnStore.onlyState(scalar).filter(state -> !isSingle(state)).isPresent()
         && !Scalars.contains(
             scalar,
             part ->

@@ -189,14 +189,22 @@ final class TableBuilder {
   private void addMessages(RankedBitSet candidates) {
     Messages messages = context.trace.messages();
     int count = messages.count();
-    boolean allFit = name.sort() != BoundName.Sort.RECEIVED_MESSAGE && bounds.isWholeRun();
+    boolean onlyLossMatters =
+        bounds.hasFullCut()
+            && (name.sort() != BoundName.Sort.IN_FLIGHT_MESSAGE || bounds.hasEmptyCut());
     for (int message = 0; message < count; ) {
       int found = candidates == null ? listFrom(message, count) : candidates.list(message, members);
       message = found < Batch.CAPACITY ? count : members[found - 1] + 1;
       context.meter.charge(found);
       size = found;
-      if (!allFit) {
+      if (!onlyLossMatters) {
         keepThoseInDomain(messages, context.trace.events());
+      } else if (name.sort() == BoundName.Sort.RECEIVED_MESSAGE) {
+        size = 0;
+        for (int i = 0; i < found; i++) {
+          members[size] = members[i];
+          size += messages.receiveEvent(members[i]) == Messages.LOST ? 0 : 1;
+        }
       }
       flush();
     }

@@ -9,7 +9,7 @@ import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.join.interval.OperatorNode;
 import io.cutcheck.trace.ValueType;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +23,9 @@ final class ZoneFilter {
   /** The bounds of one part, by zone. */
   private final class Summary extends Node {
     private final Node ofRow;
-    private long[] least = new long[0];
-    private long[] greatest = new long[0];
+
+    /** Two for each zone: the least, and the greatest. */
+    private long[] ends = new long[0];
 
     Summary(Node ofRow) {
       super(false);
@@ -34,21 +35,40 @@ final class ZoneFilter {
     @Override
     public void evaluate(Batch batch) {
       for (int row = 0; row < batch.size(); row++) {
-        low[row] = least[zones[row]];
-        high[row] = greatest[zones[row]];
+        low[row] = ends[2 * zones[row]];
+        high[row] = ends[2 * zones[row] + 1];
       }
     }
 
     void include(int zone, long min, long max) {
-      least[zone] = Math.min(least[zone], min);
-      greatest[zone] = Math.max(greatest[zone], max);
+      ends[2 * zone] = Math.min(ends[2 * zone], min);
+      ends[2 * zone + 1] = Math.max(ends[2 * zone + 1], max);
     }
 
     void addEmptyZones(int first, int end) {
-      least = LongArrays.grow(least, end);
-      greatest = LongArrays.grow(greatest, end);
-      Arrays.fill(least, first, end, Long.MAX_VALUE);
-      Arrays.fill(greatest, first, end, Long.MIN_VALUE);
+      ends = LongArrays.grow(ends, 2 * end);
+      for (int zone = first; zone < end; zone++) {
+        ends[2 * zone] = Long.MAX_VALUE;
+        ends[2 * zone + 1] = Long.MIN_VALUE;
+      }
+    }
+  }
+
+  /** A part that reads only the case. It is evaluated once, however many zones the case meets. */
+  private final class Known extends Node {
+    private final Node ofCase;
+
+    Known(Node ofCase) {
+      super(ofCase.isExact());
+      this.ofCase = ofCase;
+    }
+
+    @Override
+    public void evaluate(Batch batch) {
+      for (int row = 0; row < batch.size(); row++) {
+        low[row] = ofCase.low[caseOfRow[row]];
+        high[row] = ofCase.high[caseOfRow[row]];
+      }
     }
   }
 
@@ -56,8 +76,11 @@ final class ZoneFilter {
   private final Table table;
   private final AccessPath path;
   private final Map<Object, Summary> summaries = new LinkedHashMap<>();
+  private final List<Node> ofCases = new ArrayList<>();
+  private final Batch meetings = new Batch();
   private final Node test;
   private final int cost;
+  private int[] caseOfRow;
   private int[] zones;
   private int zoneCount;
 
@@ -95,15 +118,24 @@ final class ZoneFilter {
     outer.context.meter.charge(3L * summaries.size() * rows.size());
   }
 
-  void merge(int zone, int into) {
+  /** Fills the inner zones of a tree, in which node n has the children 2n and 2n + 1. */
+  void mergeUpwards(int firstZone, int leaves) {
     for (Summary summary : summaries.values()) {
-      summary.include(into, summary.least[zone], summary.greatest[zone]);
+      for (int node = 2 * leaves - 1; node > 1; node--) {
+        int zone = firstZone + node;
+        summary.include(firstZone + node / 2, summary.ends[2 * zone], summary.ends[2 * zone + 1]);
+      }
     }
   }
 
-  /** For each case: 0 if no row of its zone can meet the conditions, and otherwise 1. */
-  long[] admits(Batch cases, int[] zoneOfCase) {
-    return admits(test, cases, zoneOfCase);
+  /** Takes the cases that are to meet zones. */
+  void load(Batch cases) {
+    ofCases.forEach(node -> node.evaluate(cases));
+  }
+
+  /** For some of those: 0 if no row of the zone can meet the conditions, and otherwise 1. */
+  long[] admits(int[] cases, int[] theirZones, int count) {
+    return admits(test, cases, theirZones, count);
   }
 
   /** Just after that: whether all rows of the case's zone meet them. */
@@ -111,19 +143,23 @@ final class ZoneFilter {
     return test.low[row] != 0;
   }
 
-  long[] admits(Node tested, Batch cases, int[] zoneOfCase) {
-    outer.context.meter.charge(Filter.STEPS_PER_BATCH + (long) cost * cases.size());
-    zones = zoneOfCase;
-    tested.evaluate(cases);
+  long[] admits(Node tested, int[] cases, int[] theirZones, int count) {
+    outer.context.meter.charge(Filter.STEPS_PER_BATCH + (long) cost * count);
+    caseOfRow = cases;
+    zones = theirZones;
+    meetings.setSize(count);
+    tested.evaluate(meetings);
     return tested.high;
   }
 
   /** {@code cases} is the table whose rows the cases are, or null if each case is known. */
   private Node compile(Scalar scalar, Table cases) {
-    if (cases == null
-        ? JoinOrder.isKnown(scalar, path.unknownNames())
-        : Scalars.freeNames(scalar).isEmpty()) {
+    if (scalar instanceof Scalar.Literal) {
       return outer.compile(scalar);
+    }
+    if (cases == null && JoinOrder.isKnown(scalar, path.unknownNames())) {
+      ofCases.add(outer.compile(scalar));
+      return new Known(ofCases.getLast());
     }
     if (table.determines(scalar)) {
       return summaryOf(scalar, table);
@@ -138,6 +174,7 @@ final class ZoneFilter {
       case Scalar.HappensBefore it -> before(it, cases);
       case Scalar.OfEntry entry when entry.presence() || entry.map().type() == ValueType.BOOLEAN ->
           Node.fixed(0, 1);
+      case Scalar.AtFullCut _ -> Node.fixed(0, 1);
       default -> Node.fixed(Long.MIN_VALUE, Long.MAX_VALUE);
     };
   }

@@ -24,6 +24,7 @@ final class ZoneMap {
 
   private static final int LEAF_ROWS = 4;
   private static final int STEPS_PER_ROW = 24;
+  private static final int SAMPLES = 16;
   private static final int NO_EVENT = -1;
 
   private final JoinContext context;
@@ -32,10 +33,13 @@ final class ZoneMap {
   private final int end;
   private final int leaves;
   private final int firstZone;
-  private final int busiestProcess;
+  private int busiestProcess;
 
-  /** Four for each node: the first tick and the last, then the first state and the last. */
-  private final int[] times;
+  /**
+   * Four for each node: the first and last tick, and the first and last state. Null at a single
+   * cut.
+   */
+  private int[] times;
 
   /** Sorts the bucket's rows in the index. */
   ZoneMap(Table table, HashIndex index, int bucket, ZoneFilter filter) {
@@ -45,26 +49,20 @@ final class ZoneMap {
     this.end = index.start(bucket + 1);
     this.leaves = Integer.highestOneBit(2 * Math.ceilDiv(end - start, LEAF_ROWS) - 1);
     this.firstZone = filter.addZones(2 * leaves);
-    this.times = new int[8 * leaves];
+
     context.meter.charge((long) STEPS_PER_ROW * (end - start));
-    Arrays.setAll(times, i -> i % 2 == 0 ? Integer.MAX_VALUE : -1);
     sortByTime(table, index.rows);
-    this.busiestProcess = busiestProcess(table, index.rows);
     int[] zoneOfRow = new int[Batch.CAPACITY];
     for (int first = start; first < end; first += Batch.CAPACITY) {
       int last = Math.min(end, first + Batch.CAPACITY);
       for (int place = first; place < last; place++) {
-        int leaf = leaves + (place - start) / LEAF_ROWS;
-        zoneOfRow[place - first] = zoneOf(leaf);
-        addTimes(
-            leaf, table.openingEvent(index.rows[place]), table.closingEvent(index.rows[place]));
+        zoneOfRow[place - first] = zoneOf(leafOf(place));
       }
       filter.summarise(table.rows(index.rows, first, last), zoneOfRow);
     }
-    for (int node = 2 * leaves - 1; node > ROOT; node--) {
-      filter.merge(zoneOf(node), zoneOf(node / 2));
-      include(4 * (node / 2), times[4 * node], times[4 * node + 1]);
-      include(4 * (node / 2) + 2, times[4 * node + 2], times[4 * node + 3]);
+    filter.mergeUpwards(firstZone, leaves);
+    if (!context.bounds.isSingleCut()) {
+      findTimes(table, index.rows);
     }
   }
 
@@ -99,6 +97,7 @@ final class ZoneMap {
   int firstDuring(int from, int firstTick, int lastTick, int firstState, int lastState) {
     int node = from;
     while (node != END
+        && times != null
         && (times[4 * node] > lastTick
             || times[4 * node + 1] < firstTick
             || times[4 * node + 2] > lastState
@@ -108,18 +107,41 @@ final class ZoneMap {
     return node;
   }
 
-  private void addTimes(int leaf, int opening, int closing) {
-    if (context.bounds.isSingleCut()) {
-      include(4 * leaf, 0, Integer.MAX_VALUE);
-      include(4 * leaf + 2, 0, Integer.MAX_VALUE);
-      return;
+  private int leafOf(int place) {
+    return leaves + (place - start) / LEAF_ROWS;
+  }
+
+  private void findTimes(Table table, int[] rows) {
+    int[] openings = new int[end - start];
+    int[] closings = new int[openings.length];
+    for (int at = 0; at < openings.length; at++) {
+      openings[at] = table.openingEvent(rows[start + at]);
+      closings[at] = table.closingEvent(rows[start + at]);
+    }
+    busiestProcess = mostFrequentProcess(openings, closings);
+    times = new int[8 * leaves];
+    for (int place = 0; place < times.length; place += 2) {
+      times[place] = Integer.MAX_VALUE;
+      times[place + 1] = -1;
     }
     Timeline timeline = context.order.timeline();
+    for (int at = 0; at < openings.length; at++) {
+      include(
+          4 * leafOf(start + at),
+          openings[at] == NO_EVENT ? 0 : timeline.since(openings[at]),
+          closings[at] == NO_EVENT ? Integer.MAX_VALUE : timeline.until(closings[at]));
+    }
+    for (int at = 0; at < openings.length; at++) {
+      addStates(leafOf(start + at), openings[at], closings[at]);
+    }
+    for (int node = 2 * leaves - 1; node > ROOT; node--) {
+      include(4 * (node / 2), times[4 * node], times[4 * node + 1]);
+      include(4 * (node / 2) + 2, times[4 * node + 2], times[4 * node + 3]);
+    }
+  }
+
+  private void addStates(int leaf, int opening, int closing) {
     ClusterClocks clusters = context.clusters;
-    include(
-        4 * leaf,
-        opening == NO_EVENT ? 0 : timeline.since(opening),
-        closing == NO_EVENT ? Integer.MAX_VALUE : timeline.until(closing));
     include(
         4 * leaf + 2,
         opening == NO_EVENT
@@ -137,12 +159,12 @@ final class ZoneMap {
     times[place + 1] = Math.max(times[place + 1], last);
   }
 
-  private int busiestProcess(Table table, int[] rows) {
+  /** In a sample. */
+  private int mostFrequentProcess(int[] openings, int[] closings) {
     Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
     int busiest = 0;
-    for (int place = start; place < end; place++) {
-      for (int event :
-          new int[] {table.openingEvent(rows[place]), table.closingEvent(rows[place])}) {
+    for (int at = 0; at < openings.length; at += openings.length / SAMPLES + 1) {
+      for (int event : new int[] {openings[at], closings[at]}) {
         if (event != NO_EVENT && counts.addTo(events.processOf(event), 1) >= counts.get(busiest)) {
           busiest = events.processOf(event);
         }
@@ -153,10 +175,12 @@ final class ZoneMap {
 
   private void sortByTime(Table table, int[] rows) {
     long[] keyed = new long[end - start];
-    for (int place = start; place < end; place++) {
-      int opening = table.openingEvent(rows[place]);
-      long time = opening == NO_EVENT ? 0 : context.ranks[opening] + 1L;
-      keyed[place - start] = time << Integer.SIZE | rows[place];
+    for (int at = 0; at < keyed.length; at++) {
+      keyed[at] = table.openingEvent(rows[start + at]);
+    }
+    for (int at = 0; at < keyed.length; at++) {
+      long time = keyed[at] == NO_EVENT ? 0 : context.ranks[(int) keyed[at]] + 1L;
+      keyed[at] = time << Integer.SIZE | rows[start + at];
     }
     Arrays.sort(keyed);
     for (int place = start; place < end; place++) {

@@ -3,7 +3,6 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
-import java.util.function.Supplier;
 
 /**
  * Takes a batch of cases through the {@link ZoneMap}s of their buckets. Each case has a place of
@@ -20,17 +19,21 @@ final class ZoneScan {
 
   private final ZoneTotals[] totals;
 
-  /** The cases that are on their way, with these slots beside their own. */
   private final Batch cases = new Batch();
 
-  private final int[] rowOfCase;
-  private final int[] bucketOfCase;
-  private final int[] nodeOfCase;
-  private final int[] firstTicks;
-  private final int[] lastTicks;
-  private final int[] firstStates;
-  private final int[] lastStates;
+  // By case.
+  private final int[] nodeOfCase = new int[Batch.CAPACITY];
+  private final int[] firstTicks = new int[Batch.CAPACITY];
+  private final int[] lastTicks = new int[Batch.CAPACITY];
+  private final int[] firstStates = new int[Batch.CAPACITY];
+  private final int[] lastStates = new int[Batch.CAPACITY];
+  private int[] rowOfCase;
+  private int[] bucketOfCase;
 
+  /** The cases that are on their way. */
+  private final int[] active = new int[Batch.CAPACITY];
+
+  private int activeCount;
   private final int[] scratch = new int[Batch.CAPACITY];
 
   ZoneScan(Scope scope, Nest nest, AccessPath path, HashIndex index, Pairing pairing) {
@@ -42,23 +45,12 @@ final class ZoneScan {
     this.pairing = pairing;
     this.maps = new ZoneMap[index.bucketCount()];
     this.totals = new ZoneTotals[maps.length];
-    Supplier<int[]> newColumn = () -> cases.column(scope.context.newSlots(1));
-    this.rowOfCase = newColumn.get();
-    this.bucketOfCase = newColumn.get();
-    this.nodeOfCase = newColumn.get();
-    this.firstTicks = newColumn.get();
-    this.lastTicks = newColumn.get();
-    this.firstStates = newColumn.get();
-    this.lastStates = newColumn.get();
   }
 
   void scan(Batch batch, int[] rows, int[] buckets, int count) {
     begin(batch, rows, buckets, count);
     while (skipByTime(batch)) {
-      for (int i = 0; i < cases.size(); i++) {
-        scratch[i] = maps[bucketOfCase[i]].zoneOf(nodeOfCase[i]);
-      }
-      descend(batch, filter.admits(cases, scratch));
+      descend(batch, filter.admits(active, scratch, activeCount));
       if (nest.stopsEarly()) {
         pairing.flush(batch);
       }
@@ -67,12 +59,15 @@ final class ZoneScan {
 
   private void begin(Batch batch, int[] rows, int[] buckets, int count) {
     cases.copy(batch, rows, count);
+    filter.load(cases);
+    rowOfCase = rows;
+    bucketOfCase = buckets;
+    activeCount = count;
     for (int i = 0; i < count; i++) {
       if (maps[buckets[i]] == null) {
         maps[buckets[i]] = new ZoneMap(table, index, buckets[i], filter);
       }
-      rowOfCase[i] = rows[i];
-      bucketOfCase[i] = buckets[i];
+      active[i] = i;
       nodeOfCase[i] = ZoneMap.ROOT;
       scratch[i] = maps[buckets[i]].busiestProcess();
     }
@@ -85,23 +80,26 @@ final class ZoneScan {
   /** Also drops the cases that have come to their end. False if none is left. */
   private boolean skipByTime(Batch batch) {
     int kept = 0;
-    for (int i = 0; i < cases.size(); i++) {
+    for (int at = 0; at < activeCount; at++) {
+      int i = active[at];
       lastTicks[i] = nest.needsSureMember(batch, rowOfCase[i]) ? firstTicks[i] : lastTicks[i];
       nodeOfCase[i] =
           maps[bucketOfCase[i]].firstDuring(
               nodeOfCase[i], firstTicks[i], lastTicks[i], firstStates[i], lastStates[i]);
-      scratch[kept] = i;
+      active[kept] = i;
+      scratch[kept] = maps[bucketOfCase[i]].zoneOf(nodeOfCase[i]);
       kept += nodeOfCase[i] == ZoneMap.END || nest.isSettled(batch, rowOfCase[i]) ? 0 : 1;
     }
-    cases.keep(scratch, kept);
+    activeCount = kept;
     return kept > 0;
   }
 
   private void descend(Batch batch, long[] admitted) {
-    for (int i = 0; i < cases.size(); i++) {
+    for (int at = 0; at < activeCount; at++) {
+      int i = active[at];
       ZoneMap map = maps[bucketOfCase[i]];
       int node = nodeOfCase[i];
-      boolean enters = admitted[i] != 0 && !(filter.admitsAll(i) && addsWhole(batch, i));
+      boolean enters = admitted[at] != 0 && !(filter.admitsAll(at) && addsWhole(batch, i));
       nodeOfCase[i] = enters && !map.isLeaf(node) ? 2 * node : ZoneMap.skip(node);
       if (enters && map.isLeaf(node)) {
         for (int place = map.firstPlace(node); place < map.firstPlace(node + 1); place++) {
