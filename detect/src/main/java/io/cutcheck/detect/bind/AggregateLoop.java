@@ -32,8 +32,8 @@ abstract class AggregateLoop {
   private final Supplier<Formula> condition;
   private final Supplier<Term> value;
 
-  /** Puts the domain's name in scope. */
-  AggregateLoop(ExpressionTranslator translator, Expr.Aggregate aggregate) {
+  /** Puts the domain's name in scope. Unless the sign is 0, the body is a summand. */
+  AggregateLoop(ExpressionTranslator translator, Expr.Aggregate aggregate, long sign) {
     boolean logical = aggregate.fold() == Fold.ANY || aggregate.fold() == Fold.COUNT;
     this.translator = translator;
     this.formulas = translator.formulas;
@@ -42,12 +42,19 @@ abstract class AggregateLoop {
     this.slot = translator.scope.enter(aggregate.domain());
     this.filter = aggregate.filter().map(translator::formula).orElse(() -> Formula.TRUE);
     this.condition = logical ? translator.formula(aggregate.body()) : () -> Formula.TRUE;
-    this.value = logical ? () -> TermFactory.ONE : translator.term(aggregate.body());
+    if (logical) {
+      this.value = () -> TermFactory.ONE;
+    } else {
+      this.value =
+          sign == 0
+              ? translator.term(aggregate.body())
+              : translator.summand(aggregate.body(), sign);
+    }
   }
 
-  /** Each result is for whatever the outer names then stand for. */
+  /** Each result is for whatever the outer names then stand for. Only a summand has a sign. */
   static Supplier<Accumulator> translate(
-      ExpressionTranslator translator, Expr.Aggregate aggregate) {
+      ExpressionTranslator translator, Expr.Aggregate aggregate, long sign) {
     Domain domain = aggregate.domain();
     boolean ofKeys = domain instanceof Domain.PresentKeys || domain instanceof Domain.AllKeys;
     if (ofKeys && !translator.trace.maps().containsKey(RunSchema.mapOf(domain))) {
@@ -55,9 +62,9 @@ abstract class AggregateLoop {
     }
     AggregateLoop loop =
         switch (domain) {
-          case Domain.Processes it -> new ProcessLoop(translator, aggregate, it.glob());
+          case Domain.Processes it -> new ProcessLoop(translator, aggregate, it.glob(), sign);
 
-          case Domain.PresentKeys _, Domain.AllKeys _ -> new KeyLoop(translator, aggregate);
+          case Domain.PresentKeys _, Domain.AllKeys _ -> new KeyLoop(translator, aggregate, sign);
           default -> new EventLoop(translator, aggregate);
         };
     translator.scope.leave();
@@ -81,7 +88,10 @@ abstract class AggregateLoop {
   final Term.Option member() {
     Formula selected = filter.get();
     Formula guard = isFalse(selected) ? selected : formulas.and(selected, condition.get());
-    return isFalse(guard) ? NOTHING : new Term.Option(guard, value.get());
+    return isFalse(guard)
+        ? NOTHING
+        : new Term.Option(
+            guard, guard instanceof Formula.Truth ? value.get() : translator.withoutSink(value));
   }
 
   static boolean isFalse(Formula formula) {

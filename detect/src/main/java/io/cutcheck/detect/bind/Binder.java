@@ -18,9 +18,14 @@ public final class Binder {
   }
 
   public Formula bind(Expr predicate, FormulaFactory formulas) {
+    return bind(predicate, formulas, null);
+  }
+
+  /** Unless it is null, the sink gets the addends of each {@code !=} that is in no aggregate. */
+  public Formula bind(Expr predicate, FormulaFactory formulas, AddendSink sink) {
     Expr nested = ClauseNesting.of(predicate);
     formulas.memory().keep(WORDS_PER_EXPRESSION * sizeAsTree(nested, new IdentityHashMap<>()));
-    return new ExpressionTranslator(new RunValues(trace, formulas), trace, formulas)
+    return new ExpressionTranslator(new RunValues(trace, formulas), trace, formulas, sink)
         .formula(nested)
         .get();
   }

@@ -33,7 +33,7 @@ final class EventLoop extends AggregateLoop {
   private Map<Object, Alike> byOutcome;
 
   EventLoop(ExpressionTranslator translator, Expr.Aggregate aggregate) {
-    super(translator, aggregate);
+    super(translator, aggregate, 0);
     this.events = translator.trace.events();
     this.stage = slot.domain instanceof Domain.MessageSet set ? set.stage() : null;
     this.messages = stage == null ? null : new MessageMembers(translator, aggregate, slot);

@@ -44,7 +44,11 @@ final class ExpressionTranslator {
   private final Map<Object, Supplier<Term>> totals = new HashMap<>();
   private int partsMade;
 
-  ExpressionTranslator(RunValues values, Trace trace, FormulaFactory formulas) {
+  /** Null if there is none, or while what is bound counts only under some condition. */
+  AddendSink sink;
+
+  ExpressionTranslator(RunValues values, Trace trace, FormulaFactory formulas, AddendSink sink) {
+    this.sink = sink;
     this.flights = new InFlightSums(formulas.memory());
     this.groupings = new Groupings(formulas.meter(), trace.messages().count());
     this.trace = trace;
@@ -67,6 +71,34 @@ final class ExpressionTranslator {
       return metered(once(expr));
     }
     return metered(scope.hoisted(() -> shared(expr, translateTerm(expr))));
+  }
+
+  /** A part of a sum, in which it has this sign. It leaves out what the {@link #sink} takes. */
+  Supplier<Term> summand(Expr expr, long sign) {
+    return switch (expr) {
+      case Expr.Arithmetic(var operator, Expr left, Expr right, _)
+          when operator == Expr.Operator.ADD || operator == Expr.Operator.SUBTRACT ->
+          arithmetic(
+              operator,
+              summand(left, sign),
+              summand(right, operator == Expr.Operator.ADD ? sign : -sign));
+      case Expr.Aggregate it when it.fold() == Expr.Fold.SUM || it.fold() == Expr.Fold.COUNT -> {
+        Supplier<Accumulator> members = AggregateLoop.translate(this, it, sign);
+        yield () -> members.get().term();
+      }
+      default -> {
+        Supplier<Term> whole = term(expr);
+        yield () -> withoutSink(whole);
+      }
+    };
+  }
+
+  <T> T withoutSink(Supplier<T> part) {
+    AddendSink suspended = sink;
+    sink = null;
+    T result = part.get();
+    sink = suspended;
+    return result;
   }
 
   /** A member's price pays for a query of the usual length. Each further part pays for itself. */
@@ -126,6 +158,15 @@ final class ExpressionTranslator {
       case Expr.And and -> junction(true, and.operands());
       case Expr.Or or -> junction(false, or.operands());
 
+      case Expr.Comparison(Relation relation, Expr left, Expr right, _)
+          when sink != null && scope.isEmpty() && relation == Relation.NOT_EQUAL -> {
+        Supplier<Term> one = summand(left, 1);
+        Supplier<Term> other = summand(right, -1);
+        yield () ->
+            sink == null
+                ? formulas.compare(relation, one.get(), other.get())
+                : formulas.compare(relation, sink.drain(terms.minus(one.get(), other.get())), 0);
+      }
       case Expr.Comparison comparison -> {
         Supplier<Term> left = operand(comparison.left(), comparison.right());
         Supplier<Term> right = operand(comparison.right(), comparison.left());
@@ -163,7 +204,7 @@ final class ExpressionTranslator {
     if (RunningExtremes.rewritten(aggregate, scope).orElse(null) instanceof Expr simpler) {
       return formula(simpler);
     }
-    Supplier<Accumulator> members = AggregateLoop.translate(this, aggregate);
+    Supplier<Accumulator> members = AggregateLoop.translate(this, aggregate, 0);
     return () -> members.get().formula();
   }
 
@@ -234,7 +275,7 @@ final class ExpressionTranslator {
       case Expr.KeyName key -> reads.key(key, isText(key));
       case Expr.FieldOf field -> reads.attribute(field.message(), field);
       case Expr.EnvelopeOf of -> reads.attribute(of.message(), of);
-      case Expr.Arithmetic arithmetic -> arithmetic(arithmetic);
+      case Expr.Arithmetic it -> arithmetic(it.operator(), term(it.left()), term(it.right()));
       case Expr.Negate negate -> {
         Supplier<Term> operand = term(negate.operand());
         yield () -> terms.times(-1, operand.get());
@@ -260,7 +301,7 @@ final class ExpressionTranslator {
       }
       case Expr.Aggregate aggregate
           when aggregate.fold() != Expr.Fold.ALL && aggregate.fold() != Expr.Fold.ANY -> {
-        Supplier<Accumulator> members = AggregateLoop.translate(this, aggregate);
+        Supplier<Accumulator> members = AggregateLoop.translate(this, aggregate, 0);
         yield () -> members.get().term();
       }
       default -> {
@@ -270,10 +311,9 @@ final class ExpressionTranslator {
     };
   }
 
-  private Supplier<Term> arithmetic(Expr.Arithmetic arithmetic) {
-    Supplier<Term> left = term(arithmetic.left());
-    Supplier<Term> right = term(arithmetic.right());
-    return switch (arithmetic.operator()) {
+  private Supplier<Term> arithmetic(
+      Expr.Operator operator, Supplier<Term> left, Supplier<Term> right) {
+    return switch (operator) {
       case ADD -> () -> terms.plus(left.get(), right.get());
       case SUBTRACT -> () -> terms.minus(left.get(), right.get());
       case MULTIPLY -> () -> terms.product(left.get(), right.get());

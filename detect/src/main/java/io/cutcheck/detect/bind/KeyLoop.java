@@ -28,6 +28,7 @@ final class KeyLoop extends AggregateLoop {
 
   private final MapVariable map;
   private final MapReads presence;
+  private final long sign;
 
   /** The sides of a required equality such as {@code r // 1000 == k}; null if there is none. */
   private final Supplier<Term> bucketOfKey;
@@ -38,8 +39,9 @@ final class KeyLoop extends AggregateLoop {
   private final Int2ObjectMap<Grouping> buckets = new Int2ObjectOpenHashMap<>(0);
 
   /** The run has the map. */
-  KeyLoop(ExpressionTranslator translator, Expr.Aggregate aggregate) {
-    super(translator, aggregate);
+  KeyLoop(ExpressionTranslator translator, Expr.Aggregate aggregate, long sign) {
+    super(translator, aggregate, 0);
+    this.sign = sign;
     this.map = translator.trace.maps().get(RunSchema.mapOf(aggregate.domain()));
     this.presence = new MapReads(map, true, translator.trace.events(), formulas);
     RequiredEquality lookup =
@@ -121,7 +123,10 @@ final class KeyLoop extends AggregateLoop {
     if (!isFalse(present)) {
       slot.bind(key);
       Term.Option member = member();
-      if (member != NOTHING) {
+      if (member != NOTHING
+          && (sign == 0
+              || translator.sink == null
+              || !translator.sink.add(present, member.guard(), member.value(), sign))) {
         result.add(formulas.and(present, member.guard()), member.value());
       }
     }

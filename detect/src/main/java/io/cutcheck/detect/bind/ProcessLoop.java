@@ -21,8 +21,8 @@ final class ProcessLoop extends AggregateLoop {
 
   private final KeyHolders holders;
 
-  ProcessLoop(ExpressionTranslator translator, Expr.Aggregate aggregate, Glob glob) {
-    super(translator, aggregate);
+  ProcessLoop(ExpressionTranslator translator, Expr.Aggregate aggregate, Glob glob, long sign) {
+    super(translator, aggregate, sign);
 
     this.processes = translator.schema.matching(glob);
 

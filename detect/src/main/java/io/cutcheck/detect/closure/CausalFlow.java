@@ -26,7 +26,7 @@ final class CausalFlow {
   private static final int MOST_HOPS = 4;
   private static final int VISITS_PER_EVENT = 2;
   private static final int FEW_VISITS = 32;
-  private static final int MANY_VISITS = 1 << 13;
+  private static final int MANY_VISITS = 1 << 10;
   private static final int STEPS_PER_HOP = 8;
 
   private final EventBox box;

@@ -50,6 +50,7 @@ public final class MaximumClosure {
   private static final int SIZE_TO_OVERLAP = 6;
   private static final int PASSES_PER_FLOW = 20;
   private static final int EVENTS_PER_TRIED = 16;
+  private static final int FEW_TOKENS = 3;
 
   private static final long[] ONCE = {1};
 
@@ -135,8 +136,9 @@ public final class MaximumClosure {
     return Optional.of(new Reached(cut));
   }
 
+  /** For a few tokens, that may spare the timeline. */
   private boolean suitsCausalFlow(long bound) {
-    return sum.changes() <= order.openCount() / tuning.rareness()
+    return sum.changes() <= order.openCount() / tuning.rareness() && bound <= FEW_TOKENS
         || eventsInWindows(bound) > sum.changes();
   }
 

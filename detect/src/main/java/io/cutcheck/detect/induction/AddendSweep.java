@@ -121,7 +121,7 @@ final class AddendSweep {
   private void spend(int nodes) {
     meter.charge((long) WORK_PER_NODE * nodes);
     nodesLeft -= nodes;
-    if (nodesLeft < 0) {
+    if (nodesLeft < 0 || !total.makeRoom(0)) {
       throw new AddendCompiler.TooHard();
     }
   }

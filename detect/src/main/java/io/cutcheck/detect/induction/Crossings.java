@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.query.meter.Meter;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -24,12 +25,16 @@ final class Crossings {
 
   /** A function with few steps that is below, at or above the number wherever this one is. */
   StepFunction of(StepFunction steps, long number) {
-    if (steps.size() <= FEW_STEPS) {
-      return steps;
-    }
+    return steps.size() <= FEW_STEPS ? steps : of(steps, number, (value, _) -> value);
+  }
+
+  /** The same, with what an operator makes of each value and the number. */
+  StepFunction of(StepFunction steps, long number, LongBinaryOperator operator) {
     int[] ends = stretchEnds.computeIfAbsent(steps, Crossings::turningPoints);
     meter.charge((long) WORK_PER_STRETCH * ends.length);
-    builder.start(steps.process(), 2 * ends.length + 1).set(0, steps.value(0));
+    builder
+        .start(steps.process(), 2 * ends.length + 1)
+        .set(0, operator.applyAsLong(steps.value(0), number));
     int step = 0;
     for (int end : ends) {
       int side = Long.compare(steps.value(step), number);
@@ -41,7 +46,7 @@ final class Crossings {
           beyond = same ? beyond : middle;
         }
         side = Long.compare(steps.value(++step), number);
-        builder.set(steps.start(step), steps.value(step));
+        builder.set(steps.start(step), operator.applyAsLong(steps.value(step), number));
       }
       step = end;
     }

@@ -81,7 +81,7 @@ public final class EventInduction {
       meter.charge(steps.size());
       total.linear.add(steps, factor);
     } else if (term instanceof Term.Sum(long constant, List<Term.Addend> addends)) {
-      total.expect(addends.size());
+      total.makeRoom(addends.size());
       add(TermFactory.ONE, factor * constant, multipliers);
       addends.forEach(addend -> add(addend.term(), factor * addend.factor(), multipliers));
     } else if (term instanceof Term.Choice(Formula condition, Term then, Term otherwise)

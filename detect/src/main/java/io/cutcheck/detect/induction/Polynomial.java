@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -49,8 +50,6 @@ final class Polynomial {
     IntList key = IntArrayList.wrap(sorted);
     if (products.addTo(key, amount) == -amount) {
       products.removeLong(key);
-    } else if (products.size() > mostProducts) {
-      throw new AddendCompiler.TooHard();
     }
   }
 
@@ -58,9 +57,14 @@ final class Polynomial {
     return products.size();
   }
 
-  /** Makes room for the products of so many more addends. */
-  void expect(int addends) {
+  /** Makes room for the products of so many more addends. False if there are too many already. */
+  boolean makeRoom(int addends) {
     mostProducts += (long) PRODUCTS_PER_ADDEND * addends;
+    return products.size() <= mostProducts;
+  }
+
+  void forEachProduct(BiConsumer<IntList, Long> action) {
+    products.forEach(action);
   }
 
   /** Drops from each term the events that precede another. Most have cancelled before this asks. */

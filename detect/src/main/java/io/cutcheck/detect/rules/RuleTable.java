@@ -23,6 +23,7 @@ import io.cutcheck.detect.rules.join.RelationalFormRule;
 import io.cutcheck.detect.rules.join.SingleCutsRule;
 import io.cutcheck.detect.rules.join.WeakerJoinRule;
 import io.cutcheck.detect.rules.laws.LawRule;
+import io.cutcheck.detect.rules.laws.RunningTotalRule;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
 import io.cutcheck.detect.rules.possibly.CaseSplitRule;
@@ -75,6 +76,11 @@ public final class RuleTable {
           step(TEXT, "relational", WeakerJoinRule.FIRST, "restates a part of it as a join"),
           step(TEXT, "relational", RelationalFormRule.FIRST, "restates it as a join"),
           step(TEXT, "relational", WeakerJoinRule.OTHERWISE, "restates a part of it as a join"),
+          method(
+              TEXT,
+              "induction",
+              new RunningTotalRule(),
+              "finds by how much each event changes a sum, whatever the others have done"),
           step(TEXT, "write out", new WriteOutRule(), "writes the aggregates out for this run"),
           step(TEXT, "relational", RelationalFormRule.OTHERWISE, "restates it as a join"),
           method(
