@@ -61,19 +61,19 @@ public final class Detector {
   }
 
   Detector(Trace trace, List<RuleEntry<?>> rules) {
-    this(trace, new RunIndexes(trace), rules);
+    this(EventOrder.of(trace), new RunIndexes(trace), rules);
   }
 
-  private Detector(Trace trace, RunIndexes indexes, List<RuleEntry<?>> rules) {
-    this.trace = trace;
+  private Detector(EventOrder order, RunIndexes indexes, List<RuleEntry<?>> rules) {
+    this.trace = order.trace();
     this.indexes = indexes;
-    this.order = EventOrder.of(trace);
+    this.order = order;
     this.planner = new Planner(order, indexes, rules);
   }
 
   /** A detector for the same run with the ticks of a skew, which shares this one's indexes. */
   Detector withTicks(Trace ticked) {
-    return new Detector(ticked, indexes, RuleTable.RULES);
+    return new Detector(order.withTicks(ticked), indexes, RuleTable.RULES);
   }
 
   /** Decides a question that only an interrupt can stop. */

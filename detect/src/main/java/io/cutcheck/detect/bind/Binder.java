@@ -2,6 +2,7 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
 import java.util.IdentityHashMap;
@@ -11,10 +12,16 @@ import java.util.Map;
 public final class Binder {
   private static final long WORDS_PER_EXPRESSION = 64;
 
+  private final RunIndexes indexes;
   private final Trace trace;
 
   public Binder(Trace trace) {
+    this(trace, new RunIndexes(trace));
+  }
+
+  public Binder(Trace trace, RunIndexes indexes) {
     this.trace = trace;
+    this.indexes = indexes;
   }
 
   public Formula bind(Expr predicate, FormulaFactory formulas) {
@@ -25,7 +32,7 @@ public final class Binder {
   public Formula bind(Expr predicate, FormulaFactory formulas, AddendSink sink) {
     Expr nested = ClauseNesting.of(predicate);
     formulas.memory().keep(WORDS_PER_EXPRESSION * sizeAsTree(nested, new IdentityHashMap<>()));
-    return new ExpressionTranslator(new RunValues(trace, formulas), trace, formulas, sink)
+    return new ExpressionTranslator(new RunValues(trace, indexes, formulas), trace, formulas, sink)
         .formula(nested)
         .get();
   }

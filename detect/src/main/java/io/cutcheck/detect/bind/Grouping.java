@@ -11,7 +11,14 @@ import java.util.function.IntToLongFunction;
  */
 final class Grouping {
   /** Keys from 0 up to this, as most are, are looked up without hashing. */
-  private static final int SMALL_KEYS = 1 << 11;
+  private static final int SMALL_KEYS = 1 << 16;
+
+  static final int BLOCK = 256;
+
+  /** Writes the keys of a block of members, which start at this place. */
+  interface Keys {
+    void fill(int place, int[] block, int count, long[] keys);
+  }
 
   private final int[] members;
 
@@ -27,23 +34,27 @@ final class Grouping {
 
   /** The key of each member is asked for by its place. */
   Grouping(int[] members, IntToLongFunction keyAt) {
+    this(
+        members,
+        (place, _, count, keys) -> {
+          for (int at = 0; at < count; at++) {
+            keys[at] = keyAt.applyAsLong(place + at);
+          }
+        });
+  }
+
+  Grouping(int[] members, Keys source) {
     this.members = members;
     this.groupOf = new int[members.length];
-    int[] groupOfSmallKey = new int[SMALL_KEYS]; // plus one
+    int[] groupOfSmallKey = new int[Math.min(SMALL_KEYS, members.length)]; // plus one
+    long[] keys = new long[BLOCK];
+    int[] block = new int[BLOCK];
     groupOfKey.defaultReturnValue(-1);
-    for (int place = 0; place < members.length; place++) {
-      long key = keyAt.applyAsLong(place);
-      boolean small = key >= 0 && key < SMALL_KEYS;
-      int group = small ? groupOfSmallKey[(int) key] - 1 : groupOfKey.get(key);
-      if (group < 0) {
-        group = firsts.size();
-        firsts.add(members[place]);
-        groupOfKey.put(key, group);
-        if (small) {
-          groupOfSmallKey[(int) key] = group + 1;
-        }
-      }
-      groupOf[place] = group;
+    for (int place = 0; place < members.length; place += BLOCK) {
+      int count = Math.min(BLOCK, members.length - place);
+      System.arraycopy(members, place, block, 0, count);
+      source.fill(place, block, count, keys);
+      assign(place, count, keys, groupOfSmallKey);
     }
     starts = new int[groups() + 1];
     for (int group : groupOf) {
@@ -51,6 +62,23 @@ final class Grouping {
     }
     for (int group = 1; group < starts.length; group++) {
       starts[group] += starts[group - 1];
+    }
+  }
+
+  private void assign(int place, int count, long[] keys, int[] groupOfSmallKey) {
+    for (int at = 0; at < count; at++) {
+      long key = keys[at];
+      boolean small = key >= 0 && key < groupOfSmallKey.length;
+      int group = small ? groupOfSmallKey[(int) key] - 1 : groupOfKey.get(key);
+      if (group < 0) {
+        group = firsts.size();
+        firsts.add(members[place + at]);
+        groupOfKey.put(key, group);
+        if (small) {
+          groupOfSmallKey[(int) key] = group + 1;
+        }
+      }
+      groupOf[place + at] = group;
     }
   }
 

@@ -3,9 +3,11 @@ package io.cutcheck.detect.bind;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.join.column.EntryIndex;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.trace.MapVariable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,13 +22,13 @@ import java.util.function.Supplier;
  * those entries replaced by their zeros, and is bound that way once for all of them.
  */
 final class KeyHolders {
-  private record Lookup(MapVariable map, Supplier<Term> key, boolean text) {}
+  private record Lookup(MapVariable map, EntryIndex index, Supplier<Term> key, boolean text) {}
 
   private final ExpressionTranslator translator;
   private final String name;
   private final BitSet members = new BitSet();
   private final List<Lookup> lookups = new ArrayList<>();
-  private final BitSet found = new BitSet();
+  private final IntArrayList found = new IntArrayList();
 
   /** What a process that is no holder must satisfy to take part. It may have to satisfy more. */
   private final Supplier<Formula> condition;
@@ -61,15 +63,23 @@ final class KeyHolders {
         return Optional.empty();
       }
       MapVariable map = lookup.map;
-      map.addHolders(lookup.text ? map.keyOfCode(key) : map.keyOfInteger(key), found);
+      addHolders(lookup.index, lookup.text ? map.keyOfCode(key) : map.keyOfInteger(key));
     }
-    found.and(members);
-    int[] holders = new int[found.cardinality()];
-    for (int at = 0, holder = -1; at < holders.length; at++) {
-      holder = found.nextSetBit(holder + 1);
-      holders[at] = holder;
+    return lookups.isEmpty() ? Optional.empty() : Optional.of(found.toIntArray());
+  }
+
+  private void addHolders(EntryIndex index, int key) {
+    int[] origins = translator.values.indexes.origins();
+    int end = key < 0 ? 0 : index.firstOfKey(key + 1);
+    for (int slot = key < 0 ? 0 : index.firstOfKey(key); slot < end; ) {
+      int holder = index.process(slot);
+      int place =
+          members.get(holder) ? Arrays.binarySearch(found.elements(), 0, found.size(), holder) : 0;
+      if (place < 0) {
+        found.add(~place, holder);
+      }
+      slot = index.slotAt(origins[holder + 1] - 1, slot, end, slot + 1) + 1;
     }
-    return lookups.isEmpty() ? Optional.empty() : Optional.of(holders);
   }
 
   /**
@@ -119,7 +129,12 @@ final class KeyHolders {
     return map != null
         && read.state().boundName().equals(Optional.of(name))
         && isShared(key)
-        && lookups.add(new Lookup(map, translator.term(key), translator.isText(key)));
+        && lookups.add(
+            new Lookup(
+                map,
+                translator.values.indexes.entriesOf(map),
+                translator.term(key),
+                translator.isText(key)));
   }
 
   /** A condition that follows from this one, and is the same for all members. */

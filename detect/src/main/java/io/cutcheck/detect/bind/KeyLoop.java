@@ -43,7 +43,7 @@ final class KeyLoop extends AggregateLoop {
     super(translator, aggregate, 0);
     this.sign = sign;
     this.map = translator.trace.maps().get(RunSchema.mapOf(aggregate.domain()));
-    this.presence = new MapReads(map, true, translator.trace.events(), formulas);
+    this.presence = new MapReads(map, true, translator.values.indexes, formulas);
     RequiredEquality lookup =
         RequiredEquality.forLookup(
                 aggregate, side -> OuterReads.keyBehind(side).equals(Optional.of(slot.name)))
@@ -101,9 +101,7 @@ final class KeyLoop extends AggregateLoop {
       for (int change = first; change < end; change++) {
         changed.add(map.key(change));
       }
-      int[] listed = new int[changed.count()];
-      changed.list(0, listed);
-      return listed;
+      return changed.toArray();
     }
     int[] keys = new int[end - first];
     Arrays.setAll(keys, at -> map.key(first + at));

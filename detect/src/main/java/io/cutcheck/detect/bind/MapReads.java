@@ -4,8 +4,9 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.join.column.EntryIndex;
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.query.Relation;
-import io.cutcheck.trace.Events;
 import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -25,7 +26,8 @@ final class MapReads {
 
   private final MapVariable map;
   private final boolean presence;
-  private final Events events;
+  private final EntryIndex index;
+  private final int[] origins;
   private final FormulaFactory formulas;
   private final StepFunction.Builder builder = new StepFunction.Builder();
 
@@ -37,10 +39,11 @@ final class MapReads {
   private BoundState lastState;
   private Term lastRead;
 
-  MapReads(MapVariable map, boolean presence, Events events, FormulaFactory formulas) {
+  MapReads(MapVariable map, boolean presence, RunIndexes indexes, FormulaFactory formulas) {
     this.map = map;
     this.presence = presence;
-    this.events = events;
+    this.index = indexes.entriesOf(map);
+    this.origins = indexes.origins();
     this.formulas = formulas;
   }
 
@@ -77,7 +80,7 @@ final class MapReads {
     int number = keyOf(value, text);
     int slot = number < 0 ? 0 : firstSlot(number, state.process(), state.number() + 1);
     return number >= 0 && slot < firstSlot(number, state.process() + 1, 0)
-        ? map.state(map.changeAt(slot))
+        ? stateOf(slot)
         : Integer.MAX_VALUE;
   }
 
@@ -85,7 +88,7 @@ final class MapReads {
   Term atKey(BoundState state, int key) {
     formulas.meter().charge(WORK_PER_LOOKUP);
     if (key < 0 || state.fixed()) {
-      return new Term.Constant(after(map.changeIn(state.process(), state.number(), key)));
+      return new Term.Constant(valueAt(key, state.process(), state.number()));
     }
     if (key != lastKey || state != lastState) {
       lastKey = key;
@@ -121,7 +124,7 @@ final class MapReads {
     for (int step = 0; step < key.size(); step++) {
       int number = keyOf(key.value(step), text);
       int first = state.at(key.start(step));
-      builder.set(key.start(step), after(map.changeIn(process, first, number)));
+      builder.set(key.start(step), valueAt(number, process, first));
       if (number >= 0 && !state.fixed()) {
         addChanges(
             state,
@@ -150,14 +153,13 @@ final class MapReads {
 
   /** Adds the changes in these slots that show while the process has done fewer than end events. */
   private void addChanges(BoundState state, int fromSlot, int toSlot, int end) {
-    int limit = Math.min(end - 1, events.countOf(state.process()));
+    int limit = Math.min(end - 1, origins[state.process() + 1] - origins[state.process()] - 1);
     for (int slot = fromSlot; slot < toSlot; slot++) {
-      int change = map.changeAt(slot);
-      int shows = state.reaching(map.state(change));
+      int shows = state.reaching(stateOf(slot));
       if (shows > limit) {
         return;
       }
-      builder.set(shows, after(change));
+      builder.set(shows, after(slot));
     }
   }
 
@@ -170,25 +172,24 @@ final class MapReads {
 
   /** The first slot of the key's changes that is not before this state of this process. */
   private int firstSlot(int key, int process, int state) {
-    int low = map.firstOfKey(key);
-    for (int high = map.firstOfKey(key + 1); low < high; ) {
-      int middle = (low + high) >>> 1;
-      int change = map.changeAt(middle);
-      if (change < map.first(process)
-          || (state > 0 && change < map.first(process + 1) && map.state(change) < state)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return index.slotAt(
+            origins[process] + state - 1, index.firstOfKey(key), index.firstOfKey(key + 1), -1)
+        + 1;
   }
 
-  private long after(int change) {
-    if (change < 0 || map.isRemoval(change)) {
-      return 0;
-    }
-    return presence ? 1 : map.value(change);
+  private long valueAt(int key, int process, int state) {
+    int end = key < 0 ? 0 : firstSlot(key, process, state + 1);
+    return key >= 0 && end > index.firstOfKey(key) && index.process(end - 1) == process
+        ? after(end - 1)
+        : 0;
+  }
+
+  private int stateOf(int slot) {
+    return index.steps().start(slot) - origins[index.process(slot)];
+  }
+
+  private long after(int slot) {
+    return !presence ? index.steps().value(slot) : index.isRemoval(slot) ? 0 : 1;
   }
 
   private int keyOf(long value, boolean text) {

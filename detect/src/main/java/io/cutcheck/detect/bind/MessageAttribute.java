@@ -1,49 +1,65 @@
 package io.cutcheck.detect.bind;
 
+import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
-import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
 /**
  * Something that a query can read of a message.
  *
  * @param values by message; a sender or receiver is given as its index
+ * @param field null unless it is a field that the run has
  */
-record MessageAttribute(IntToLongFunction values, boolean namesProcess) {
+record MessageAttribute(IntToLongFunction values, Field field, Range range, boolean namesProcess) {
   /** Tells any two messages apart. */
-  static final MessageAttribute IDENTITY = new MessageAttribute(message -> message, false);
+  static final MessageAttribute IDENTITY = upTo(Integer.MAX_VALUE, message -> message, false);
 
   static MessageAttribute of(Field field) {
-    return new MessageAttribute(field == null ? _ -> 0 : field::valueOf, false);
+    return field == null
+        ? upTo(0, _ -> 0, false)
+        : new MessageAttribute(
+            field::valueOf,
+            field,
+            new Range(Math.min(0, field.least()), Math.max(0, field.greatest())),
+            false);
   }
 
   static MessageAttribute of(Expr.Envelope part, Trace trace) {
     Messages all = trace.messages();
     Events events = trace.events();
     return switch (part) {
-      case SRC -> new MessageAttribute(it -> events.processOf(all.sendEvent(it)), true);
-      case DST -> new MessageAttribute(all::destination, true);
-      case LOST -> new MessageAttribute(it -> all.receiveEvent(it) == Messages.LOST ? 1 : 0, false);
-      case DELIVERIES -> new MessageAttribute(all::deliveries, false);
+      case SRC -> upTo(events.processCount(), it -> events.processOf(all.sendEvent(it)), true);
+      case DST -> upTo(events.processCount(), all::destination, true);
+      case LOST -> upTo(1, it -> all.receiveEvent(it) == Messages.LOST ? 1 : 0, false);
+      case DELIVERIES -> upTo(all.duplicateCount() + 1, all::deliveries, false);
     };
+  }
+
+  private static MessageAttribute upTo(int most, IntToLongFunction values, boolean namesProcess) {
+    return new MessageAttribute(values, null, new Range(0, most), namesProcess);
   }
 
   long of(int message) {
     return values.applyAsLong(message);
   }
 
-  /** Those of the messages that have this value. The array is used up. */
-  int[] select(int[] messages, long value) {
-    int count = 0;
-    for (int message : messages) {
-      long difference = of(message) ^ value;
-      messages[count] = message;
-      count += (int) (~(difference | -difference) >>> 63); // no branch to mispredict
+  /** How many values lie in its range. */
+  double width() {
+    return 1.0 + range.greatest() - range.least();
+  }
+
+  /** Gives each message's key one more digit, in the base of its {@link #width}. */
+  void appendTo(long[] keys, int[] messages, int count, long[] scratch) {
+    if (field != null) {
+      field.valuesOf(messages, count, scratch);
     }
-    return Arrays.copyOf(messages, count);
+    long base = range.greatest() - range.least() + 1;
+    for (int at = 0; at < count; at++) {
+      keys[at] = keys[at] * base + (field != null ? scratch[at] : of(messages[at])) - range.least();
+    }
   }
 }

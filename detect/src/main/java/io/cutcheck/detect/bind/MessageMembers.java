@@ -1,6 +1,7 @@
 package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.join.column.BitmapIndex;
 import io.cutcheck.detect.search.space.Fingerprint;
 import io.cutcheck.query.Expr;
 import java.util.ArrayList;
@@ -99,18 +100,57 @@ final class MessageMembers {
   }
 
   private Grouping groupBy(List<MessageAttribute> read, List<Literal> literals, boolean received) {
-    int[] messages = numbers(translator.trace.messages().count());
-    if (received) {
-      messages = MessageAttribute.of(Expr.Envelope.LOST, translator.trace).select(messages, 0);
-    }
+    int[] messages = carriersOfOne(literals);
     for (Literal literal : literals) {
-      messages = literal.attribute.select(messages, literal.value);
+      messages = select(messages, literal);
     }
-    int[] chosen = messages;
+    int[] chosen =
+        received
+            ? select(
+                messages, new Literal(MessageAttribute.of(Expr.Envelope.LOST, translator.trace), 0))
+            : messages;
+    if (read.stream().mapToDouble(MessageAttribute::width).reduce(1, (a, b) -> a * b) < 0x1p63) {
+      return groupBy(chosen, read);
+    }
     return read.stream()
-        .map(it -> new Grouping(chosen, place -> it.of(chosen[place])))
+        .map(it -> groupBy(chosen, List.of(it)))
         .reduce(Grouping::refinedBy)
-        .orElseGet(() -> new Grouping(chosen, _ -> 0));
+        .orElseThrow();
+  }
+
+  /** The attributes' values must fit one long together. */
+  private static Grouping groupBy(int[] messages, List<MessageAttribute> read) {
+    long[] scratch = new long[Grouping.BLOCK];
+    return new Grouping(
+        messages,
+        (_, block, count, keys) -> {
+          Arrays.fill(keys, 0);
+          read.forEach(attribute -> attribute.appendTo(keys, block, count, scratch));
+        });
+  }
+
+  /** By a bitmap, if the run has one for any of the literals; otherwise all messages. */
+  private int[] carriersOfOne(List<Literal> literals) {
+    for (Literal literal : literals) {
+      if (literal.value != 0
+          && literal.attribute.field() != null
+          && translator.values.indexes.indexOf(literal.attribute.field()).orElse(null)
+              instanceof BitmapIndex index) {
+        return index.carriersOf(new long[] {literal.value}).toArray();
+      }
+    }
+    return numbers(translator.trace.messages().count());
+  }
+
+  /** The array is used up. */
+  private static int[] select(int[] messages, Literal literal) {
+    int count = 0;
+    for (int message : messages) {
+      long difference = literal.attribute.of(message) ^ literal.value;
+      messages[count] = message;
+      count += (int) (~(difference | -difference) >>> 63); // no branch to mispredict
+    }
+    return Arrays.copyOf(messages, count);
   }
 
   private int[] candidates() {

@@ -119,7 +119,7 @@ final class ReadTranslator {
     MapReads reads =
         maps.computeIfAbsent(
             List.of(map.map(), presence),
-            _ -> new MapReads(trace.maps().get(map.map()), presence, trace.events(), formulas));
+            _ -> new MapReads(trace.maps().get(map.map()), presence, values.indexes, formulas));
     Supplier<BoundState> state = resolve(map.state());
     Supplier<Term> value = translator.term(key);
     boolean text = translator.isText(key);

@@ -2,6 +2,7 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.Trace;
@@ -13,6 +14,7 @@ import java.util.Map;
 
 /** A run's variables, strings and names as terms, for one query. */
 final class RunValues {
+  final RunIndexes indexes;
   private final Trace trace;
   private final FormulaFactory formulas;
   private final Map<Object, StateColumn> columns = new HashMap<>();
@@ -21,7 +23,8 @@ final class RunValues {
   private final Term.Constant[] names;
   private final Long2IntMap processOfName = new Long2IntOpenHashMap();
 
-  RunValues(Trace trace, FormulaFactory formulas) {
+  RunValues(Trace trace, RunIndexes indexes, FormulaFactory formulas) {
+    this.indexes = indexes;
     this.trace = trace;
     this.formulas = formulas;
     this.names = new Term.Constant[trace.processNames().size()];

@@ -2,6 +2,7 @@ package io.cutcheck.detect.formula;
 
 import io.cutcheck.detect.range.Range;
 import io.cutcheck.query.Relation;
+import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import java.util.BitSet;
@@ -48,13 +49,17 @@ public final class InFlightSum implements Term {
   /** Adds the senders of the messages, and the receivers of those that are not lost. */
   public void addEndpoints(Trace trace, BitSet processes) {
     Messages all = trace.messages();
-    int lastSender = -1;
+    Events events = trace.events();
     int lastReceiver = -1;
+    // The messages of the last sender.
+    int start = 0;
+    int end = 0;
     for (int message : messages) {
-      int sender = trace.events().processOf(all.sendEvent(message));
-      if (sender != lastSender) {
-        lastSender = sender;
+      if (message < start || message >= end) {
+        int sender = events.processOf(all.sendEvent(message));
         processes.set(sender);
+        start = all.firstSent(events.first(sender));
+        end = all.firstSent(events.first(sender + 1));
       }
       if (all.destination(message) != lastReceiver && all.receiveEvent(message) != Messages.LOST) {
         lastReceiver = all.destination(message);

@@ -5,11 +5,12 @@ import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A function of cuts, as a sum of <em>terms</em>. Each is an amount that counts where the cut has
@@ -31,6 +32,9 @@ final class Polynomial {
   /** The terms of several events, which ascend. No amount is 0. */
   private Object2LongLinkedOpenHashMap<IntList> products = new Object2LongLinkedOpenHashMap<>();
 
+  /** Likewise those of two events, in the halves of a long, until they are reduced. */
+  private Long2LongOpenHashMap pairs = new Long2LongOpenHashMap();
+
   private long mostProducts = FREE_PRODUCTS;
 
   Polynomial(Events events, Reachability reachability) {
@@ -43,8 +47,19 @@ final class Polynomial {
   void add(IntList factors, long amount) {
     if (factors.size() == 1) {
       linear.add(factors.getInt(0), amount);
-      return;
+    } else if (factors.size() == 2) {
+      int one = factors.getInt(0);
+      int other = factors.getInt(1);
+      long pair = (long) Math.min(one, other) << Integer.SIZE | Math.max(one, other);
+      if (pairs.addTo(pair, amount) == -amount) {
+        pairs.remove(pair);
+      }
+    } else {
+      addProduct(factors, amount);
     }
+  }
+
+  private void addProduct(IntList factors, long amount) {
     int[] sorted = factors.toIntArray();
     Arrays.sort(sorted);
     IntList key = IntArrayList.wrap(sorted);
@@ -54,28 +69,38 @@ final class Polynomial {
   }
 
   int productCount() {
-    return products.size();
+    return products.size() + pairs.size();
   }
 
   /** Makes room for the products of so many more addends. False if there are too many already. */
   boolean makeRoom(int addends) {
     mostProducts += (long) PRODUCTS_PER_ADDEND * addends;
-    return products.size() <= mostProducts;
+    return productCount() <= mostProducts;
   }
 
-  void forEachProduct(BiConsumer<IntList, Long> action) {
-    products.forEach(action);
+  /** Just after {@link #reduce}. */
+  void forEachProduct(ObjLongConsumer<IntList> action) {
+    products.object2LongEntrySet().forEach(it -> action.accept(it.getKey(), it.getLongValue()));
   }
 
   /** Drops from each term the events that precede another. Most have cancelled before this asks. */
   void reduce() {
+    for (var pair : pairs.long2LongEntrySet()) {
+      long both = pair.getLongKey();
+      addProduct(IntList.of((int) (both >> Integer.SIZE), (int) both), pair.getLongValue());
+    }
+    pairs = new Long2LongOpenHashMap();
     var unreduced = products;
     products = new Object2LongLinkedOpenHashMap<>();
     unreduced.forEach(
         (factors, amount) -> {
           IntList latest = new IntArrayList(factors);
           latest.removeIf((int event) -> precedesOneOf(event, factors));
-          add(latest, amount);
+          if (latest.size() == 1) {
+            linear.add(latest.getInt(0), amount);
+          } else {
+            addProduct(latest, amount);
+          }
         });
   }
 
@@ -98,6 +123,7 @@ final class Polynomial {
     List<IntList> kept =
         products.keySet().stream().filter(it -> it.intStream().allMatch(wanted)).toList();
     mostProducts = FREE_PRODUCTS;
+    pairs = new Long2LongOpenHashMap();
     products = new Object2LongLinkedOpenHashMap<>();
     return new EventInduction.Terms(linear.drain(), kept);
   }

@@ -15,7 +15,6 @@ public final class ClockColumns {
   private final EventOrder order;
   private final Meter meter;
   private final Int2ObjectLinkedOpenHashMap<int[]> kept = new Int2ObjectLinkedOpenHashMap<>();
-  private RankedEdges edges;
 
   /** The order must be a whole run's. */
   public ClockColumns(EventOrder order, Meter meter) {
@@ -48,7 +47,7 @@ public final class ClockColumns {
   private int[] columnOf(int process) {
     Events events = order.events();
     meter.charge((long) WORK_PER_EVENT * events.count());
-    edges = edges == null ? new RankedEdges(order) : edges;
+    RankedEdges edges = order.rankedEdges();
     int[] labels = edges.newLabels();
     for (int number = 1; number <= events.countOf(process); number++) {
       edges.raise(labels, events.event(process, number), number);

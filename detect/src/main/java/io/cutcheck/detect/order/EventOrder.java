@@ -2,6 +2,7 @@ package io.cutcheck.detect.order;
 
 import io.cutcheck.query.Schedule;
 import io.cutcheck.trace.Events;
+import io.cutcheck.trace.TickedOrder;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -32,7 +33,11 @@ public final class EventOrder {
   private final boolean total;
   private final Recomputable<Edges> neededBy = new Recomputable<>(this::reverse);
   private final Recomputable<Timeline> timeline = new Recomputable<>(() -> new Timeline(this));
+  private final Recomputable<RankedEdges> ranked = new Recomputable<>(() -> new RankedEdges(this));
   private int[] ranks;
+
+  /** Null unless this is a whole run with the ticks of a skew. */
+  private EventOrder withoutTicks;
 
   private EventOrder(Trace trace, Edges needs, int[] sweep, boolean total) {
     this.total = total;
@@ -63,12 +68,28 @@ public final class EventOrder {
 
   /** All consistent cuts of the run. */
   public static EventOrder of(Trace trace) {
-    Edges needs =
-        trace
-            .ticked()
-            .map(ticked -> new Edges(ticked.firstNeed(), ticked.needs()))
-            .orElseGet(() -> Edges.toSends(trace.messages()));
-    return new EventOrder(trace, needs, trace.order(), false);
+    return trace
+        .ticked()
+        .map(ticked -> of(ticked.plain()).withTicks(trace))
+        .orElseGet(
+            () -> new EventOrder(trace, Edges.toSends(trace.messages()), trace.order(), false));
+  }
+
+  /** The cuts of this whole run under a skew. */
+  public EventOrder withTicks(Trace ticked) {
+    TickedOrder ticks = ticked.ticked().orElseThrow();
+    EventOrder order =
+        new EventOrder(ticked, new Edges(ticks.firstNeed(), ticks.needs()), ticked.order(), false);
+    order.withoutTicks = this;
+    return order;
+  }
+
+  EventOrder withoutTicks() {
+    return withoutTicks;
+  }
+
+  RankedEdges rankedEdges() {
+    return ranked.get();
   }
 
   /** The cuts that one schedule of a whole run passes: each event needs the one before. */

@@ -44,7 +44,7 @@ public final class LazyScheduler {
 
   /** The schedule that asking for these events in the order of their ranks would give. */
   public static int[] asNeededBy(EventOrder order, BitSet wanted) {
-    RankedEdges edges = new RankedEdges(order);
+    RankedEdges edges = order.rankedEdges();
     int[] legs = edges.newLabels();
     int[] ranks = order.ranks();
     for (int event = wanted.nextSetBit(0); event >= 0; event = wanted.nextSetBit(event + 1)) {

@@ -32,6 +32,12 @@ public final class RankedBitSet {
     return count;
   }
 
+  public int[] toArray() {
+    int[] members = new int[count()];
+    list(0, members);
+    return members;
+  }
+
   /** The other must have the same limit. */
   public void addAll(RankedBitSet other) {
     for (int word = 0; word < words.length; word++) {

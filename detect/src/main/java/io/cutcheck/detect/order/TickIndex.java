@@ -37,12 +37,31 @@ final class TickIndex {
     }
   }
 
-  /** Of the open events, or else their end. The run must have some event. */
-  int firstFrom(int process, int wanted) {
-    int tick = Math.min(wanted, ticks);
-    int cell = offsets[process] + (tick >> shifts[process]);
-    int event = cells[cell];
-    int end = cells[cell + 1];
+  /**
+   * For some rows: of the open events, or else their end. The first loop's reads don't wait for
+   * each other.
+   */
+  void findFirst(int[] rows, int count, int[] process, int[] wanted, int later, int[] found) {
+    for (int i = 0; i < count; i++) {
+      found[i] = cells[cellOf(process[rows[i]], wanted[rows[i]] + later)];
+    }
+    for (int i = 0; i < count; i++) {
+      int event = found[i];
+      found[i] += labels[Math.min(event, labels.length - 1)] - wanted[rows[i]] - later >>> 31;
+    }
+    for (int i = 0; i < count; i++) {
+      int tick = wanted[rows[i]] + later;
+      found[i] = firstFrom(process[rows[i]], tick, found[i]);
+    }
+  }
+
+  private int cellOf(int process, int tick) {
+    return offsets[process] + (Math.min(tick, ticks) >> shifts[process]);
+  }
+
+  private int firstFrom(int process, int tick, int start) {
+    int event = start;
+    int end = cells[cellOf(process, tick) + 1];
     if (end - event > MOST_COUNTED) {
       return Galloping.firstAbove(labels, tick - 1, event, end, shifts[process] == 0 ? event : -1);
     }

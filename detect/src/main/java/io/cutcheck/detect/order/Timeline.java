@@ -44,7 +44,7 @@ public final class Timeline {
       until = new int[since.length];
       labelByClocks(order.trace().ticked().orElseThrow());
     } else {
-      RankedEdges edges = new RankedEdges(order);
+      RankedEdges edges = order.rankedEdges();
       int[] labels = edges.newLabels();
       since = sweepForward(edges, labels);
       Arrays.fill(labels, 0);
@@ -100,24 +100,43 @@ public final class Timeline {
 
   /**
    * Narrows each range of a process's states to those that the cuts of its ticks can have. None
-   * ends up empty.
+   * ends up empty. It needs two more arrays of that size.
    */
   public void narrow(
-      int[] process, int[] from, int[] to, int[] firstTick, int[] finalTick, int size) {
+      int[] process,
+      int[] from,
+      int[] to,
+      int[] firstTick,
+      int[] finalTick,
+      int size,
+      int[][] scratch) {
     Indexes known = indexes();
     Events events = order.events();
+    int[] rows = scratch[0];
+    int[] found = scratch[1];
+    int count = 0;
     for (int row = 0; row < size; row++) {
-      int first = events.first(process[row]);
-      if (from[row] < to[row] && until[first + from[row]] < firstTick[row]) {
-        from[row] = Math.min(known.until.firstFrom(process[row], firstTick[row]) - first, to[row]);
-      }
+      rows[count] = row;
+      count +=
+          from[row] < to[row] && until[events.first(process[row]) + from[row]] < firstTick[row]
+              ? 1
+              : 0;
     }
+    known.until.findFirst(rows, count, process, firstTick, 0, found);
+    for (int i = 0; i < count; i++) {
+      from[rows[i]] = Math.min(found[i] - events.first(process[rows[i]]), to[rows[i]]);
+    }
+    count = 0;
     for (int row = 0; row < size; row++) {
-      int first = events.first(process[row]);
-      if (from[row] < to[row] && since[first + to[row] - 1] > finalTick[row]) {
-        to[row] =
-            Math.max(known.since.firstFrom(process[row], finalTick[row] + 1) - first, from[row]);
-      }
+      rows[count] = row;
+      count +=
+          from[row] < to[row] && since[events.first(process[row]) + to[row] - 1] > finalTick[row]
+              ? 1
+              : 0;
+    }
+    known.since.findFirst(rows, count, process, finalTick, 1, found);
+    for (int i = 0; i < count; i++) {
+      to[rows[i]] = Math.max(found[i] - events.first(process[rows[i]]), from[rows[i]]);
     }
   }
 
@@ -156,8 +175,8 @@ public final class Timeline {
   /** A path through a tick reaches no earlier one, so the run's own messages are enough. */
   private void labelByClocks(TickedOrder ticked) {
     ClockTicks ticks = ticked.ticks();
-    EventOrder plain = EventOrder.of(ticked.plain());
-    RankedEdges edges = new RankedEdges(plain);
+    EventOrder plain = order.withoutTicks();
+    RankedEdges edges = plain.rankedEdges();
     int[] labels = edges.newLabels();
     int[] ranks = plain.ranks();
     for (int event = 0; event < ranks.length; event++) {

@@ -22,6 +22,9 @@ public final class CutBounds {
 
   private static final int STEPS_PER_NARROWING = 4;
 
+  /** Often the last receipts say enough, and the timeline is only asked while they don't. */
+  private static final int ROWS_WITH_TICKS_PER_MISS = 512;
+
   private final EventOrder order;
   private final Events events;
   private final ClusterClocks clusters;
@@ -32,6 +35,8 @@ public final class CutBounds {
 
   private final ReceiptTrail trail;
   private long requestsForTicks;
+  private long rowsWithTicks;
+  private final int[][] scratch = new int[2][Batch.CAPACITY];
 
   /** By row, after {@link #findTicks}: every cut of the case has a tick in this range. */
   public final int[] firstTick = new int[Batch.CAPACITY];
@@ -92,7 +97,10 @@ public final class CutBounds {
         byClocks &= narrowByWindow(batch, window, process, from, to, true);
       }
       // Within a cluster the ticks add little, unless they follow the wall clocks.
-      if ((!byClocks || order.trace().ticked().isPresent()) && findTicks(batch)) {
+      if (rowsWithTicks > 0
+          && (!byClocks || order.trace().ticked().isPresent())
+          && findTicks(batch)) {
+        rowsWithTicks -= size;
         narrowByTicks(process, from, to, size);
       }
       for (int row = 0; row < size; row++) {
@@ -141,7 +149,10 @@ public final class CutBounds {
 
   /** Notes a case for which these bounds were too wide. After many they are made sharper. */
   public void countMiss() {
-    trail.countMiss();
+    if (rowsWithTicks > 0) {
+      trail.countMiss();
+    }
+    rowsWithTicks += ROWS_WITH_TICKS_PER_MISS;
   }
 
   /** Counts these rows as having asked for the timeline, and says whether enough have. */
@@ -195,7 +206,7 @@ public final class CutBounds {
 
   /** Narrows ranges to the states that the ticks last found allow. None ends up empty. */
   public void narrowByTicks(int[] process, int[] from, int[] to, int size) {
-    order.timeline().narrow(process, from, to, firstTick, lastTick, size);
+    order.timeline().narrow(process, from, to, firstTick, lastTick, size, scratch);
     meter.charge((long) STEPS_PER_NARROWING * size);
   }
 }

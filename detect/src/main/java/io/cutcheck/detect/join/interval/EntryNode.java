@@ -58,6 +58,11 @@ public final class EntryNode extends Node {
     state.load(batch);
     int size = batch.size();
     index.findSlots(key.low, size, keyStarts, keyEnds);
+    for (int row = 0; row < size; row++) {
+      // Only to fetch both from memory, many at once.
+      int slot = Math.min(keyStarts[row] + keyEnds[row] >>> 1, steps.size() - 1);
+      low[row] = steps.value(slot) + steps.start(slot);
+    }
     findFirstSlots(state.process, state.from, size);
     boolean isCondition =
         test != null || entry.presence() || entry.map().type() == ValueType.BOOLEAN;

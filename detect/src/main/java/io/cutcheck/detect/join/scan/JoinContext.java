@@ -45,6 +45,9 @@ public final class JoinContext {
   final Reachability reachability;
   final Meter meter;
 
+  /** False at a single cut, and where any members are in some cut together. */
+  boolean timeMatters;
+
   /** The names of each nest of loops, for the plan. */
   final List<List<JoinPlan.Name>> loops = new ArrayList<>();
 
@@ -67,6 +70,7 @@ public final class JoinContext {
     this.codes = columns.codes();
     this.columns = columns;
     this.bounds = bounds;
+    this.timeMatters = !bounds.isSingleCut();
     this.reachability = new Reachability(order, clusters, meter);
     this.meter = meter;
   }

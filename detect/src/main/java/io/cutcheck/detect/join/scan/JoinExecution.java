@@ -4,6 +4,7 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.Stability;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
@@ -24,6 +25,8 @@ public final class JoinExecution {
   public JoinExecution(ConjunctiveQuery query, JoinContext context) {
     this.query = query;
     this.context = context;
+    context.timeMatters &=
+        !Stability.staysTrue(query) || Scalars.hasAggregate(Scalars.and(query.conditions()));
     this.scope =
         Scope.of(
             context,

@@ -42,11 +42,13 @@ final class Narrowing implements Stage {
 
   /** Events that a cut only has to have are always in some cut together. */
   private boolean mayNarrow(Batch batch) {
-    return Arrays.stream(batch.windows())
-        .anyMatch(
-            it ->
-                context.windowAt(it) == JoinContext.Window.CURRENT_STATE
-                    || bounds.lacksAnEvent(batch, it));
+    for (int window : batch.windows()) {
+      if (context.windowAt(window) == JoinContext.Window.CURRENT_STATE
+          || bounds.lacksAnEvent(batch, window)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** All that is needed while there is only one name, whose windows always have a cut. */

@@ -69,14 +69,14 @@ final class Pipeline {
   }
 
   private List<Scalar> inexact(List<Scalar> some) {
-    return some.stream().filter(it -> !isExact(it)).toList();
+    return Lists.filter(some, it -> !isExact(it));
   }
 
   /** Whether its first test, as soon as its names are bound, decides it for good. */
   private boolean isExact(Scalar condition) {
     return !Collections.disjoint(names, Scalars.freeNames(condition))
         && Scalars.ignoresCut(condition)
-        && Scalars.parts(condition).flatMap(it -> it.states().stream()).allMatch(scope::isSingle);
+        && !Scalars.contains(condition, it -> !Lists.all(it.states(), scope::isSingle));
   }
 
   /** The stages of the join itself. The order is asked only about cases that pass without it. */
@@ -96,9 +96,7 @@ final class Pipeline {
               place == paths.size() - 1
                   ? then(ofRanges::applyIfUseful, stage)
                   : ofRanges.before(stage));
-      stage =
-          new Filter(scope, completedBy(place).stream().filter(this::isExact).toList())
-              .before(stage);
+      stage = new Filter(scope, Lists.filter(completedBy(place), this::isExact)).before(stage);
       stage =
           place == 0 && paths.getFirst().links().isEmpty()
               ? scan(following, stage)

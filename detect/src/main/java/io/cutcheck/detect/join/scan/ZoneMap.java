@@ -36,8 +36,8 @@ final class ZoneMap {
   private int busiestProcess;
 
   /**
-   * Four for each node: the first and last tick, and the first and last state. Null at a single
-   * cut.
+   * Four for each node: the first and last tick, and the first and last state. Null unless time
+   * matters.
    */
   private int[] times;
 
@@ -61,7 +61,7 @@ final class ZoneMap {
       filter.summarise(table.rows(index.rows, first, last), zoneOfRow);
     }
     filter.mergeUpwards(firstZone, leaves);
-    if (!context.bounds.isSingleCut()) {
+    if (context.timeMatters) {
       findTimes(table, index.rows);
     }
   }

@@ -71,10 +71,12 @@ final class ZoneScan {
       nodeOfCase[i] = ZoneMap.ROOT;
       scratch[i] = maps[buckets[i]].busiestProcess();
     }
-    bounds.statesAtCut(cases, scratch, firstStates, lastStates);
-    bounds.findTicks(cases);
-    System.arraycopy(bounds.firstTick, 0, firstTicks, 0, count);
-    System.arraycopy(bounds.lastTick, 0, lastTicks, 0, count);
+    if (table.scope.context.timeMatters) {
+      bounds.statesAtCut(cases, scratch, firstStates, lastStates);
+      bounds.findTicks(cases);
+      System.arraycopy(bounds.firstTick, 0, firstTicks, 0, count);
+      System.arraycopy(bounds.lastTick, 0, lastTicks, 0, count);
+    }
   }
 
   /** Also drops the cases that have come to their end. False if none is left. */

@@ -29,7 +29,9 @@ public final class RunningTotalRule implements Rule<SymbolicGoal> {
     PlanningContext nested = context.nested(context.stepsOfPasses(EngineLimits.BALANCE_PASSES));
     try {
       RunningTotal total = new RunningTotal(nested);
-      Formula rest = new Binder(context.trace()).bind(goal.predicate(), nested.formulas(), total);
+      Formula rest =
+          new Binder(context.trace(), context.indexes())
+              .bind(goal.predicate(), nested.formulas(), total);
       if (total.mayHaveWrapped()) {
         return Optional.empty();
       }

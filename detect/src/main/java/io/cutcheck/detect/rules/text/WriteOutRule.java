@@ -116,6 +116,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   }
 
   static Formula bind(SymbolicGoal goal, PlanningContext context) {
-    return new Binder(context.trace()).bind(goal.predicate(), context.formulas());
+    return new Binder(context.trace(), context.indexes())
+        .bind(goal.predicate(), context.formulas());
   }
 }
