@@ -2,12 +2,14 @@ package io.cutcheck.detect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.detect.bind.AddendSink;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaEvaluator;
 import io.cutcheck.detect.formula.LinearConstraint;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.induction.EventInduction;
+import io.cutcheck.detect.induction.RunningTotal;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Planner;
@@ -111,6 +113,41 @@ class EventInductionTest {
           Query query = Queries.parse("possibly " + text + " " + relation);
           DetectorTest.compare(Detectors.withoutJoins(trace), truth, query);
         });
+  }
+
+  @Test
+  void aRunningTotalHasTheValueOfItsAddendsAtEveryCut() {
+    AtomicInteger taken = new AtomicInteger();
+    forEachSum(
+        (trace, truth, text) ->
+            withContext(
+                trace,
+                context -> {
+                  Query query = Queries.parse("possibly " + text + " != " + text.length() % 3);
+
+                  RunningTotal total = new RunningTotal(context);
+                  Formula formula =
+                      new Binder(trace)
+                          .bind(query.predicate(), context.formulas(), counting(total, taken));
+                  for (int[] cut : truth.cuts()) {
+                    assertThat(context.isTrue(formula, cut)).isEqualTo(truth.isTrue(query, cut));
+                  }
+                }));
+    assertThat(taken).hasValueGreaterThan((int) RUNS);
+  }
+
+  private static AddendSink counting(RunningTotal total, AtomicInteger taken) {
+    return new AddendSink() {
+      @Override
+      public boolean add(Formula present, Formula guard, Term value, long factor) {
+        return total.add(present, guard, value, factor) && taken.incrementAndGet() > 0;
+      }
+
+      @Override
+      public Term drain(Term rest) {
+        return total.drain(rest);
+      }
+    };
   }
 
   /** Whether the sum is found to be linear. */

@@ -6,6 +6,9 @@ import com.google.ortools.Loader;
 import com.google.ortools.graph.MaxFlow;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.Flow;
+import io.cutcheck.query.proof.SumBound;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
@@ -54,6 +57,42 @@ class MaximumClosureTest {
           assertAgreesWithOrTools(
               new WeightedOrder(problem.order(), problem.weights(), ClosureTuning.DEFAULT));
         });
+  }
+
+  @Test
+  void aFlowAlongCausesProvesWhatItClaimsAndMostlyFindsOne() {
+    int found = 0;
+    for (long seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      EventOrder order = EventOrder.of(RandomRuns.of(seed, random.nextInt(2, 9), 1_500).trace());
+      WeightedOrder problem =
+          new WeightedOrder(order, risesAfterFalls(order, random), ClosureTuning.DEFAULT);
+      EventBox all = new EventBox(order, order.least(), order.greatest());
+      if (CausalFlow.below(1, all, problem.sum(), Meter.unlimited()).orElse(null)
+          instanceof Flow flow) {
+        found++;
+        var proof =
+            new MaximumClosure.NotReached(new int[0], List.of(new SumBound.Window(0, 0, flow)));
+        assertThat(problem.boundProvedBy(proof)).isZero();
+      }
+    }
+    assertThat(found).isGreaterThan(80);
+  }
+
+  /** Each rise has a fall of its own, somewhere in its past, so no cut weighs more than 0. */
+  private static long[] risesAfterFalls(EventOrder order, SplittableRandom random) {
+    long[] weights = new long[order.events().count()];
+    for (int pair = 0; pair < 60; pair++) {
+      int rise = random.nextInt(weights.length);
+      int process = random.nextInt(order.events().processCount());
+      int state = order.leastCutWith(rise)[process] - random.nextInt(1 << random.nextInt(7));
+      if (state > 0) {
+        int amount = random.nextInt(1, 5);
+        weights[rise] += amount;
+        weights[order.events().event(process, state)] -= amount;
+      }
+    }
+    return weights;
   }
 
   @Test

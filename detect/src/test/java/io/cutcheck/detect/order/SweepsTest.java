@@ -71,7 +71,8 @@ class SweepsTest {
       int[] from = order.least();
       int[] to = order.greatest();
       int[] ticks = IntStream.of(processes).map(_ -> tick).toArray();
-      timeline.narrow(processes, from, to, ticks, ticks, processes.length);
+      timeline.narrow(
+          processes, from, to, ticks, ticks, processes.length, new int[2][processes.length]);
       assertThat(from).isEqualTo(least);
       assertThat(to).isEqualTo(greatest);
     }
