@@ -100,19 +100,6 @@ public final class Edges {
     return targets[edge];
   }
 
-  /** Of the edges from one up to another, the greatest target that is below the limit, or -1. */
-  public int greatestTargetBelow(int fromEdge, int endEdge, int limit) {
-    int greatest = -1;
-    for (int edge = fromEdge; edge < endEdge; edge += 2) {
-      int one = targets[edge];
-      int other = targets[Math.min(edge + 1, endEdge - 1)];
-      greatest =
-          Math.max(
-              greatest, Math.max(one | limit - 1 - one >> 31, other | limit - 1 - other >> 31));
-    }
-    return greatest;
-  }
-
   public Edges reversed() {
     int events = first.length - 1;
     int[] ends = runningTotals(tally(targets, count(), events + 1));
