@@ -159,6 +159,11 @@ public final class Permit implements SafePoint, AutoCloseable {
     late = true;
   }
 
+  /** Whether an upload's acknowledgement waits for this work. */
+  public boolean acknowledges() {
+    return acknowledges;
+  }
+
   boolean isSmall() {
     return Scheduler.isSmall(fullCost);
   }
