@@ -518,3 +518,11 @@ Marking the batches for every upload would be simpler still, but a night that se
 | `PlainCatalog` (`db122e22`) | the model follows the new rule, and compares as much as before |
 | `FaultyIndexesTest` | as strict in that no slip may give a false verdict |
 | `ThresholdsTest`, `LargeBucketsTest` | one query of each is respelled to stay hard, and the assertions are the same |
+
+## The reproductions about jobs, and repair of small files
+
+The 25 reproductions about jobs ran once at `b8dd96e2`, two at a time on five cores, at a load of 20 to 70. **All 23 that have a script kept their promise**, unchanged. The other two are tests of the project.
+
+The late copies of seed 81512 are mended: small files with the same replicas now share each call and command of their repair. Five idle nodes held 15,000 runs that had come singly.
+One was killed, and its 8,973 files were back after 19 s, of which 14 are its session and `--repair-after`. That took 132 commands. Each file still has a sync of its own, and their folders share one commit.
+The first version sent a whole group to one newcomer. `SpreadTest` and `RepairShareTest` failed: a run's report parted from its logs, and one node got too much. Now each file goes where it would have gone alone.
