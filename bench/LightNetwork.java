@@ -2,6 +2,7 @@ import module java.base;
 
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Membership;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Transport;
 
@@ -15,6 +16,9 @@ final class LightNetwork {
   final Map<String, LongAdder> toKeepers = new ConcurrentHashMap<>();
   private final Map<String, List<PeerEndpoint>> nodes = new ConcurrentHashMap<>();
   private final Map<String, Pattern> patterns = new ConcurrentHashMap<>();
+
+  private final Queue<Runnable> listeners = new ConcurrentLinkedQueue<>();
+  private volatile List<Member> members;
 
   private record Request(Matcher path, byte[] body) implements PeerEndpoint.Request {
     @Override
@@ -41,6 +45,42 @@ final class LightNetwork {
 
   void serve(String node, List<PeerEndpoint> endpoints) {
     nodes.put(node, endpoints);
+  }
+
+  /** Each node keeps its own list, but all go by a common copy that changes only every 5 s. */
+  synchronized Membership membersFor(Membership own) {
+    if (members == null) {
+      members = own.list();
+      Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(() -> share(own.list()), 1, 5, TimeUnit.SECONDS);
+    }
+    return new Membership() {
+      @Override
+      public Member self() {
+        return own.self();
+      }
+
+      @Override
+      public List<Member> list() {
+        return members;
+      }
+
+      @Override
+      public void onChange(Runnable listener) {
+        listeners.add(listener);
+      }
+
+      @Override
+      public boolean leadsEnsemble() {
+        return false;
+      }
+    };
+  }
+
+  private void share(List<Member> now) {
+    if (!now.equals(members)) {
+      members = now;
+      listeners.forEach(Runnable::run);
+    }
   }
 
   Transport beside(Transport real) {

@@ -53,7 +53,7 @@ private final Migration migration;
   LightNode(Path data, CoordinationOptions place, LightNetwork network) throws IOException {
     coordination = Coordination.connect(place);
     var transport = network.beside(new HttpTransport(place.credentials(), coordination));
-    peers = new Peers(coordination, transport, tasks);
+    peers = new Peers(network.membersFor(coordination), transport, tasks);
     var terms = new StoreSettings(3, Duration.ofDays(14), Duration.ofSeconds(10), 0);
     migration = new Migration(data, 3, terms.retention(), Optional.empty(), coordination.curator(), null, peers, tasks);
     log = CatalogService.start(data, peers, coordination, tasks, Optional.empty(), 3, migration);

@@ -22,6 +22,7 @@ import io.cutcheck.query.Status;
  */
 class Thousand {
   static final int PORT = Integer.getInteger("port", 28000);
+  static final Duration BETWEEN_STARTS = Duration.ofMillis(Integer.getInteger("starts", 50));
   static final int QUESTIONS = 49;
   static final String KEEPERS = Stream.of(10, 14, 18).map(it -> "127.0.0.1:" + (PORT + it)).collect(Collectors.joining(","));
 
@@ -50,12 +51,15 @@ class Thousand {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
     sideBySide(keepers.length, this::startKeeper);
     Thread.ofPlatform().daemon().start(this::report);
-    for (int i = 0; i < Integer.parseInt(arguments[4]) - keepers.length; i++) {
+    persist(() -> client(0).get("/v1/cluster"));
+    timed("all have joined", () -> sideBySide(Integer.parseInt(arguments[4]) - keepers.length, i -> {
+      Thread.sleep(BETWEEN_STARTS.multipliedBy(i));
       Path data = Files.createDirectories(Path.of(arguments[3], "n" + i));
       var flags = CoordinationFlags.parse("--host=127.1.%d.%d".formatted(i / 250, 1 + i % 250), "--no-keeper", "--keepers=" + KEEPERS, "--credentials=" + folder.resolve("credentials"));
-      nodes.add(new LightNode(data, flags.resolve(data, PORT), network));
-    }
-    timed("all have joined", () -> sideBySide(nodes.size(), i -> nodes.get(i).join()));
+      var node = new LightNode(data, flags.resolve(data, PORT), network);
+      nodes.add(node);
+      node.join();
+    }));
     String suite = IntStream.range(0, QUESTIONS).mapToObj("[q%1$d]\nquery = 'possibly sum(p.x for p in procs) == %1$d'\n"::formatted).collect(Collectors.joining());
     timed("the suite is stored", () -> { client(0).putSuite("suite", suite); return null; });
     for (String step : List.of(arguments).subList(5, arguments.length)) {

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.archive;
 import io.cutcheck.cluster.archive.BlockHome.Generation;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ public final class BucketArchive implements LogArchive {
   }
 
   @Override
-  public boolean isBlank() throws IOException {
+  public boolean isBlank(List<Member> nodes) throws IOException {
     return log.lastGeneration() == 0;
   }
 

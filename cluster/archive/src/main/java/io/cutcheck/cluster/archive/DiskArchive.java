@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The archive on the disks of three nodes, the holders, which each block lists. */
 public final class DiskArchive implements LogArchive {
@@ -77,8 +78,12 @@ public final class DiskArchive implements LogArchive {
   }
 
   @Override
-  public boolean isBlank() throws IOException, InterruptedException {
-    List<Member> members = holders.all();
+  public boolean isBlank(List<Member> nodes) throws IOException, InterruptedException {
+    Peers peers = holders.peers();
+    List<Member> members =
+        Stream.concat(
+                Stream.of(peers.self()), nodes.stream().filter(node -> !peers.isSelf(node.id())))
+            .toList();
     Map<Member, Inventory> answers = holders.poll(members, Holder::inventory).all();
     boolean blank = answers.values().stream().allMatch(disk -> disk.ranges().isEmpty());
     List<String> silent =

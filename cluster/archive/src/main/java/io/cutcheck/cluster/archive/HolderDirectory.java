@@ -31,7 +31,8 @@ record HolderDirectory(Peers peers, BackgroundTasks tasks, Supplier<Holder> own)
         others.stream().filter(node -> !likely.contains(node.id())).toList());
   }
 
-  <T> HolderPoll<T> poll(List<Member> nodes, HolderPoll.Question<T> question) {
+  <T> HolderPoll<T> poll(List<Member> nodes, HolderPoll.Question<T> question)
+      throws InterruptedException {
     return new HolderPoll<>(nodes, this::of, tasks, question);
   }
 }

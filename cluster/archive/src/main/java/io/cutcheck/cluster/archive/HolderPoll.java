@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.peer.FanOut;
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,11 +37,13 @@ final class HolderPoll<T> {
       List<Member> nodes,
       Function<Member, Holder> holders,
       BackgroundTasks tasks,
-      Question<T> question) {
+      Question<T> question)
+      throws InterruptedException {
     this.tasks = tasks;
-    startedAtNanos = tasks.clock().nanoTime();
+    var fanOut = new FanOut(tasks);
     open = nodes.size();
     for (Member node : nodes) {
+      Runnable ended = fanOut.awaitTurn();
       tasks.once(
           "asking a holder",
           () -> {
@@ -48,9 +51,12 @@ final class HolderPoll<T> {
               arriving.add(new Answer<>(node, question.ask(holders.apply(node)), null));
             } catch (IOException e) {
               arriving.add(new Answer<>(node, null, e));
+            } finally {
+              ended.run();
             }
           });
     }
+    startedAtNanos = tasks.clock().nanoTime();
   }
 
   /** The next answer of that kind; empty once all have answered or failed. */

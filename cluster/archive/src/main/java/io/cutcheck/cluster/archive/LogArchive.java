@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,11 +22,11 @@ public interface LogArchive {
   }
 
   /**
-   * Whether no block of any cluster is to be seen.
+   * Whether no block of any cluster is to be seen, in the bucket or else here and on these nodes.
    *
    * @throws Unavailable if a member or the bucket does not answer
    */
-  boolean isBlank() throws IOException, InterruptedException;
+  boolean isBlank(List<Member> nodes) throws IOException, InterruptedException;
 
   /**
    * Makes block 1, and stores nothing.

@@ -296,9 +296,9 @@ class BucketArchiveTest {
         simulated -> {
           cluster = simulated;
           bucket = new MemoryBucket(honours);
-          assertThat(open().isBlank()).isTrue();
+          assertThat(open().isBlank(List.of())).isTrue();
           var leader = new ScriptedLeader(open()).write(3);
-          assertThat(open().isBlank()).isFalse();
+          assertThat(open().isBlank(List.of())).isFalse();
           story.play(leader);
         });
   }

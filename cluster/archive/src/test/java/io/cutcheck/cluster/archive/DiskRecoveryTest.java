@@ -168,7 +168,7 @@ class DiskRecoveryTest {
           LogArchive archive = nodes.archive("a");
           var rows = TestRows.writer(List.of(8L));
           Snapshot old = archive.store(BlockId.origin(5), 1, Optional.empty(), rows);
-          assertThat(archive.isBlank()).isTrue();
+          assertThat(archive.isBlank(cluster.node("c").peers().all())).isTrue();
           LogBlock first = archive.found(5, Optional.of(old), 1, TestBlocks.payload(9));
           nodes.stop("a");
 
@@ -176,7 +176,7 @@ class DiskRecoveryTest {
           nodes.archive("b").confirm(first);
 
           LogArchive other = nodes.archive("c");
-          assertThat(other.isBlank()).isFalse();
+          assertThat(other.isBlank(cluster.node("c").peers().all())).isFalse();
           assertThat(TestRows.load(other, other.survey(ANY))).containsExactly(8L, 9L);
           for (TestDisk disk : nodes.disks.values()) {
             Files.deleteIfExists(new SnapshotShelf(disk.folder().resolve("snapshots")).fileOf(old));

@@ -53,6 +53,10 @@ public final class MemberList {
     departureListeners.add(listener);
   }
 
+  synchronized int size() {
+    return byZnode.size();
+  }
+
   synchronized void add(String znode) {
     byZnode.computeIfAbsent(znode, MemberNames::decode);
     changed();

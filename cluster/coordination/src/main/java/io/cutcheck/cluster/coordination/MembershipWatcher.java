@@ -30,13 +30,18 @@ import org.slf4j.LoggerFactory;
  * since the znode's name is the whole record. The full list is read once a session, and again only
  * if there were more changes than notifications. In a storm of changes, as when a thousand nodes
  * start, the node drops its watch and polls the list instead, less often the longer the list is.
+ * The keepers are few, and always keep theirs.
  */
 final class MembershipWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipWatcher.class);
   private static final String PATH = "/members";
   private static final Duration RETRY = Duration.ofMillis(500);
-  private static final int STORM_NOTICES_A_SECOND = 16;
-  private static final int STORM_POLL_MILLIS_A_MEMBER = 3;
+  private static final int MOST_NOTICES_A_SECOND = 16;
+
+  /** To all nodes together. */
+  private static final int CLUSTERS_NOTICES_A_SECOND = 1500;
+
+  private static final int STORM_POLL_MILLIS_A_MEMBER = 5;
 
   private final CuratorFramework curator;
   private final MemberList members;
@@ -234,11 +239,12 @@ final class MembershipWatcher implements AutoCloseable {
   private void sitOutStorm() throws Exception {
     if (watching) {
       watching = false;
-      curator.watchers().remove(watcher).ofType(Watcher.WatcherType.Any).quietly().forPath(PATH);
+      // Removing one watcher would leave the server sending its notices.
+      curator.watchers().removeAll().ofType(Watcher.WatcherType.Any).quietly().forPath(PATH);
       return;
     }
     int before = changesKnown.get();
-    if (relist() && changesKnown.get() - before < STORM_NOTICES_A_SECOND) {
+    if (relist() && changesKnown.get() - before < stormNotices()) {
       storm = false;
     }
   }
@@ -277,10 +283,14 @@ final class MembershipWatcher implements AutoCloseable {
       secondBeganNanos = System.nanoTime();
       noticesThisSecond = 0;
     }
-    if (++noticesThisSecond == STORM_NOTICES_A_SECOND) {
+    if (++noticesThisSecond >= stormNotices() && !storm && !runsServer.getAsBoolean()) {
       storm = true;
       wakeUps.release();
     }
+  }
+
+  private int stormNotices() {
+    return Math.clamp(CLUSTERS_NOTICES_A_SECOND / (1 + members.size()), 3, MOST_NOTICES_A_SECOND);
   }
 
   private long session() throws Exception {

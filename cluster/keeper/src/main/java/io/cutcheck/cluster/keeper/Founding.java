@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -30,7 +31,16 @@ final class Founding {
   private final LeaderInbox inbox;
   private final long cluster;
 
-  Founding(LogContext context, Arbiter.Session session, ChainWriter chain, LeaderInbox inbox) {
+  /** In a large cluster these are not asked twice in one session. Only keepers get reminders. */
+  private final Set<Member> blank;
+
+  Founding(
+      LogContext context,
+      Arbiter.Session session,
+      ChainWriter chain,
+      LeaderInbox inbox,
+      Set<Member> blank) {
+    this.blank = blank;
     this.context = context;
     this.session = session;
     this.chain = chain;
@@ -118,13 +128,23 @@ final class Founding {
   }
 
   private void requireBlank() throws IOException, InterruptedException {
-    if (WentBack.among(context.sightings(), CatalogView.BLANK).orElse(null)
-        instanceof WentBack evidence) {
+    List<Member> asked =
+        context.peers().all().stream()
+            .filter(
+                node ->
+                    !context.peers().isLarge()
+                        || context.keepers().nodes().contains(node.id())
+                        || !blank.contains(node))
+            .toList();
+    var shown =
+        context.ask(asked.stream().map(Member::id).toList(), LogCall.SIGHTINGS, context.keeper());
+    if (WentBack.among(shown, CatalogView.BLANK).orElse(null) instanceof WentBack evidence) {
       throw evidence;
     }
-    if (!context.archive().isBlank()) {
+    if (!context.archive().isBlank(asked)) {
       throw new WentBack("the archive has blocks, but the keepers know of none");
     }
+    asked.stream().filter(node -> shown.containsKey(node.id())).forEach(blank::add);
   }
 
   private Transaction firstChanges(Rows base) {

@@ -3,8 +3,10 @@ package io.cutcheck.cluster.keeper;
 import io.cutcheck.cluster.archive.Diverged;
 import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.keeper.RequestQueue.Pending;
+import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -84,13 +86,14 @@ final class Leader implements KeeperRole {
   void run() throws IOException, InterruptedException {
     var chain = new ChainWriter(context, session);
     var start = new LeaderStart(context, chain, continuity);
+    var blankMembers = new HashSet<Member>();
     long since = context.clock().nanoTime();
     while (!session.hasEnded()) {
       try {
         if (chain.head().stopped() != null) {
           show(chain.head().stopped());
         } else if (chain.head().block() == null) {
-          new Founding(context, session, chain, inbox).run(this::show);
+          new Founding(context, session, chain, inbox, blankMembers).run(this::show);
           if (chain.head().block() != null) {
             start.skipChecks();
             continue;

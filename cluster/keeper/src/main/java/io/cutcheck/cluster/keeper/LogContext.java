@@ -3,6 +3,7 @@ package io.cutcheck.cluster.keeper;
 import io.cutcheck.cluster.archive.LogArchive;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.peer.FanOut;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.time.Duration;
@@ -46,13 +47,26 @@ record LogContext(
     return new LogCall.Caller(replica.recent().newest(), level);
   }
 
-  /** Asks these nodes at once. The answers are in their order, and lack those that failed. */
+  /** Asks these nodes side by side. The answers are in their order, and lack those that failed. */
   <Q, A> Map<String, A> ask(List<String> nodes, LogCall<Q, A> call, Q question)
       throws InterruptedException {
     var pending = new LinkedHashMap<String, Future<A>>();
-    nodes.forEach(node -> pending.put(node, tasks.submit(() -> calls.call(node, call, question))));
     var answers = new LinkedHashMap<String, A>();
+    var fanOut = new FanOut(tasks);
     try {
+      for (String node : nodes) {
+        Runnable ended = fanOut.awaitTurn();
+        pending.put(
+            node,
+            tasks.submit(
+                () -> {
+                  try {
+                    return calls.call(node, call, question);
+                  } finally {
+                    ended.run();
+                  }
+                }));
+      }
       for (Map.Entry<String, Future<A>> asked : pending.entrySet()) {
         try {
           answers.put(asked.getKey(), asked.getValue().get());

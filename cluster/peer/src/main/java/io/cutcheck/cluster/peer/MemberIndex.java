@@ -32,6 +32,11 @@ record MemberIndex(
     return new MemberIndex(members, draining, byId, all, workers);
   }
 
+  boolean has(Member session) {
+    return byId.get(session.id()) instanceof Member known
+        && (known.equals(session) || source.contains(session));
+  }
+
   boolean isWorker(Member node) {
     return !draining.contains(node.id())
         && !(node.runsZooKeeper()

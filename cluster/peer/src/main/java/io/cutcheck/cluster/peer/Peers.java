@@ -9,7 +9,6 @@ import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +49,10 @@ public final class Peers {
   private static final Duration SILENT_AFTER = Duration.ofSeconds(2);
 
   private static final Duration FORMER_MEMBERS_SILENCE = Duration.ofSeconds(1);
+  private static final Duration A_ROUTINE_CALL = Duration.ofMillis(20);
   private static final int COORDINATORS = 2;
+
+  private record Listener(Consumer<String> joined, Consumer<String> left) {}
 
   private final Membership membership;
   private final Transport transport;
@@ -63,6 +65,8 @@ public final class Peers {
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Member> formerMembers = new ConcurrentHashMap<>();
   private final List<Consumer<String>> silenceListeners = new CopyOnWriteArrayList<>();
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private volatile MemberIndex announced;
   private volatile MemberIndex index = MemberIndex.of(List.of(), Set.of());
   private volatile Set<String> draining = Set.of();
 
@@ -72,10 +76,10 @@ public final class Peers {
     this.tasks = tasks;
     this.clock = tasks.clock();
     this.startedAtNanos = clock.nanoTime();
+    announced = MemberIndex.of(membership.list(), Set.of());
+
     onChange(failedAtNanos::remove, node -> leftAtNanos.put(node, clock.nanoTime()));
-    Runnable remember = () -> all().forEach(member -> formerMembers.put(member.id(), member));
-    membership.onChange(remember);
-    remember.run();
+    membership.onChange(this::announceChanges);
   }
 
   public Member self() {
@@ -104,6 +108,22 @@ public final class Peers {
 
   public boolean isLarge() {
     return all().size() >= MemberIndex.LARGE;
+  }
+
+  /**
+   * The pause between two routine calls of a node to the keepers. It grows in a large cluster, so
+   * that all nodes together make about fifty of each kind a second.
+   */
+  public Duration pace(Duration usual) {
+    Duration shared = A_ROUTINE_CALL.multipliedBy(isLarge() ? all().size() : 0);
+    return shared.compareTo(usual) > 0 ? shared : usual;
+  }
+
+  /** Spreads the calls with which all nodes of a large cluster would answer the same news. */
+  public void stagger() throws InterruptedException {
+    if (isLarge()) {
+      clock.sleep(Duration.ofNanos(tasks.random().nextLong(pace(A_ROUTINE_CALL).toNanos())));
+    }
   }
 
   public boolean isWorker() {
@@ -194,15 +214,22 @@ public final class Peers {
 
   /** Hears of every new session, and of every node that is left without one. Must not block. */
   public void onChange(Consumer<String> joined, Consumer<String> left) {
-    Set<Member> known = new HashSet<>(membership.list());
-    membership.onChange(
-        () -> {
-          MemberIndex now = index();
-          known.stream().map(Member::id).filter(id -> !now.byId().containsKey(id)).forEach(left);
-          now.source().stream().filter(m -> !known.contains(m)).map(Member::id).forEach(joined);
-          known.clear();
-          known.addAll(now.source());
-        });
+    listeners.add(new Listener(joined, left));
+  }
+
+  private void announceChanges() {
+    MemberIndex before = announced;
+    MemberIndex now = index();
+    announced = now;
+    List<String> gone =
+        before.byId().keySet().stream().filter(id -> !now.byId().containsKey(id)).toList();
+    List<String> fresh =
+        now.source().stream().filter(node -> !before.has(node)).map(Member::id).toList();
+    gone.forEach(id -> formerMembers.put(id, before.byId().get(id)));
+    for (Listener listener : listeners) {
+      gone.forEach(listener.left());
+      fresh.forEach(listener.joined());
+    }
   }
 
   /**
@@ -300,7 +327,8 @@ public final class Peers {
   public List<Member> leftButAnswering(List<String> nodes) {
     return nodes.stream()
         .filter(node -> !isSelf(node) && find(node).isEmpty() && trusts(node))
-        .flatMap(node -> Stream.ofNullable(formerMembers.get(node)))
+        .flatMap(
+            node -> Stream.ofNullable(announced.byId().getOrDefault(node, formerMembers.get(node))))
         .filter(this::answersAKnock)
         .toList();
   }

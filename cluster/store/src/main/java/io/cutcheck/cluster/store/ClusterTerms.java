@@ -142,6 +142,7 @@ final class ClusterTerms {
     }
     boolean settled = founded && !awaitsAnotherKernel(views.terms());
     tasks.clock().<Boolean>await(settled ? LOOK_AGAIN : LOOK_AGAIN_SOON, changes::tryAcquire);
+    peers.stagger();
   }
 
   private void record(Terms known) throws IOException {
