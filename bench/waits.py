@@ -1,17 +1,19 @@
 #!/usr/bin/env python3
 """Measures how long small runs wait on a cluster of one-core nodes with TLS, each pinned to a core of its own.
 
-  bench/waits.py [--nodes N] [--only idle,night,silent] --small RUN... [--large RUN...]
+  bench/waits.py [--nodes N] [--only idle,night,folder,silent] --small RUN... [--large RUN...]
 
   idle    each node's share of its core once the cluster has nothing to do
   night   the waits of five small runs a second, while three large ones for each node are kept open
-  silent  at 70% of the small runs' full load, what freezing a node adds to the next 30 s's slowest 1%:
+  folder  the same for a folder of 50 small runs at a time: how long `submit --wait` takes, with its own start
+  silent  at 70% of the small runs' best full load so far, what freezing a node adds to the next 30 s's slowest 1%:
           one that is no keeper, a keeper that follows, the catalog's leader, and ZooKeeper's
 
 Each RUN is a folder with its suite.toml. Steady.java sends them, and compares every report with the local one.
 """
 import argparse
 import itertools
+import json
 import math
 import os
 import re
@@ -22,9 +24,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from cluster import Cluster
+from cluster import Cluster, verdicts
 
 BENCH = Path(__file__).resolve().parent
+RUNS_A_FOLDER = 50
 VICTIMS = ["plain", "follower", "catalog", "zookeeper"]
 LEAD_IN_SECONDS, CALM_SECONDS, WINDOW_SECONDS = 5, 10, 30
 
@@ -84,6 +87,32 @@ def night(small: Traffic, large: Traffic, seconds: int) -> None:
     print(f"night: {len(runs)} small runs beside {len(large.waits(background))} large ones: median {median} s, slowest 1% {slowest(runs, 0)} s", flush=True)
 
 
+def folders(small: Traffic, large: Traffic, seconds: int) -> None:
+    cluster, secrets, night = small.cluster, small.cluster.folder / "credentials", small.cluster.folder / "folder"
+    tars = list(itertools.islice(itertools.cycle(small.tars), RUNS_A_FOLDER))
+
+    def submit() -> float:
+        batch = f"folder-{time.time_ns()}"
+        shutil.rmtree(night, ignore_errors=True)
+        for number, tar in enumerate(tars):
+            shutil.unpack_archive(tar, night / f"{batch}-{number:03}")
+        command = [cluster.launcher, "submit", night, "--suite", small.suite, "--batch", batch, "--wait", "--json", "--cacert", secrets / "ca.pem",
+                   "--token-file", secrets / "write.token", "--server", ",".join(node["url"] for node in cluster.nodes)]
+        began, reports = time.monotonic(), subprocess.run(command, capture_output=True, check=False).stdout.splitlines()
+        took = time.monotonic() - began
+        for tar, report in zip(tars, reports, strict=True):
+            assert verdicts(json.loads(report)) == verdicts(json.loads(Path(f"{tar}.json").read_text())), report
+        return round(took, 1)
+
+    alone = [submit() for _ in range(3)]
+    background = large.start(f"open:{3 * len(cluster.nodes)}:{seconds + WINDOW_SECONDS}")
+    time.sleep(WINDOW_SECONDS - LEAD_IN_SECONDS)
+    end, beside = time.monotonic() + seconds, []
+    while time.monotonic() < end:
+        beside.append(submit())
+    print(f"folder: {alone} s alone, and {beside} s beside {len(large.waits(background))} large runs", flush=True)
+
+
 def roles(cluster: Cluster) -> dict[str, int]:
     def last_led(node: int) -> str:
         return max(re.findall(r"^(\S+) .* this keeper leads the catalog", Path(cluster.nodes[node]["log"]).read_text(), re.MULTILINE), default="")
@@ -112,7 +141,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--launcher", default=str(BENCH.parent / "cutcheck"))
     parser.add_argument("--nodes", type=int, default=6)
-    parser.add_argument("--only", default="idle,night,silent")
+    parser.add_argument("--only", default="idle,night,folder,silent")
     parser.add_argument("--victims", default=",".join(VICTIMS))
     parser.add_argument("--seconds", type=int, default=90, help="of the warm-up, and of the night")
     parser.add_argument("--dir", help="where the nodes' data goes")
@@ -123,6 +152,7 @@ def main() -> None:
     options = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="waits-", dir=options.dir))
     cluster = Cluster(options, sorted(os.sched_getaffinity(0))[: options.nodes], folder)
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[options.nodes :] or cluster.cores)
     try:
         small = Traffic(cluster, options.small)
         rate = small.full_rate(options.seconds)
@@ -130,7 +160,10 @@ def main() -> None:
             idle(cluster)
         if "night" in options.only:
             night(small, Traffic(cluster, options.large), options.seconds)
+        if "folder" in options.only:
+            folders(small, Traffic(cluster, options.large), options.seconds)
         for role in options.victims.split(",") if "silent" in options.only else ():
+            rate = max(rate, small.full_rate(WINDOW_SECONDS))
             silent(small, 0.7 * rate, role)
     finally:
         cluster.down()
