@@ -53,6 +53,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   boolean lacksMemory;
 
   private final long fullCost;
+  private final boolean small;
   private volatile double shareLeft = 1;
   private volatile boolean late;
   private volatile WorkClass askedAs;
@@ -65,7 +66,9 @@ public final class Permit implements SafePoint, AutoCloseable {
       ServiceHistory history,
       long memory,
       long cost,
-      boolean acknowledges) {
+      boolean acknowledges,
+      boolean small) {
+    this.small = small;
     this.scheduler = scheduler;
     this.clock = clock;
     this.workClass = workClass;
@@ -165,7 +168,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   }
 
   boolean isSmall() {
-    return Scheduler.isSmall(fullCost);
+    return small;
   }
 
   long cost() {

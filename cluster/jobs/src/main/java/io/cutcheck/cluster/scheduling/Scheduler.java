@@ -96,7 +96,7 @@ public final class Scheduler {
    * @param cost the size of the work, in MiB of trace
    */
   public Permit request(WorkClass workClass, ServiceHistory history, long memory, long cost) {
-    return add(workClass, history, memory, cost, false);
+    return add(workClass, history, memory, cost, false, isSmall(cost));
   }
 
   /** The same, for work that has just been asked for. */
@@ -117,14 +117,25 @@ public final class Scheduler {
    * within that it goes before all checks, and pauses those that have begun.
    */
   public Permit requestToAcknowledge(long memory, long cost) {
-    return add(WorkClass.UPLOAD, new ServiceHistory(clock.nanoTime()), memory, cost, true);
+    return add(
+        WorkClass.UPLOAD, new ServiceHistory(clock.nanoTime()), memory, cost, true, isSmall(cost));
+  }
+
+  /** The same for so many small runs, which together pass large ones as each alone would. */
+  public Permit requestToAcknowledgeSmall(long memory, int runs) {
+    return add(WorkClass.UPLOAD, new ServiceHistory(clock.nanoTime()), memory, runs, true, true);
   }
 
   private Permit add(
-      WorkClass workClass, ServiceHistory history, long memory, long cost, boolean acknowledges) {
+      WorkClass workClass,
+      ServiceHistory history,
+      long memory,
+      long cost,
+      boolean acknowledges,
+      boolean small) {
     long wanted = memory == Permit.ALL_MEMORY ? memory : Math.min(memory, memoryBytes);
     history.askedAs(workClass);
-    var permit = new Permit(this, clock, workClass, history, wanted, cost, acknowledges);
+    var permit = new Permit(this, clock, workClass, history, wanted, cost, acknowledges, small);
     update(
         () -> {
           if (acknowledges && usesAllCores()) {

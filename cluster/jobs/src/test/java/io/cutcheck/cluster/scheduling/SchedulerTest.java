@@ -248,6 +248,20 @@ class SchedulerTest {
   }
 
   @Test
+  void aPackOfSmallRunsIsAdmittedBesideALargeValidation() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          Scheduler scheduler = new TestNode(cluster, 1).scheduler();
+          scheduler.requestToAcknowledge(FULL_SIZE, 200);
+          assertThat(scheduler.requestToAcknowledge(1, 128).awaitAdmission(Duration.ZERO))
+              .isFalse();
+          assertThat(scheduler.requestToAcknowledgeSmall(1, 128).awaitAdmission(Duration.ZERO))
+              .isTrue();
+        });
+  }
+
+  @Test
   void aPersonsQueryIsAnsweredAtOnceOnAnOverloadedNode() {
     SimulatedCluster.play(
         0,

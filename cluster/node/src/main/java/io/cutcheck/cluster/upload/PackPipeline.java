@@ -41,7 +41,6 @@ public record PackPipeline(
    */
   List<PackReceipt> take(List<ArrivedUpload> uploads, boolean oneFile, Runnable queued)
       throws IOException, InterruptedException {
-    recorder.store().requireReplicas();
     if (oneFile) {
       awaitShortLine();
     }

@@ -44,7 +44,7 @@ public record PackValidator(Scheduler scheduler, UploadValidator alone) {
 
   /** The memory for them all, which is needed until they are recorded. */
   Permit request(List<ArrivedUpload> uploads) {
-    return scheduler.requestToAcknowledge(
+    return scheduler.requestToAcknowledgeSmall(
         UploadValidator.SLACK_BYTES + memory(uploads), uploads.size());
   }
 

@@ -139,23 +139,33 @@ public final class UploadAdmission {
   }
 
   /** Looks at the backlog and adds to it in one step, so that the next of a burst sees more. */
-  synchronized boolean reserve(long estimate, LongPredicate atBacklog) throws Unavailable {
+  boolean reserve(long estimate, LongPredicate atBacklog) throws Unavailable {
+    return reserve(estimate, Scheduler.isSmall(cost(estimate)), atBacklog);
+  }
+
+  private synchronized boolean reserve(long estimate, boolean small, LongPredicate atBacklog)
+      throws Unavailable {
     if (!atBacklog.test(backlog())) {
       return false;
     }
-    requireRoom(estimate);
+    requireRoom(small);
     reserved.addAndGet(scheduler.cost(estimate));
     return true;
   }
 
   /** Reserves whatever the backlog, and waits a while if the node is full. */
   void awaitRoom(long estimate) throws Unavailable, InterruptedException {
+    awaitRoom(estimate, Scheduler.isSmall(cost(estimate)));
+  }
+
+  /** The same, where many small runs may make one estimate. */
+  void awaitRoom(long estimate, boolean small) throws Unavailable, InterruptedException {
     if (held.tryAcquire()) {
       try {
         long start = clock.nanoTime();
         Duration hold = Collections.min(List.of(LONGEST_HOLD, WaitingClient.patienceLeft()));
         while (takesRuns() && !clock.hasElapsed(hold, start)) {
-          if (reserve(estimate, _ -> !isFullFor(estimate))) {
+          if (reserve(estimate, small, _ -> !isFullFor(small))) {
             return;
           }
           WaitingClient.require();
@@ -166,7 +176,7 @@ public final class UploadAdmission {
         held.release();
       }
     }
-    reserve(estimate, _ -> true);
+    reserve(estimate, small, _ -> true);
   }
 
   /** Ends a reservation when it is first run, and does nothing after that. */
@@ -182,18 +192,17 @@ public final class UploadAdmission {
   }
 
   /** A node that is full of large runs still takes small ones, which pass those. */
-  private boolean isFullFor(long estimate) {
+  private boolean isFullFor(boolean small) {
     return queued() >= REFUSE_FROM
-        && (!Scheduler.isSmall(cost(estimate))
-            || dispatcher.waitingSmallCost() / scheduler.cores() >= ROOM_FOR_SMALL_RUNS);
+        && (!small || dispatcher.waitingSmallCost() / scheduler.cores() >= ROOM_FOR_SMALL_RUNS);
   }
 
-  private void requireRoom(long estimate) throws Unavailable {
+  private void requireRoom(boolean small) throws Unavailable {
     if (scratch.freeBytes() == 0) {
       throw new Unavailable("this node's disk is full, and no peer could take the upload");
     }
     if (!takesRuns()
-        || isFullFor(estimate)
+        || isFullFor(small)
         || scheduler.waiting(WorkClass.UPLOAD) >= MOST_WAITING_A_CORE * scheduler.cores()) {
       throw new Unavailable("the cluster has more uploads than it can take now");
     }

@@ -55,6 +55,7 @@ public final class UploadIntake {
    * Takes it, if it is small, with whatever else arrives just now. Its tar stays a file of its own.
    */
   public PackReceipt packWithOthers(ArrivedUpload upload) throws IOException, InterruptedException {
+    pipeline.recorder().store().requireReplicas();
     return upload.isSmall()
         ? groups.join(upload.found() == null, upload, upload.tar().bytes())
         : PackReceipt.LEFT_OUT;
@@ -64,6 +65,7 @@ public final class UploadIntake {
   public List<PackReceipt> pack(List<ArrivedUpload> uploads)
       throws IOException, InterruptedException {
 
+    pipeline.recorder().store().requireReplicas();
     List<ArrivedUpload> small = uploads.stream().filter(ArrivedUpload::isSmall).toList();
     Iterator<PackReceipt> receipts =
         (small.isEmpty() ? List.<PackReceipt>of() : route(small, true)).iterator();
@@ -105,7 +107,7 @@ public final class UploadIntake {
       throws IOException, InterruptedException {
     // Each counts as the least that any run does.
     long estimate = (uploads.size() - 1L) << 20;
-    admission.awaitRoom(estimate);
+    admission.awaitRoom(estimate, true);
     Runnable release = admission.releaser(estimate);
     try (var _ = router.openPack()) {
       return pipeline.take(uploads, oneFile, release);

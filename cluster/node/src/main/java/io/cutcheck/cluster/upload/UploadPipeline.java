@@ -65,7 +65,6 @@ public record UploadPipeline(
   private Optional<UploadOutcome> create(
       UploadRequest upload, HashedFile tar, RunRow lost, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
-    recorder.store().requireReplicas();
     try (ValidatedRun valid =
             validator.validate(TraceLoader.logs(upload.run(), tar.file()), estimate, queued);
         Reservation job = dispatcher.reserve(upload.run())) {
