@@ -221,7 +221,10 @@ public final class DiskArchive implements LogArchive {
     List<Snapshot> named = confirmed.snapshots();
     if (named.size() == 2) {
       List<Member> untold =
-          holders.all().stream().filter(node -> !named.equals(trimmed.get(node.id()))).toList();
+          holders.all().stream()
+              .filter(node -> !named.equals(trimmed.get(node.id())))
+              .filter(this::mayHoldBlocks)
+              .toList();
       HolderPoll<Boolean> poll =
           holders.poll(
               untold,
@@ -231,6 +234,14 @@ public final class DiskArchive implements LogArchive {
               });
       poll.all().keySet().forEach(node -> trimmed.put(node.id(), named));
     }
+  }
+
+  /** Of a large cluster's nodes, nearly none does, and one word to each of the others is enough. */
+  private boolean mayHoldBlocks(Member node) {
+    return !holders.peers().isLarge()
+        || !trimmed.containsKey(node.id())
+        || node.runsZooKeeper()
+        || sender.lastReceipt(node).isPresent();
   }
 
   @Override

@@ -21,11 +21,17 @@ final class HolderChoice {
   private static final int HOLDERS = 3;
   private static final Duration AVOID_FOR = Duration.ofSeconds(30);
 
+  private record Grounds(
+      List<Member> members, List<Member> workers, List<String> listed, Set<String> avoided) {}
+
+  private record Choice(Grounds grounds, List<Member> nodes) {}
+
   private final Peers peers;
   private final HolderDirectory holders;
   private final Clock clock;
   private final boolean oneCopyWillDo;
   private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
+  private volatile Choice last = new Choice(null, List.of());
 
   HolderChoice(HolderDirectory holders, boolean oneCopyWillDo) {
     this.peers = holders.peers();
@@ -50,8 +56,7 @@ final class HolderChoice {
    */
   List<Member> ranking(List<String> listed) {
     Set<String> storing = storing();
-    Set<String> avoided = new HashSet<>(failedAtNanos.keySet());
-    avoided.removeIf(node -> clock.hasElapsed(AVOID_FOR, failedAtNanos.getOrDefault(node, 0L)));
+    Set<String> avoided = avoided();
     return holders.all().stream()
         .sorted(
             Comparator.comparing((Member node) -> !storing.contains(node.id()))
@@ -64,6 +69,22 @@ final class HolderChoice {
 
   /** Up to three storing nodes, which share a machine only if there are too few machines. */
   List<Member> wanted(List<String> listed) {
+    // Lists that have not changed are the same objects, so this compares nothing for each node.
+    var grounds = new Grounds(holders.all(), peers.workers(), listed, avoided());
+    Choice known = last;
+    if (!grounds.equals(known.grounds())) {
+      last = known = new Choice(grounds, choose(listed));
+    }
+    return known.nodes();
+  }
+
+  private Set<String> avoided() {
+    Set<String> avoided = new HashSet<>(failedAtNanos.keySet());
+    avoided.removeIf(node -> clock.hasElapsed(AVOID_FOR, failedAtNanos.getOrDefault(node, 0L)));
+    return avoided;
+  }
+
+  private List<Member> choose(List<String> listed) {
     Set<String> storing = storing();
     List<Member> ranking = ranking(listed);
     List<Member> fit = ranking.stream().filter(node -> storing.contains(node.id())).toList();
@@ -72,7 +93,7 @@ final class HolderChoice {
 
   /** The same nodes, with each machine's first before any machine's second. */
   Stream<Member> spread(List<Member> nodes) {
-    Function<Member, String> machine = Member.machinesOf(holders.all());
+    Function<Member, String> machine = holders.machine();
     var seen = new HashSet<String>();
     List<Member> firsts = nodes.stream().filter(node -> seen.add(machine.apply(node))).toList();
     return Stream.concat(firsts.stream(), nodes.stream()).distinct();
@@ -101,7 +122,7 @@ final class HolderChoice {
   /** Two machines; two nodes, if all members share one; or the only node that there has been. */
   boolean suffice(Collection<Member> synced, List<String> listed) {
     List<Member> members = holders.all();
-    if (machines(members) > 1) {
+    if (Member.differ(members, holders.machine())) {
       return machines(synced) > 1;
     }
     boolean alone = members.size() == 1 && (oneCopyWillDo || listed.size() < 2);
@@ -109,7 +130,7 @@ final class HolderChoice {
   }
 
   long machines(Collection<Member> nodes) {
-    return nodes.stream().map(Member.machinesOf(holders.all())).distinct().count();
+    return nodes.stream().map(holders.machine()).distinct().count();
   }
 
   private Set<String> storing() {

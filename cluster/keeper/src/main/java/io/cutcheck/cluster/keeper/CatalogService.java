@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * rows and the election. It works in the background from its start.
  */
 public final class CatalogService implements AutoCloseable {
-  private static final Duration GREET_SECOND_KEEPER_EVERY = Duration.ofSeconds(4);
+  private static final Duration GREET_SECOND_KEEPER_EVERY = Duration.ofSeconds(20);
   private static final Duration CHECK_ARCHIVE_EVERY = Duration.ofMillis(100);
   private static final Duration SERVES_AFTER_REBUILD = Duration.ofSeconds(30);
 

@@ -22,6 +22,9 @@ final class CommandLoop implements AutoCloseable {
   private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
   private static final Duration ASK_OTHERS_EVERY = Duration.ofSeconds(3);
 
+  /** Commands then share a block. Its calls would else take all of a large cluster's leader. */
+  private static final Duration GATHERING = Duration.ofMillis(40);
+
   private record Changes(List<Row> rows, int level) {}
 
   private final LogContext context;
@@ -63,6 +66,9 @@ final class CommandLoop implements AutoCloseable {
       }
       inbox.requireNoEvidence();
       inbox.declineRebuilds(chain.head());
+      if (context.peers().isLarge() && !work.isDue()) {
+        context.clock().sleep(GATHERING);
+      }
     }
   }
 

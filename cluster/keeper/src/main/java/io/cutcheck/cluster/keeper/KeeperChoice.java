@@ -21,7 +21,11 @@ final class KeeperChoice {
 
   private static final Duration REFUSALS_BORNE = Duration.ofMillis(800);
 
+  private static final Duration RETURNING = Duration.ofMinutes(2);
+
   private final LogContext context;
+  private final CircuitBreaker breaker;
+  private final Map<String, Long> sparedUntilNanos = new HashMap<>();
   private final BooleanSupplier servesItself;
   private final Map<String, Long> failedAtNanos = new HashMap<>();
   private final Map<String, Long> refusingSinceNanos = new ConcurrentHashMap<>();
@@ -30,6 +34,16 @@ final class KeeperChoice {
   KeeperChoice(LogContext context, BooleanSupplier servesItself) {
     this.context = context;
     this.servesItself = servesItself;
+    breaker = new CircuitBreaker(context.tasks());
+    context.peers().onChange(this::spareAtFirst, _ -> {});
+  }
+
+  /** A keeper that has just started is cold, so a large cluster's nodes return to it one by one. */
+  private synchronized void spareAtFirst(String node) {
+    if (context.peers().isLarge() && upstreams.containsKey(node)) {
+      long nanos = context.tasks().random().nextLong(SHUNNED.toNanos(), RETURNING.toNanos());
+      sparedUntilNanos.put(node, context.clock().nanoTime() + nanos);
+    }
   }
 
   Upstream current() throws Unavailable {
@@ -49,11 +63,17 @@ final class KeeperChoice {
 
   <Q, A> A call(Upstream keeper, LogCall<Q, A> call, Q question)
       throws IOException, InterruptedException {
+    // An operator's rebuild comes just when all else fails.
+    if (context.peers().isLarge() && !call.equals(LogCall.ASK_REBUILD)) {
+      breaker.requireTurn();
+    }
     try {
       A answer = keeper.call(call, question);
+      breaker.succeeded();
       refusingSinceNanos.remove(keeper.node());
       return answer;
     } catch (NotServing e) {
+      breaker.failed(e);
       // At a change of leader all keepers refuse, and the next may be the one that has fallen
       // silent.
       long since =
@@ -63,6 +83,7 @@ final class KeeperChoice {
       }
       throw e;
     } catch (IOException e) {
+      breaker.failed(e);
       shun(keeper);
       throw e;
     }
@@ -96,6 +117,7 @@ final class KeeperChoice {
     Peers peers = context.peers();
     long now = context.clock().nanoTime();
     failedAtNanos.values().removeIf(at -> now - at > SHUNNED.toNanos());
+    sparedUntilNanos.values().removeIf(until -> now - until > 0);
     if (servesItself.getAsBoolean()) {
       failedAtNanos.remove(context.self());
     }
@@ -109,7 +131,8 @@ final class KeeperChoice {
                         failedAtNanos.containsKey(node)
                             ? failedAtNanos.get(node) - now
                             : Long.MIN_VALUE)
-                .thenComparing(node -> !peers.isSelf(node)))
+                .thenComparing(node -> !peers.isSelf(node))
+                .thenComparing(sparedUntilNanos::containsKey))
         .toList();
   }
 }

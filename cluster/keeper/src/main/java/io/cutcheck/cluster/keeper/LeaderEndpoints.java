@@ -10,6 +10,9 @@ final class LeaderEndpoints {
   private static final Duration WAIT_FOR_START = Duration.ofSeconds(1);
   private static final Duration FOLLOWERS_WAIT = Duration.ofSeconds(1);
 
+  /** Meanwhile the next barrier's callers gather, at each keeper. */
+  private static final Duration GATHERING = Duration.ofMillis(25);
+
   private final LogContext context;
   private final KeeperElection election;
   private final RequestBatcher.Shared<Leader> proof;
@@ -56,6 +59,9 @@ final class LeaderEndpoints {
 
   private Leader prove() throws IOException, InterruptedException {
     Leader leader = serving();
+    if (context.peers().isLarge()) {
+      context.clock().sleep(GATHERING);
+    }
     leader.session().prove();
     return leader;
   }

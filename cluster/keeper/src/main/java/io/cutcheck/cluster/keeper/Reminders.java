@@ -27,7 +27,8 @@ final class Reminders {
   static final Duration LISTENING = Duration.ofMillis(600);
 
   private static final Duration EVERY = Duration.ofMillis(200);
-  private static final Duration LONGER_A_MEMBER = Duration.ofMillis(5);
+  private static final Duration LONGER_A_MEMBER = Duration.ofMillis(200);
+  private static final int EAGER = 16;
   private static final String PATH = PeerEndpoint.ACROSS_CLUSTERS + "reminder/";
   private static final int MOST_TERMS = 64;
 
@@ -64,6 +65,7 @@ final class Reminders {
   }
 
   void start(KeeperList keepers, WatchPoller poller, HeardPosition heard) {
+    int lot = tasks.random().nextInt();
     tasks.repeat(
         "reminding the keepers",
         EVERY,
@@ -74,8 +76,14 @@ final class Reminders {
             remember(keepers.nodes().stream().flatMap(node -> peers.find(node).stream()).toList());
             poller.await(() -> !poller.isAnswered() || members != peers.all());
           } else if (newest != null) {
-            known.keepers().forEach(keeper -> remind(keeper, newest));
-            tasks.clock().sleep(LONGER_A_MEMBER.multipliedBy(known.members()));
+            int crowd = Math.max(known.members(), peers.all().size());
+            // Of a large cluster, a few do it at once, and the rest in case those are gone.
+            if (crowd > 3 * EAGER && Math.floorMod(lot, crowd) >= EAGER) {
+              tasks.clock().sleep(LONGER_A_MEMBER.multipliedBy(tasks.random().nextInt(crowd)));
+            }
+            if (!poller.isAnswered()) {
+              known.keepers().forEach(keeper -> remind(keeper, newest));
+            }
           }
         });
   }

@@ -141,7 +141,7 @@ final class WatchPoller {
       }
       trouble = NotServing.of(e);
       leadership = trouble.isLasting() ? null : leadership;
-      context.clock().sleep(AFTER_FAILURE);
+      context.clock().sleep(AFTER_FAILURE.plusMillis(context.peers().all().size()));
     }
     polls.incrementAndGet();
     news.fire();
@@ -167,7 +167,8 @@ final class WatchPoller {
             wait.toMillis());
     var answer = new CompletableFuture<LogCall.News>();
     context.tasks().once("a poll", () -> send(keeper, poll, answer));
-    Duration limit = wait.plus(GRACE);
+    // A crowd that left a busy keeper would bring its handshakes to the next.
+    Duration limit = wait.plus(GRACE).plus(context.peers().isLarge() ? usual : Duration.ZERO);
     long start = context.clock().nanoTime();
     news.await(limit, () -> answer.isDone() || hasNewWatchers && waits);
     if (!answer.isDone() && hasNewWatchers && waits) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ final class Preconditions {
   private final int copies;
   private final Clock clock;
   private final long startedAtNanos;
+  private final Set<Member> withNothingOld = ConcurrentHashMap.newKeySet();
   private volatile List<Member> asked = List.of();
   private volatile Refusal last;
   private volatile Set<Long> checkedTree;
@@ -123,7 +125,12 @@ final class Preconditions {
     if (catalog.runNames().findAny().isPresent()) {
       throw UpgradeRefused.unsound("it has runs, but no id");
     }
-    survey.auditAll();
+    List<Member> doubtful =
+        survey.peers().all().stream()
+            .filter(node -> !survey.peers().isLarge() || !withNothingOld.contains(node))
+            .toList();
+    survey.audit(doubtful);
+    withNothingOld.addAll(doubtful);
     if (bucket.isPresent()) {
       bucket.get().requireUnused();
     }
@@ -145,7 +152,7 @@ final class Preconditions {
     if (!absent.isEmpty() && !clock.hasElapsed(STRAGGLERS, startedAtNanos)) {
       throw new Unavailable("the upgrade of the catalog waits for " + some(absent));
     }
-    List<String> silent = quorum.silent(survey.auditAll());
+    List<String> silent = quorum.silent(survey.audit(survey.peers().all()));
     if (!quorum.canDoWithout(silent)) {
       throw new UpgradeRefused(
           "the upgrade of the catalog waits for the disks of %s. Nothing was changed. Start those nodes. If they or their disks are gone for good, first let the older version replace their copies, and drain them there"

@@ -32,8 +32,8 @@ record Survey(OldDisk disk, OldTree.Source trees, Duration retention, Peers peer
   }
 
   /** The nodes whose disks are the old catalog's. It refuses if any knows more than the tree. */
-  Set<String> auditAll() {
-    List<Finding> findings = ask(peers.all(), AUDIT, Finding.class);
+  Set<String> audit(List<Member> nodes) {
+    List<Finding> findings = ask(nodes, AUDIT, Finding.class);
     for (Finding finding : findings) {
       if (finding.refusal != null) {
         throw new UpgradeRefused(finding.refusal);

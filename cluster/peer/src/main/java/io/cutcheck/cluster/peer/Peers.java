@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -65,6 +69,10 @@ public final class Peers {
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Member> formerMembers = new ConcurrentHashMap<>();
   private final List<Consumer<String>> silenceListeners = new CopyOnWriteArrayList<>();
+
+  /** Wakes each call that is under way when its peer's session changes. */
+  private final Map<Semaphore, String> waiting = Collections.synchronizedMap(new LinkedHashMap<>());
+
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private volatile MemberIndex announced;
   private volatile MemberIndex index = MemberIndex.of(List.of(), Set.of());
@@ -79,6 +87,7 @@ public final class Peers {
     announced = MemberIndex.of(membership.list(), Set.of());
 
     onChange(failedAtNanos::remove, node -> leftAtNanos.put(node, clock.nanoTime()));
+    onChange(this::wakeCallsTo, this::wakeCallsTo);
     membership.onChange(this::announceChanges);
   }
 
@@ -215,6 +224,15 @@ public final class Peers {
   /** Hears of every new session, and of every node that is left without one. Must not block. */
   public void onChange(Consumer<String> joined, Consumer<String> left) {
     listeners.add(new Listener(joined, left));
+  }
+
+  private void wakeCallsTo(String node) {
+    waiting.forEach(
+        (call, peer) -> {
+          if (peer.equals(node)) {
+            call.release();
+          }
+        });
   }
 
   private void announceChanges() {
@@ -361,20 +379,32 @@ public final class Peers {
   }
 
   private <T> T call(Member peer, Callable<T> exchange, boolean impatient) throws IOException {
-    var answered = new CountDownLatch(1);
+    var ended = new AtomicBoolean();
+    var answered = new Semaphore(0);
     Future<T> answer =
         tasks.submit(
             () -> {
               try {
                 return exchange.call();
               } finally {
-                answered.countDown();
+                ended.set(true);
+                answered.release();
               }
             });
     Optional<Member> called = find(peer.id());
     Future<Void> pulse = new CompletableFuture<>();
     try {
-      for (int beat = 1; !answer.isDone() && !clock.await(BEAT, answered::await); beat++) {
+      waiting.put(answered, peer.id());
+      long start = clock.nanoTime();
+      // A large cluster's long polls take longer, and must not each end in a knock.
+      Duration knockAfter = KNOCK_WHILE_WAITING.plus(pace(Duration.ZERO).dividedBy(4));
+      boolean knocking = false;
+      Duration wait = impatient || called.isEmpty() ? BEAT : knockAfter;
+      for (; !ended.get() && !answer.isDone(); wait = BEAT) {
+        clock.await(wait, answered::tryAcquire);
+        if (ended.get()) {
+          break;
+        }
         if (called.isEmpty() || !called.equals(find(peer.id()))) {
           throw new Unavailable(peer.id() + " has left");
         }
@@ -384,7 +414,8 @@ public final class Peers {
             throw new Unavailable(peer.id() + " is silent");
           }
         }
-        if (beat == KNOCK_WHILE_WAITING.dividedBy(BEAT)) {
+        if (!knocking && clock.hasElapsed(knockAfter, start)) {
+          knocking = true;
           pulse = tasks.submit(() -> keepKnocking(peer));
         } else if (pulse.isDone()) {
           pulse.get();
@@ -397,6 +428,7 @@ public final class Peers {
       Thread.currentThread().interrupt();
       throw new Unavailable("the call to " + peer.id() + " was cancelled", e);
     } finally {
+      waiting.remove(answered);
       answer.cancel(true);
       pulse.cancel(true);
     }

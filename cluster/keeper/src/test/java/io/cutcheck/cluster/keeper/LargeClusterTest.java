@@ -1,0 +1,121 @@
+package io.cutcheck.cluster.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.keeper.SimulatedLog.Home;
+import io.cutcheck.cluster.peer.FanOut;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** From fifty members on, nodes spare the keepers. That must cost no safety, and end. */
+@Isolated
+class LargeClusterTest {
+  private static final int NODES = 55;
+
+  @Test
+  void itServesAgainAfterAllKeepersWereDown() {
+    SimulatedCluster.playMany(
+        1,
+        cluster -> {
+          SimulatedLog log = founded(cluster);
+          var before = log.read("n9", new Ledger.Last());
+          for (String keeper : log.keepers()) {
+            log.kill(keeper);
+          }
+          cluster.clock().sleep(Duration.ofSeconds(20));
+          log.startAll();
+          log.awaitWhole();
+          assertThat(log.read("n9", new Ledger.Last())).isEqualTo(before);
+        });
+  }
+
+  @Test
+  void blankNodesAreStoppedByALatecomerThatHasOnlyBlocks() {
+    SimulatedCluster.playMany(
+        1,
+        cluster -> {
+          SimulatedLog log = founded(cluster);
+          String holder = log.service("n0").status().holders().getFirst();
+          for (String node : log.nodes) {
+            log.kill(node);
+          }
+          log.arbiter.rollBack(Arbiter.Versioned.ABSENT);
+          Files.delete(log.disk(holder).folder().resolve("heard"));
+          cluster.clock().sleep(Duration.ofSeconds(10));
+          for (String node : log.nodes) {
+            if (!node.equals(holder)) {
+              log.setDisk(node, log.blankDisk());
+              log.start(node);
+            }
+          }
+          log.await("the blank nodes answer", () -> log.service("n0").whyNotReady().isEmpty());
+          log.start(holder);
+          cluster.clock().sleep(Duration.ofSeconds(10));
+          assertThat(log.asksForRebuild("n0")).isTrue();
+        });
+  }
+
+  @Test
+  void aNodeTriesEverLessOftenButNotDuringAnElection() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          var breaker = new CircuitBreaker(cluster.clients());
+          var tries = new ArrayList<Integer>();
+          for (int tenths = 0; tenths < 1200; tenths++) {
+            if (mayTry(breaker)) {
+              tries.add(tenths);
+              breaker.failed(new IOException("refused"));
+            }
+            cluster.clock().sleep(Duration.ofMillis(100));
+          }
+          assertThat(tries.get(49)).isEqualTo(49);
+          assertThat(tries).hasSizeLessThan(70);
+          assertThat(tries.getLast()).isGreaterThan(990);
+          breaker.succeeded();
+          assertThat(mayTry(breaker) && mayTry(breaker)).isTrue();
+        });
+  }
+
+  @Test
+  void aQuestionToManyWaitsForAnswersButPassesSilentNodes() {
+    SimulatedCluster.playMany(
+        1,
+        cluster -> {
+          var fanOut = new FanOut(cluster.clients());
+          long start = cluster.clock().nanoTime();
+          for (int answering = 0; answering < 1000; answering++) {
+            fanOut.awaitTurn().run();
+          }
+          assertThat(cluster.clock().since(start)).isZero();
+          for (int silent = 0; silent < 100; silent++) {
+            fanOut.awaitTurn();
+          }
+          assertThat(cluster.clock().since(start))
+              .isBetween(Duration.ofSeconds(4), Duration.ofSeconds(5));
+        });
+  }
+
+  private static boolean mayTry(CircuitBreaker breaker) {
+    try {
+      breaker.requireTurn();
+      return true;
+    } catch (NotServing tooSoon) {
+      return false;
+    }
+  }
+
+  private static SimulatedLog founded(SimulatedCluster cluster) throws Exception {
+    var log = new SimulatedLog(cluster, NODES, Home.DISKS, Set.of());
+    log.startAll();
+    log.execute("n0", new Ledger.Append("first", 0));
+    log.awaitWhole();
+    return log;
+  }
+}
