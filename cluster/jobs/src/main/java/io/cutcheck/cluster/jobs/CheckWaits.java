@@ -26,7 +26,7 @@ public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clo
   private static final Duration KNOCK_EVERY = Duration.ofMillis(500);
 
   /** The watch tells of every change, so these reads only guard against its failure. */
-  private static final int SLICES_BETWEEN_READS = 10;
+  private static final Duration BETWEEN_READS = Duration.ofSeconds(5);
 
   /** Empty if there is no such check. */
   public record ReadCheck(CheckId id) implements Query<Optional<CheckRow>> {
@@ -53,7 +53,8 @@ public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clo
         if (!clock.<Boolean>await(slice, changed::tryAcquire)) {
           // A closed port, or silence, starts the takeover.
           peers.find(check.get().claim().owner()).ifPresent(peers::knock);
-          if (++quietSlices % SLICES_BETWEEN_READS != 0 && !clock.hasElapsed(limit, start)) {
+          if (++quietSlices % peers.pace(BETWEEN_READS).dividedBy(KNOCK_EVERY) != 0
+              && !clock.hasElapsed(limit, start)) {
             continue;
           }
         }

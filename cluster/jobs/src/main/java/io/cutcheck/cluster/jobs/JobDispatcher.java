@@ -31,6 +31,7 @@ import java.util.function.Predicate;
 
 /** Starts the jobs in this node's queue, each when the scheduler admits it. */
 public final class JobDispatcher {
+  private static final Duration REVIEW_ANYWAY = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration REREAD_WHILE_SET_ASIDE = Duration.ofSeconds(3);
 
@@ -96,6 +97,8 @@ public final class JobDispatcher {
 
   private final Map<CheckId, Permit> underWay = new ConcurrentHashMap<>();
 
+  private boolean reviewIsDue;
+  private long reviewedAtNanos;
   private volatile boolean started;
   private volatile boolean stopped;
 
@@ -117,6 +120,7 @@ public final class JobDispatcher {
     this.stages = stages;
     this.tasks = tasks;
     this.clock = tasks.clock();
+    reviewedAtNanos = clock.nanoTime();
   }
 
   /** Starts on this node's queue. Closing the result ends the watch on it. */
@@ -125,8 +129,7 @@ public final class JobDispatcher {
     for (Line line : Line.values()) {
       tasks.repeat("starting jobs", Duration.ZERO, () -> dispatchNext(line));
     }
-    return new QueueFollower(catalog, peers.self().id(), tasks, this::offer, queue::size)
-        .start(this::review);
+    return new QueueFollower(catalog, peers, tasks, this::offer, queue::size).start(this::review);
   }
 
   public boolean hasStarted() {
@@ -177,8 +180,16 @@ public final class JobDispatcher {
   }
 
   /** Drops the jobs that were cancelled or taken away, before their turn would show that. */
-  private void review() throws Unavailable {
+  private void review(boolean queueHasChanged) throws Unavailable {
     List<JobAttempt> attempts = executor.attempts();
+    // Another node's verdicts change nothing in this node's queue.
+    reviewIsDue |=
+        queueHasChanged
+            || attempts.stream().anyMatch(it -> it.job().assists() || it.record().claim().moved());
+    if (!reviewIsDue && !clock.hasElapsed(peers.pace(REVIEW_ANYWAY), reviewedAtNanos)) {
+      return;
+    }
+    reviewedAtNanos = clock.nanoTime();
     List<QueuedJob> uploads =
         queue.waitingUploads().stream().filter(job -> job.cost() > 0).toList();
     List<CheckId> starting = queue.beingStarted();
@@ -193,6 +204,7 @@ public final class JobDispatcher {
     attempts.forEach(attempt -> executor.review(attempt, open.get(attempt.id())));
     Predicate<CheckId> isGone =
         id -> !open.containsKey(id) || !peers.isSelf(open.get(id).claim().owner());
+    reviewIsDue = attempts.stream().map(JobAttempt::id).anyMatch(isGone);
     for (QueuedJob job : uploads) {
       if (isGone.test(job.id()) && queue.withdraw(job)) {
         release(job);

@@ -244,7 +244,9 @@ public final class JobExecutor {
   private void watch(JobAttempt attempt) throws InterruptedException {
     long savedAt = clock.nanoTime();
     for (clock.sleep(PAUSE); running.get(attempt.id()) == attempt; clock.sleep(PAUSE)) {
-      if (attempt.isLong() || attempt.job().assists() || clock.hasElapsed(SAVE_EVERY, savedAt)) {
+      if (attempt.isLong()
+          || attempt.job().assists()
+          || clock.hasElapsed(peers.pace(SAVE_EVERY), savedAt)) {
         savedAt = clock.nanoTime();
         attempt
             .report(true)

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.check.ChangeClaims;
 import io.cutcheck.cluster.catalog.check.ChangeClaims.Change;
 import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.file.FileRow;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -59,12 +61,13 @@ public final class JobStealer {
 
   private static final Duration LOOK_AT_LONE_JOBS_EVERY = Duration.ofSeconds(4);
 
-  /** A cluster in which no job has been seen for so long is looked at less often. */
+  /** A cluster in which no job has been seen for so long is watched, and not polled. */
   private static final Duration QUIET_AFTER = Duration.ofSeconds(10);
 
-  private static final Duration PAUSE_WHILE_QUIET = Duration.ofSeconds(1);
+  private static final Duration PAUSE_WHILE_QUIET = Duration.ofSeconds(30);
 
   private static final int SAMPLED_QUEUES = 16;
+  private static final int MOST_QUEUES = 128;
 
   /** Few, so that a slow thief holds up little, and thieves seldom want the same job. */
   private static final int JOBS_A_CORE = 8;
@@ -124,22 +127,46 @@ public final class JobStealer {
     }
     idleAtNanos = tasks.clock().nanoTime();
     // A node that has just joined, or has just found work, is likely to find more.
-    List<Member> others = lookEverywhere ? peers.all() : peers.sample(SAMPLED_QUEUES);
+    List<Member> others =
+        lookEverywhere && !peers.isLarge()
+            ? peers.all()
+            : peers.sample(lookEverywhere ? MOST_QUEUES : SAMPLED_QUEUES);
     List<String> nodes = others.stream().map(Member::id).filter(id -> !peers.isSelf(id)).toList();
-    lookEverywhere = stealFromLongQueue(nodes);
-    if (!lookEverywhere) {
-      lookAtLoneJob(nodes);
-      Duration pause = PAUSE_A_NODE.multipliedBy(peers.all().size());
-      boolean quiet = tasks.clock().hasElapsed(QUIET_AFTER, sawAJobAtNanos);
-      tasks.clock().sleep(quiet ? pause.plus(PAUSE_WHILE_QUIET) : pause);
+    boolean quiet = tasks.clock().hasElapsed(QUIET_AFTER, sawAJobAtNanos);
+    List<Long> lengths = quiet ? awaitAJob(nodes) : lengths(nodes);
+    if (quiet && !idle.getAsBoolean()) {
+      return;
     }
+    lookEverywhere = stealFromLongQueue(nodes, lengths);
+    if (!lookEverywhere) {
+      lookAtLoneJob(nodes, lengths);
+      tasks.clock().sleep(PAUSE_A_NODE.multipliedBy(peers.all().size()));
+    }
+  }
+
+  /** In a large cluster some queue always changes, and nearly never one of these. */
+  private List<Long> awaitAJob(List<String> nodes) throws Unavailable, InterruptedException {
+    if (peers.isLarge()) {
+      tasks.clock().sleep(peers.pace(SHORTEST_PAUSE));
+      return lengths(nodes);
+    }
+    var changed = new Semaphore(0);
+    try (var _ = catalog.watch(CheckTable.JOBS.key(), changed::release)) {
+      List<String> all = peers.all().stream().map(Member::id).toList();
+      if (lengths(all).stream().anyMatch(length -> length > 0)
+          || tasks.clock().<Boolean>await(PAUSE_WHILE_QUIET, changed::tryAcquire)) {
+        sawAJobAtNanos = tasks.clock().nanoTime();
+      }
+    }
+    idleAtNanos = tasks.clock().nanoTime();
+    return lengths(nodes);
   }
 
   /**
    * A node's only job may wait for memory behind other work. It is taken if two looks in a row find
    * it in line and unchanged, since at one it may be just about to start.
    */
-  private void lookAtLoneJob(List<String> nodes) throws Unavailable {
+  private void lookAtLoneJob(List<String> nodes, List<Long> lengths) throws Unavailable {
     if (!tasks.clock().hasElapsed(LOOK_AT_LONE_JOBS_EVERY, lookedAtLoneJobAtNanos)) {
       return;
     }
@@ -147,7 +174,9 @@ public final class JobStealer {
     JobRecord before = loneJob;
     loneJob = null;
     Optional<String> victim =
-        before == null ? withOneJob(nodes) : Optional.of(before.claim().owner());
+        before == null
+            ? anyOf(lengths, length -> length == 1).map(nodes::get)
+            : Optional.of(before.claim().owner());
     Member owner = victim.filter(peers::trusts).flatMap(peers::find).orElse(null);
     if (owner == null) {
       return;
@@ -163,14 +192,8 @@ public final class JobStealer {
     }
   }
 
-  private Optional<String> withOneJob(List<String> nodes) throws Unavailable {
-    List<Long> lengths = lengths(nodes);
-    return anyOf(lengths, length -> length == 1).map(nodes::get);
-  }
-
   /** Robs one of those whose queue is at least half as long as the longest. */
-  private boolean stealFromLongQueue(List<String> nodes) throws Unavailable {
-    List<Long> lengths = lengths(nodes);
+  private boolean stealFromLongQueue(List<String> nodes, List<Long> lengths) throws Unavailable {
     long longest = lengths.stream().max(Long::compare).orElse(0L);
     if (longest > 0) {
       sawAJobAtNanos = tasks.clock().nanoTime();

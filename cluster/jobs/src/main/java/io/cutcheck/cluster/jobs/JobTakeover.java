@@ -124,7 +124,7 @@ public final class JobTakeover {
             } catch (Unavailable e) {
               LOG.debug("can't pass on this node's jobs: {}", e.getMessage());
             }
-            tasks.clock().sleep(PASS_ON_EVERY);
+            tasks.clock().sleep(peers.pace(PASS_ON_EVERY));
           }
         });
   }

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.check.CheckTable.Job;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Peers;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,13 +26,19 @@ final class QueueFollower {
 
   private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(200);
   private static final Duration REVIEW_AT_LEAST_EVERY = Duration.ofMillis(300);
-  private static final Duration WITHOUT_JOBS = Duration.ofSeconds(2);
+  private static final Duration WITHOUT_JOBS = Duration.ofSeconds(10);
   private static final Duration COUNT_EVERY = Duration.ofSeconds(10);
 
   /** Beyond so many, further checks of stored runs wait in the catalog. */
   private static final int MOST_HELD = 100_000;
 
+  /** Looks again at the jobs that the node holds. */
+  interface Review {
+    void run(boolean queueHasChanged) throws Unavailable;
+  }
+
   private final Catalog catalog;
+  private final Peers peers;
   private final String node;
   private final BackgroundTasks tasks;
   private final Consumer<Job> arrived;
@@ -47,19 +54,20 @@ final class QueueFollower {
    */
   QueueFollower(
       Catalog catalog,
-      String node,
+      Peers peers,
       BackgroundTasks tasks,
       Consumer<Job> arrived,
       IntSupplier held) {
     this.catalog = catalog;
-    this.node = node;
+    this.peers = peers;
+    this.node = peers.self().id();
     this.tasks = tasks;
     this.arrived = arrived;
     this.held = held;
     this.countedAtNanos = tasks.clock().nanoTime();
   }
 
-  Catalog.Watch start(BackgroundTasks.Task review) {
+  Catalog.Watch start(Review review) {
     Catalog.Watch watch =
         catalog.watch(
             CheckTable.JOBS.key(node),
@@ -71,19 +79,18 @@ final class QueueFollower {
     tasks.repeat(
         "reviewing jobs",
         BETWEEN_REVIEWS,
-        () -> {
-          tasks
-              .clock()
-              .await(
-                  held.getAsInt() > 0 ? REVIEW_AT_LEAST_EVERY : WITHOUT_JOBS,
-                  mayHaveDepartures::tryAcquire);
-          review.run();
-        });
+        () ->
+            review.run(
+                tasks
+                    .clock()
+                    .await(
+                        held.getAsInt() > 0 ? REVIEW_AT_LEAST_EVERY : WITHOUT_JOBS,
+                        mayHaveDepartures::tryAcquire)));
     return watch;
   }
 
   private void readArrivals() throws Unavailable, InterruptedException {
-    tasks.clock().await(COUNT_EVERY, mayHaveArrivals::tryAcquire);
+    tasks.clock().await(peers.pace(COUNT_EVERY), mayHaveArrivals::tryAcquire);
     boolean isUpToDate = false;
     try {
       startOverIfSomeAreMissing();
@@ -105,7 +112,7 @@ final class QueueFollower {
 
   /** A forced rebuild can bring back jobs that this node has long finished. */
   private void startOverIfSomeAreMissing() throws Unavailable {
-    if (hasSeenAll && tasks.clock().hasElapsed(COUNT_EVERY, countedAtNanos)) {
+    if (hasSeenAll && tasks.clock().hasElapsed(peers.pace(COUNT_EVERY), countedAtNanos)) {
       if (catalog.readRecent(new QueueQueries.Lengths(List.of(node))).getFirst()
           > held.getAsInt()) {
         lastSeen.clear();

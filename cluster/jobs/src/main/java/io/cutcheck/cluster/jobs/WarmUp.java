@@ -26,6 +26,7 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -112,8 +113,10 @@ public final class WarmUp {
   }
 
   private Optional<Rehearsal> choose() throws Unavailable {
-    for (Member peer : peers.sample(SAMPLED_QUEUES)) {
-      for (JobRecord job : catalog.readRecent(new SuiteJobs(peer.id()))) {
+    List<String> nodes = peers.sample(SAMPLED_QUEUES).stream().map(Member::id).toList();
+    Iterator<Long> lengths = catalog.readRecent(new QueueQueries.Lengths(nodes)).iterator();
+    for (String node : nodes.stream().filter(_ -> lengths.next() > 0).toList()) {
+      for (JobRecord job : catalog.readRecent(new SuiteJobs(node))) {
         if (isLarge(job.run().facts()) && isHarmless(job.claim())) {
           return Optional.of(new Rehearsal(job.run(), suites.of(job)));
         }

@@ -82,8 +82,9 @@ class QueueFollowerTest {
   private RowFixtures follow(SimulatedCluster cluster) throws Exception {
     cluster.keepers().recordMembersOf(cluster.zooKeeper());
     SimulatedNode node = cluster.start("a", "");
-    new QueueFollower(node.catalog(), "a", node.tasks(), job -> heard.add(job.check()), held::get)
-        .start(() -> {});
+    new QueueFollower(
+            node.catalog(), node.peers(), node.tasks(), job -> heard.add(job.check()), held::get)
+        .start(_ -> {});
     var rows = new RowFixtures(cluster.keepers().catalog());
     rows.addSuite("s", "", 1);
     return rows;

@@ -78,18 +78,20 @@ final class Collector {
         BETWEEN_ROUNDS,
         () -> {
           if (onDuty.getAsBoolean()) {
-            collectAndWait();
+            collectWhile(onDuty);
           }
         });
   }
 
-  private void collectAndWait() throws IOException, InterruptedException {
+  private void collectWhile(BooleanSupplier onDuty) throws IOException, InterruptedException {
     try (var _ = catalog.watch(FileTable.REMOVALS.key(holder), changes::release)) {
-      changes.drainPermits();
-      if (collect()) {
-        tasks.clock().<Boolean>await(WHILE_IDLE, changes::tryAcquire);
-      } else {
-        tasks.clock().sleep(WHILE_WAITING);
+      for (; onDuty.getAsBoolean(); tasks.clock().sleep(views.peers().pace(BETWEEN_ROUNDS))) {
+        changes.drainPermits();
+        if (collect()) {
+          tasks.clock().<Boolean>await(WHILE_IDLE, changes::tryAcquire);
+        } else {
+          tasks.clock().sleep(WHILE_WAITING);
+        }
       }
     }
   }

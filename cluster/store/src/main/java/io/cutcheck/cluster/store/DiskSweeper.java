@@ -53,7 +53,11 @@ final class DiskSweeper {
         () -> {
           if (disk.mark().isMade()) {
             sweep();
-            Duration rest = SHORTEST_REST.plus(REST_A_RUN.multipliedBy(disk.folders().runs()));
+            Duration rest =
+                views
+                    .peers()
+                    .pace(SHORTEST_REST)
+                    .plus(REST_A_RUN.multipliedBy(disk.folders().runs()));
             tasks.clock().sleep(Collections.min(List.of(rest, longestRest)));
           }
         });

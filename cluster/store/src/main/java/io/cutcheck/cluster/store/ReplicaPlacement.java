@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -21,12 +22,21 @@ final class ReplicaPlacement {
 
   /** The best of the ranked nodes to join those chosen, the best first. */
   static List<Member> candidates(List<Member> chosen, List<Member> ranked) {
+    return candidates(chosen, ranked, Set.of());
+  }
+
+  private static List<Member> best(
+      List<Member> chosen,
+      List<Member> ranked,
+      Set<String> spared,
+      Function<Member, String> machine) {
     Set<String> ids =
         chosen.stream().map(Member::id).collect(Collectors.toCollection(HashSet::new));
     var rest = new ArrayList<>(ranked.stream().filter(member -> ids.add(member.id())).toList());
+    rest.sort(Comparator.comparing(member -> spared.contains(member.id())));
     var all = new ArrayList<>(chosen);
     while (!rest.isEmpty() && all.size() < chosen.size() + MOST) {
-      Member next = Spread.farthest(all, rest);
+      Member next = Spread.farthest(all, rest, machine);
       rest.remove(next);
       all.add(next);
     }
@@ -35,8 +45,7 @@ final class ReplicaPlacement {
 
   /** The same, but one that is to be spared comes up only if no other will do, or for its zone. */
   static List<Member> candidates(List<Member> chosen, List<Member> ranked, Set<String> spared) {
-    Comparator<Member> sparedLast = Comparator.comparing(member -> spared.contains(member.id()));
-    return candidates(chosen, ranked.stream().sorted(sparedLast).toList());
+    return best(chosen, ranked, spared, Machines.of(chosen, ranked));
   }
 
   /** The workers that should each take over one of these copies, which lie too close together. */
@@ -54,6 +63,8 @@ final class ReplicaPlacement {
 
   /** Those that have just failed a call come last. */
   static List<Member> candidates(Peers peers, String run, List<Member> chosen, Set<String> spared) {
-    return peers.trustedFirst(candidates(chosen, Peers.rank(run, peers.workers()), spared));
+    List<Member> workers = peers.workers();
+    return peers.trustedFirst(
+        best(chosen, Peers.rank(run, workers), spared, Machines.of(chosen, workers)));
   }
 }

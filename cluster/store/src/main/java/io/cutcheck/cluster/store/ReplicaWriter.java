@@ -181,6 +181,8 @@ final class ReplicaWriter {
   }
 
   private static List<Member> staying(StoreView view, List<Member> nodes) {
-    return nodes.stream().filter(node -> !view.drains(node.id())).toList();
+    return view.drain().nodes().isEmpty()
+        ? nodes
+        : nodes.stream().filter(node -> !view.drains(node.id())).toList();
   }
 }

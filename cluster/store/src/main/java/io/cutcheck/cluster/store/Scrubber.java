@@ -16,12 +16,16 @@ final class Scrubber {
   /** Finding and opening a file costs about as much as reading so many bytes. */
   private static final long BYTES_A_FILE = 128 << 10;
 
+  /** Waking costs more than reading a small file. */
+  private static final long SHORTEST_REST_MILLIS = 1000;
+
   private static final Duration HURRY = Duration.ofMinutes(1);
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
 
   private final LocalReplicas disk;
   private final BackgroundTasks tasks;
   private int runsToSkip;
+  private long owedMillis;
   private long damageSeen;
   private long alertedAtNanos;
 
@@ -53,9 +57,11 @@ final class Scrubber {
       long start = tasks.clock().nanoTime();
       disk.sound(file);
       long restMillis = 1000 * bytes / bytesASecond() - tasks.clock().since(start).toMillis();
-      tasks
-          .clock()
-          .sleep(Duration.ofMillis(Math.max(1000 * BYTES_A_FILE / bytesASecond(), restMillis)));
+      owedMillis += Math.max(1000 * BYTES_A_FILE / bytesASecond(), restMillis);
+      if (owedMillis >= SHORTEST_REST_MILLIS) {
+        tasks.clock().sleep(Duration.ofMillis(owedMillis));
+        owedMillis = 0;
+      }
     }
   }
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * How far apart some copies lie, compared with what a set of nodes offers. A node without a zone
@@ -22,20 +21,24 @@ final class Spread {
 
   /** Whether the nodes have further machines or zones, up to so many, than the copies use. */
   static boolean fallsShort(List<Member> copies, List<Member> nodes, int wanted) {
-    Function<Member, String> machine = machinesOf(copies, nodes);
+    Function<Member, String> machine = Machines.of(copies, nodes);
     return count(copies, machine, wanted) < count(nodes, machine, wanted)
         || count(copies, zone(machine), wanted) < count(nodes, zone(machine), wanted);
   }
 
   /** Whether one disk, or one of several machines, would take all the copies with it. */
   static boolean isLastCopy(List<Member> copies, List<Member> nodes) {
-    Function<Member, String> machine = machinesOf(copies, nodes);
+    Function<Member, String> machine = Machines.of(copies, nodes);
     return copies.size() <= 1 || count(copies, machine, 2) < count(nodes, machine, 2);
   }
 
   /** The first of the nodes that lie farthest from those chosen. */
   static Member farthest(List<Member> chosen, List<Member> nodes) {
-    Function<Member, String> machine = machinesOf(chosen, nodes);
+    return farthest(chosen, nodes, Machines.of(chosen, nodes));
+  }
+
+  static Member farthest(
+      List<Member> chosen, List<Member> nodes, Function<Member, String> machine) {
     Function<Member, String> zone = zone(machine);
     List<String> machines = chosen.stream().map(machine).toList();
     List<String> zones = chosen.stream().map(zone).toList();
@@ -58,7 +61,7 @@ final class Spread {
   /** The copy that the node should take over, if they would lie farther apart then. */
   static Optional<Member> displacedBy(Member node, List<Member> copies, int wanted) {
     Member displaced = null;
-    Function<Member, String> machine = machinesOf(copies, List.of(node));
+    Function<Member, String> machine = Machines.of(copies, List.of(node));
     long widest = width(copies, machine, wanted);
     // The first replica has the run's jobs, so it is the last to go.
     for (Member copy : copies.reversed()) {
@@ -83,10 +86,6 @@ final class Spread {
 
   private static long count(List<Member> nodes, Function<Member, String> place, int most) {
     return nodes.stream().map(place).distinct().limit(most).count();
-  }
-
-  private static Function<Member, String> machinesOf(List<Member> some, List<Member> more) {
-    return Member.machinesOf(Stream.concat(some.stream(), more.stream()).toList());
   }
 
   private static Function<Member, String> zone(Function<Member, String> machine) {

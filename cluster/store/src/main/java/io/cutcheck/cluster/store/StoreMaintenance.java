@@ -30,7 +30,7 @@ final class StoreMaintenance {
   private static final int GROUPED_AT_ONCE = 2000;
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
-  private static final Duration WHILE_NOTHING_CHANGES = Duration.ofMillis(1500);
+  private static final Duration WHILE_NOTHING_CHANGES = Duration.ofSeconds(15);
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
   private static final Duration LEAVING_NODES_EVERY = Duration.ofMinutes(1);
 
@@ -77,10 +77,10 @@ final class StoreMaintenance {
     tasks.repeat("scrub", Duration.ofSeconds(1), new Scrubber(survey.disk(), tasks)::scrubAll);
   }
 
-  /** Only a change of the members is announced. The others are not urgent. */
   private void onChange(String name, BackgroundTasks.Task task) {
     var changed = new Semaphore(0);
     peers.onChange(_ -> changed.release(), _ -> changed.release());
+    views.onChange(changed::release);
     tasks.repeat(
         name,
         LOOK_EVERY,

@@ -5,7 +5,9 @@ import io.cutcheck.cluster.catalog.cluster.DrainList;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Reads {@link StoreView}s, refuses those of a catalog that these files don't belong to, and
@@ -21,6 +23,7 @@ final class ViewReader {
   private final Peers peers;
   private final String location;
   private final Owner owner;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Terms terms = Terms.NONE;
   private volatile DrainList drain = DrainList.EMPTY;
   private long newestStamp;
@@ -59,6 +62,15 @@ final class ViewReader {
     owner.require(storeId);
   }
 
+  /** Hears of new terms and of a new drain list. It must not block. */
+  void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  Peers peers() {
+    return peers;
+  }
+
   String location() {
     return location;
   }
@@ -86,6 +98,7 @@ final class ViewReader {
 
   /** Answers may overtake each other. A rebuild may set the version back, but not the stamp. */
   private synchronized void remember(StoreView view) {
+    List<Object> before = List.of(terms, drain);
     if (view.stamp() > newestStamp || view.terms().version() > terms.version()) {
       terms = view.terms();
     }
@@ -94,5 +107,8 @@ final class ViewReader {
       peers.setDraining(Set.copyOf(drain.nodes()));
     }
     newestStamp = Math.max(newestStamp, catalog.position());
+    if (!before.equals(List.of(terms, drain))) {
+      listeners.forEach(Runnable::run);
+    }
   }
 }
