@@ -18,7 +18,8 @@ import io.cutcheck.cluster.security.Tls;
  *
  * MODE is {@code open:RUNS:SECONDS} to keep so many runs open, {@code rate:RUNS_A_SECOND:SECONDS},
  * or {@code store:AT_ONCE:RUNS} to fill the cluster with unchecked runs. Checked runs are deleted
- * again. For each it prints {@code run DUE WAIT ACKNOWLEDGED NAME}: the Unix time at which it was due,
+ * again, unless {@code night} stands for {@code rate}: then all such clients keep theirs in one batch.
+ * For each it prints {@code run DUE WAIT ACKNOWLEDGED NAME}: the Unix time at which it was due,
  * and the seconds from then to its final report and to its acknowledgement. Every few seconds it prints
  * {@code cluster TIME NODES RUNS_SHORT_OF_COPIES}, and last a summary. bench/fault-waits.py reads that.
  */
@@ -29,13 +30,15 @@ class Steady {
 
   record Result(double due, double finished) {}
 
-  final String batch = "steady-" + System.currentTimeMillis();
+  final String client = "steady-%x".formatted(new Random().nextLong());
   final AtomicInteger numbers = new AtomicInteger();
   final Queue<Result> results = new ConcurrentLinkedQueue<>();
+  String batch = client;
   ClusterClient cluster;
   List<Path> tars;
 
   void main(String[] arguments) throws Exception {
+    batch = arguments[3].startsWith("night") ? "night" : client;
     Path credentials = Path.of(arguments[1]);
     cluster =
         new ClusterClient(
@@ -46,7 +49,7 @@ class Steady {
     cluster.putSuite(batch, Files.readString(Path.of(arguments[2])));
     Thread.startVirtualThread(this::watchCopies);
     tars = Stream.of(arguments).skip(4).map(Path::of).toList();
-    String[] mode = arguments[3].split(":");
+    String[] mode = arguments[3].replace("night", "rate").split(":");
     double amount = Double.parseDouble(mode[1]);
     int length = Integer.parseInt(mode[2]);
     double start = now();
@@ -104,12 +107,14 @@ class Steady {
     if (!verdicts(report).equals(verdicts(local))) {
       throw new AssertionError("the report of " + run + " differs from the local one");
     }
-    cluster.delete(run);
+    if (batch.equals(client)) {
+      cluster.delete(run);
+    }
     return null;
   }
 
   String upload(int number, String against) throws Exception {
-    String run = batch + "-" + number;
+    String run = client + "-" + number;
     var result = cluster.upload(run, tars.get(number % tars.size()), against, batch);
     if (!(result instanceof UploadResult.Stored)) {
       throw new AssertionError(run + ": " + result);
@@ -119,7 +124,7 @@ class Steady {
 
   void watchCopies() {
     try {
-      for (; ; Thread.sleep(5000)) {
+      for (; ; Thread.sleep(batch.equals(client) ? 5000 : 60_000)) {
         JsonNode state = cluster.get("/v1/cluster");
         System.out.printf(
             "cluster %.1f %d %s%n",

@@ -62,3 +62,7 @@ during an election is seconds more.
 
 `under_replicated` could read 0 when the node that knew better was silent, or when all of a run's holders were gone and nobody was
 left to miss it. It is now at least 1 while a node is unheard, and the copies on the disks are held against the catalog's count of runs.
+
+## On the new catalog
+
+[A thousand nodes](thousand-nodes.md) has the same climb for 3.0.
