@@ -1,8 +1,6 @@
 package io.cutcheck.trace;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 
 /**
  * Numbers a run's different timestamps from 1, in ascending order, so that they compare as ints.
@@ -27,8 +25,6 @@ public final class TimestampRanks {
     boolean dense = width >= 0 && width < (long) MOST_VALUES_PER_EVENT * own.length;
     if (times.any() && times.allIntegers() && dense) {
       rankByCounting(times, least, (int) width + 1);
-    } else if (times.allIntegers() && width >= 0 && width <= Long.MAX_VALUE >> eventBits()) {
-      rankAsLongs(times, least);
     } else {
       rankBySorting(times);
     }
@@ -73,39 +69,8 @@ public final class TimestampRanks {
     }
   }
 
-  private int eventBits() {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(own.length);
-  }
-
-  /** A time and its event share a long, so that sorting looks nothing up. */
-  private void rankAsLongs(Timestamps times, long least) {
-    int bits = eventBits();
-    long[] timed = new long[own.length];
-    int count = 0;
-    for (int event = 0; event < own.length; event++) {
-      if (times.has(event)) {
-        timed[count++] = (times.floorOf(event) - least) << bits | event;
-      }
-    }
-    Arrays.sort(timed, 0, count);
-    for (int at = 0; at < count; at++) {
-      int event = (int) (timed[at] & (1L << bits) - 1);
-      if (at == 0 || timed[at] >> bits != timed[at - 1] >> bits) {
-        examples.add(event);
-      }
-      own[event] = examples.size();
-    }
-  }
-
   private void rankBySorting(Timestamps times) {
-    IntArrayList timed = new IntArrayList();
-    for (int event = 0; event < own.length; event++) {
-      if (times.has(event)) {
-        timed.add(event);
-      }
-    }
-    IntArrays.mergeSort(timed.elements(), 0, timed.size(), times::compare);
-    for (int event : timed) {
+    for (int event : TimestampSort.timedEvents(times, own.length)) {
       if (examples.isEmpty() || times.compare(examples.topInt(), event) != 0) {
         examples.add(event);
       }

@@ -13,8 +13,10 @@ public final class Timestamps {
   /** The most digits, written or implied by an exponent, of a timestamp that can be compared. */
   public static final int MOST_DIGITS = 2000;
 
-  static final int PLACES = 18;
-  static final long ONE = 1_000_000_000_000_000_000L;
+  /** The decimal places of a {@link #fractionOf fraction}. */
+  public static final int PLACES = 18;
+
+  public static final long ONE = 1_000_000_000_000_000_000L;
 
   /** The order that a bound on clock skew adds to events that have a {@code ts} of their own. */
   public interface SkewOrder {
@@ -91,6 +93,16 @@ public final class Timestamps {
   /** The event's own {@code ts}, rounded down. One beyond 64 bits gives the nearest long. */
   public long floorOf(int event) {
     return floors.get(event);
+  }
+
+  /** What {@link #floorOf} leaves out, in units of 1 / {@link #ONE}. */
+  public long fractionOf(int event) {
+    return fractions.get(event);
+  }
+
+  /** Whether every {@code ts} is exactly its floor and its fraction. */
+  public boolean allFixedPoint() {
+    return oddities.beyond64Bits < 0 && oddities.incomparable < 0 && oversized.isEmpty();
   }
 
   /** The first event whose {@code ts}, rounded down, does not fit 64 bits; or -1. */

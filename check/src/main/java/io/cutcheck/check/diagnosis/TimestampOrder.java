@@ -1,9 +1,9 @@
 package io.cutcheck.check.diagnosis;
 
+import io.cutcheck.detect.order.RadixSort;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.trace.TimestampRanks;
 import io.cutcheck.trace.Trace;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
@@ -23,9 +23,12 @@ record TimestampOrder(Schedule schedule, BitSet certain) {
   /** Certain are the cuts between two times, and those within a time at which one process acts. */
   static TimestampOrder of(Trace trace) {
     TimestampRanks ranks = trace.timestampRanks();
-    int[] order = trace.order().clone();
-    IntArrays.mergeSort(order, (a, b) -> ranks.latestInPast(a) - ranks.latestInPast(b));
-    boolean allTimed = IntStream.of(order).allMatch(trace.timestamps()::has);
+    long[] timed =
+        IntStream.of(trace.order())
+            .mapToLong(event -> (long) ranks.latestInPast(event) << Integer.SIZE | event)
+            .toArray();
+    int[] order = RadixSort.lowHalvesByHigh(timed, ranks.count());
+    boolean allTimed = IntStream.range(0, order.length).allMatch(trace.timestamps()::has);
     Schedule.Builder schedule = new Schedule.Builder();
     BitSet certain = new BitSet();
     certain.set(0);

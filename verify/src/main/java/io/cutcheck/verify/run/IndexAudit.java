@@ -131,8 +131,12 @@ record IndexAudit(Run run) {
   }
 
   private int compare(int event, int other) {
-    return run.hasIntegerTimestamps()
-        ? Long.compare(run.timestampFloor(event), run.timestampFloor(other))
-        : run.timestamp(event).compareTo(run.timestamp(other));
+    if (!run.hasFixedPointTimestamps()) {
+      return run.timestamp(event).compareTo(run.timestamp(other));
+    }
+    int order = Long.compare(run.timestampFloor(event), run.timestampFloor(other));
+    return order != 0
+        ? order
+        : Long.compare(run.timestampFraction(event), run.timestampFraction(other));
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -102,11 +103,16 @@ public final class LogAudit implements LogFiles.LogReader {
       lastTimestamp = exact.setScale(0, RoundingMode.FLOOR).longValue();
       if (exact.compareTo(run.timestamp(event)) != 0
           || isRounded && run.timestampFloor(event) != lastTimestamp
-          || run.hasIntegerTimestamps() && exact.stripTrailingZeros().scale() > 0) {
+          || run.hasFixedPointTimestamps() && exact.compareTo(fixedPointOf(event)) != 0) {
         return false;
       }
     }
     return !isRounded || run.timestampAt(process, state) == lastTimestamp;
+  }
+
+  private BigDecimal fixedPointOf(int event) {
+    return BigDecimal.valueOf(run.timestampFloor(event))
+        .add(BigDecimal.valueOf(run.timestampFraction(event), Timestamps.PLACES));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.TimestampRanks;
+import io.cutcheck.trace.Timestamps;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
@@ -179,9 +180,14 @@ public final class Run {
     return trace.timestampRanks();
   }
 
-  /** True only if {@link #timestampFloor} is exact for every event. */
-  public boolean hasIntegerTimestamps() {
-    return trace.timestamps().allIntegers();
+  /** What {@link #timestampFloor} leaves out, in units of 1 / {@link Timestamps#ONE}. */
+  public long timestampFraction(int event) {
+    return trace.timestamps().fractionOf(event);
+  }
+
+  /** True only if every {@code ts} is exactly its floor and its fraction. */
+  public boolean hasFixedPointTimestamps() {
+    return trace.timestamps().allFixedPoint();
   }
 
   /** Nothing, if no process has the variable. */

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.run;
 
 import io.cutcheck.trace.TimestampRanks;
+import io.cutcheck.trace.Timestamps;
 import java.math.BigDecimal;
 import java.util.Arrays;
 
@@ -16,6 +17,10 @@ public final class Ticks {
   /** The {@link #firstAfter} of an event that precedes no tick. */
   public static final int NONE = Integer.MAX_VALUE;
 
+  /** The most by which two timestamps in fixed point differ. Its whole part is an unsigned long. */
+  private static final BigDecimal WIDEST =
+      BigDecimal.TWO.pow(Long.SIZE).subtract(BigDecimal.valueOf(1, Timestamps.PLACES));
+
   private final TimestampRanks ranks;
 
   // By the rank of a timestamp.
@@ -28,21 +33,30 @@ public final class Ticks {
     lastBefore = new int[ranks.count() + 1];
     firstAfter = new int[lastBefore.length];
     Arrays.fill(firstAfter, NONE);
-    // Two longs differ by less than 2^64, so differences and the skew are compared unsigned.
-    long whole = skew.min(new BigDecimal(Long.toUnsignedString(-1))).longValue();
+    BigDecimal capped = skew.min(WIDEST);
+    long whole = capped.longValue();
+    // Both terms may overflow, but their difference is small.
+    long part = capped.scaleByPowerOfTen(Timestamps.PLACES).longValue() - whole * Timestamps.ONE;
     for (int later = 1, earlier = 1, ticks = 0; later < lastBefore.length; later++) {
       int first = earlier;
-      while (precedes(run, ranks.example(earlier), ranks.example(later), skew, whole)) {
+      while (precedes(run, ranks.example(earlier), ranks.example(later), skew, whole, part)) {
         firstAfter[earlier++] = ticks + 1;
       }
       lastBefore[later] = ticks += earlier > first ? 1 : 0;
     }
   }
 
-  private static boolean precedes(Run run, int earlier, int later, BigDecimal skew, long whole) {
-    return run.hasIntegerTimestamps()
-        ? Long.compareUnsigned(run.timestampFloor(later) - run.timestampFloor(earlier), whole) > 0
-        : run.timestamp(earlier).add(skew).compareTo(run.timestamp(later)) < 0;
+  private static boolean precedes(
+      Run run, int earlier, int later, BigDecimal skew, long whole, long part) {
+    if (!run.hasFixedPointTimestamps()) {
+      return run.timestamp(earlier).add(skew).compareTo(run.timestamp(later)) < 0;
+    }
+    long fraction = run.timestampFraction(later) - run.timestampFraction(earlier);
+    long borrowed = fraction < 0 ? 1 : 0;
+    int order =
+        Long.compareUnsigned(
+            run.timestampFloor(later) - run.timestampFloor(earlier) - borrowed, whole);
+    return order > 0 || order == 0 && fraction + borrowed * Timestamps.ONE > part;
   }
 
   public int count() {

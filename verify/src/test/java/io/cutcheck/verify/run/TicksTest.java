@@ -22,6 +22,8 @@ class TicksTest {
       strings = {
         "-9223372036854775808 0 1 2 9223372036854775807",
         "1799020800123456789 1799020800123456790 1799020800123456791.5 1.7990208001234567925e18",
+        "2.25 -0.25 0.75 0.95 0.950000000000000001 -1.5 0.750 1.05",
+        "9223372036854775807.75 2.5 1.75 1.5 1.5 0 -9223372036854775807.75",
         "0.1 0.30000000000000000000000000001 0.3 0.10 1e30 1000000000000000000000000000001"
       })
   void ticksOrderTimestampsExactly(String written) throws Exception {
@@ -31,7 +33,17 @@ class TicksTest {
     var logs = new RandomRun("timestamps", Map.of("a.jsonl", log));
     LogAudit.confirm(logs.trace(), logs.writeTo(scratch));
     Run run = new Run(logs.trace());
-    for (String bound : List.of("0", "0.2", "1", "1.5", "18446744073709551614", "1e40")) {
+    for (String bound :
+        List.of(
+            "0",
+            "0.2",
+            "1",
+            "1.5",
+            "1e-30",
+            "0.1999999999999999999",
+            "18446744073709551614",
+            "18446744073709551615.25",
+            "1e40")) {
       BigDecimal skew = new BigDecimal(bound);
       Ticks ticks = new Ticks(run, skew);
       for (int e = 0; e < times.size(); e++) {
