@@ -3,12 +3,15 @@ package io.cutcheck.verify.batch;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.column.RunColumns;
 import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.formula.StatePath;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
@@ -42,6 +45,7 @@ public final class BlockContext {
   final BatchSearch search;
 
   private final IntSupplier numbers;
+  private final Map<StatePath, StateLocator> locators = new HashMap<>();
   private int operators;
 
   /**
@@ -101,6 +105,11 @@ public final class BlockContext {
   /** Counts the work of one loop over a batch. */
   public void charge(long steps) {
     meter.charge(STEPS_PER_CALL + steps);
+  }
+
+  /** Each operator is done with it before it calls another. */
+  StateLocator locator(StatePath path) {
+    return locators.computeIfAbsent(path, _ -> new StateLocator(this, path));
   }
 
   void countOperator() {

@@ -17,9 +17,6 @@ import java.util.Arrays;
 public final class CaseCuts {
   private static final int STEPS_PER_RANGE = 3;
 
-  /** Receipts pay if they narrow one row in so many. If not, they rest for so many batches. */
-  private static final int PATIENCE = 8;
-
   /** By row, the last position of a chain that its ranges put in all of its cuts. */
   final int[] floors;
 
@@ -36,7 +33,6 @@ public final class CaseCuts {
   private int[] lower;
   private int[] upper;
   private boolean ordered;
-  private int batchesOfRest;
 
   // By range and row. A range that sets no upper limit has null for its ends.
   private int[][] processes;
@@ -163,8 +159,11 @@ public final class CaseCuts {
   /**
    * Narrows a name for states at the cut to those that its row's cuts can have, and drops the rows
    * in which none is left.
+   *
+   * @param halved by row, one more than the process that was just halved, or 0; null if all are 0.
+   *     The others tell that process nothing new
    */
-  public void narrow(RowBatch batch, int slot) {
+  public void narrow(RowBatch batch, int slot, int[] halved) {
     load(batch);
     int[] process = batch.members(slot);
     int[] least = batch.from(slot);
@@ -172,7 +171,7 @@ public final class CaseCuts {
     Arrays.fill(isLoose, 0, batch.size, false);
     for (int range = 0; range < from.length; range++) {
       if (from[range] != least) {
-        narrowByClocks(range, batch.size, process, least, greatest);
+        narrowByClocks(range, batch.size, process, least, greatest, halved);
       }
     }
     int count = 0;
@@ -184,8 +183,8 @@ public final class CaseCuts {
       for (ChainLabels chain : order.finestChains()) {
         narrowBy(chain, count, process, least, greatest);
       }
-      if (--batchesOfRest < 0) {
-        batchesOfRest = raiseByReceipts(count, process, least) * PATIENCE < count ? PATIENCE : 0;
+      if (order.trail.paysFor(count)) {
+        raiseByReceipts(count, process, least, greatest);
       }
     }
 
@@ -197,7 +196,8 @@ public final class CaseCuts {
     batch.keep(kept, count);
   }
 
-  private void narrowByClocks(int range, int size, int[] process, int[] least, int[] greatest) {
+  private void narrowByClocks(
+      int range, int size, int[] process, int[] least, int[] greatest, int[] halved) {
     GroupClocks groups = order.groups;
     boolean hasTicks = order.order.hasTicks();
     int[] others = processes[range];
@@ -212,6 +212,7 @@ public final class CaseCuts {
         floor = starts[row];
         ceiling = ends == null ? ceiling : ends[row];
       } else if (ordered
+          && (halved == null || halved[row] != own + 1)
           && (starts[row] > lower[other] || ends != null && ends[row] < upper[other])) {
         boolean areGrouped = groups.areGrouped(other, own);
         isLoose[row] |= hasTicks || !areGrouped;
@@ -225,18 +226,16 @@ public final class CaseCuts {
     }
   }
 
-  /** Returns how often that has raised a least state. */
-  private int raiseByReceipts(int count, int[] process, int[] least) {
-    int raised = 0;
+  private void raiseByReceipts(int count, int[] process, int[] least, int[] greatest) {
     for (int range = 0; range < from.length; range++) {
       for (int i = 0; i < count && from[range] != least; i++) {
         int row = kept[i];
-        int heard = order.lastHeardOf(processes[range][row], from[range][row], process[row]);
-        raised += least[row] - heard >>> 31;
+        int heard =
+            order.trail.heardOf(
+                processes[range][row], from[range][row], process[row], greatest[row] + 1);
         least[row] = Math.max(least[row], heard);
       }
     }
-    return raised;
   }
 
   /** A range that becomes empty ends just before it starts. */

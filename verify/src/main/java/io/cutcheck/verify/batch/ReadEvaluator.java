@@ -1,6 +1,7 @@
 package io.cutcheck.verify.batch;
 
 import io.cutcheck.verify.column.RangeExtremes;
+import io.cutcheck.verify.column.StepIndex;
 import io.cutcheck.verify.column.StepTable;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import java.util.Arrays;
@@ -19,13 +20,15 @@ public final class ReadEvaluator extends Evaluator {
 
   private final StateLocator state;
   private final StepTable table;
+  private final boolean isVariable;
   private final Evaluator key;
   private final int[] changing;
 
   ReadEvaluator(BlockContext context, Read read, Evaluator key) {
     super(context);
-    this.state = new StateLocator(context, read.state());
+    this.state = context.locator(read.state());
     this.table = read.table();
+    this.isVariable = table.isVariable();
     this.key = key;
     this.firstStep = new int[low.length];
     this.lastStep = new int[low.length];
@@ -35,69 +38,75 @@ public final class ReadEvaluator extends Evaluator {
   @Override
   public void evaluate(RowBatch batch) {
     int count = batch.size;
+    key.evaluate(batch);
     state.locate(batch);
     context.charge((long) STEPS_PER_ROW * count);
-    if (table.index != null) {
+    if (isVariable) {
       readVariable(count);
     } else {
-      key.evaluate(batch);
       readEntries(count);
     }
+
     System.arraycopy(low, 0, high, 0, count);
     Arrays.fill(hints, 0, count, SplitHint.NONE);
     if (!Arrays.equals(firstStep, 0, count, lastStep, 0, count)) {
       widen(count);
     }
-    if (table.index == null && !key.isExact(count)) {
+    if (!isVariable && !key.isExact(count)) {
       widenToAllKeys(count);
     }
   }
 
   private void readVariable(int count) {
     // If no process has a second step, a step has its process's number.
-    boolean isSteady = table.steps() == table.processes.length;
-    if (isSteady) {
+    if (table.steps() == table.processes.length) {
       System.arraycopy(state.processes, 0, firstStep, 0, count);
+      System.arraycopy(state.processes, 0, lastStep, 0, count);
     } else {
-      table.index.stepsAt(state.processes, state.from, count, firstStep);
+      lookUp(table.index(context.run).orElseThrow(), count);
     }
-    if (isSteady || Arrays.equals(state.from, 0, count, state.to, 0, count)) {
-      System.arraycopy(firstStep, 0, lastStep, 0, count);
-    } else {
-      table.index.stepsAt(state.processes, state.to, count, lastStep);
-    }
+
     long[] values = table.values;
     for (int row = 0; row < count; row++) {
       low[row] = values[firstStep[row]];
     }
   }
 
+  private void lookUp(StepIndex index, int count) {
+    index.stepsAt(key.low, state.processes, state.from, count, firstStep);
+    if (Arrays.equals(state.from, 0, count, state.to, 0, count)) {
+      System.arraycopy(firstStep, 0, lastStep, 0, count);
+    } else {
+      index.stepsAt(key.low, state.processes, state.to, count, lastStep);
+    }
+  }
+
+  /** A step of an earlier key or process leaves the value 0. */
   private void readEntries(int count) {
+    table.index(context.run).ifPresentOrElse(it -> lookUp(it, count), () -> search(count));
+    for (int row = 0; row < count; row++) {
+      int step = Math.max(0, firstStep[row]);
+      int isForeign =
+          firstStep[row] - table.firstOfKey[Math.max(0, (int) key.low[row])]
+              | table.states[step] - table.origins[state.processes[row]];
+      low[row] = table.values[step] & ~(isForeign >> 31);
+    }
+  }
+
+  private void search(int count) {
     BatchSearch search = context.search;
     for (int row = 0; row < count; row++) {
       // An absent key has no steps.
-      search.low[row] = firstStep[row] = table.firstOfKey[Math.max(0, (int) key.low[row])] - 1;
+      search.low[row] = table.firstOfKey[Math.max(0, (int) key.low[row])] - 1;
       search.high[row] = lastStep[row] = table.firstOfKey[(int) key.low[row] + 1] - 1;
       search.keys[row] = table.origins[state.processes[row]] + state.from[row];
     }
     search.run(table.states, count);
-    readFirstValues(search.low, count);
+    System.arraycopy(search.low, 0, firstStep, 0, count);
     if (!Arrays.equals(state.from, 0, count, state.to, 0, count)) {
       findLastSteps(search, count);
     }
     System.arraycopy(search.low, 0, lastStep, 0, count);
-  }
-
-  /** A step of an earlier key or process leaves the value 0. */
-  private void readFirstValues(int[] found, int count) {
-    for (int row = 0; row < count; row++) {
-      int step = Math.max(0, found[row]);
-      int isForeign =
-          found[row] - firstStep[row] - 1
-              | table.states[step] - table.origins[state.processes[row]];
-      low[row] = table.values[step] & ~(isForeign >> 31);
-      firstStep[row] = found[row];
-    }
   }
 
   /** A range has at most a step for each state, and most often none. */
@@ -123,7 +132,11 @@ public final class ReadEvaluator extends Evaluator {
       int row = changing[i];
       int first = firstStep[row];
       int last = lastStep[row];
-      int middle = table.states[first + last + 1 >> 1] - table.origins[state.processes[row]];
+      int process = state.processes[row];
+      // A key that is gone for good is unlike all that it was before.
+      boolean isGone =
+          state.to[row] == context.run.length(process) && !isVariable && table.values[last] == 0;
+      int middle = table.states[isGone ? last : first + last + 1 >> 1] - table.origins[process];
       include(row, table.values[first + 1], table.values[last]);
       hints[row] = state.hint(row, middle, last - first, true);
       changing[longer] = row;

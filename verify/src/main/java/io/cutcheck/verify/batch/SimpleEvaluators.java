@@ -53,14 +53,20 @@ final class SimpleEvaluators {
   }
 
   static Evaluator of(BlockContext context, Position position) {
-    var state = new StateLocator(context, position.state());
+    StateLocator state = context.locator(position.state());
     return new Evaluator(context) {
       @Override
       public void evaluate(RowBatch batch) {
         state.locate(batch);
         int[] from = position.axis() == Axis.PROCESS ? state.processes : state.from;
         int[] to = position.axis() == Axis.PROCESS ? state.processes : state.to;
-        for (int row = 0; row < batch.size; row++) {
+        boolean areSingle = Arrays.equals(from, 0, batch.size, to, 0, batch.size);
+        if (areSingle) {
+          copy(from, batch.size, low);
+          System.arraycopy(low, 0, high, 0, batch.size);
+          Arrays.fill(hints, 0, batch.size, SplitHint.NONE);
+        }
+        for (int row = 0; !areSingle && row < batch.size; row++) {
           int width = to[row] - from[row];
           long hint = width == 0 ? 0 : state.hint(row, to[row] - width / 2, width, false);
           set(row, from[row], to[row], hint);
@@ -70,8 +76,14 @@ final class SimpleEvaluators {
     };
   }
 
+  private static void copy(int[] numbers, int count, long[] values) {
+    for (int row = 0; row < count; row++) {
+      values[row] = numbers[row];
+    }
+  }
+
   static Evaluator of(BlockContext context, Time time) {
-    var state = new StateLocator(context, time.state());
+    StateLocator state = context.locator(time.state());
     return new Evaluator(context) {
       @Override
       public void evaluate(RowBatch batch) {
@@ -140,13 +152,15 @@ final class SimpleEvaluators {
   }
 
   private static void apply(LongUnaryOperator function, long[] values, int count, long[] results) {
+    if (function instanceof ValueTest test) {
+      test.apply(values, 0, count, results);
+      return;
+    }
     for (int row = 0; row < count; row++) {
       results[row] =
-          function instanceof ValueTest test
-              ? test.applyAsLong(values[row])
-              : function instanceof KeyLookup keys
-                  ? keys.applyAsLong(values[row])
-                  : function.applyAsLong(values[row]);
+          function instanceof KeyLookup keys
+              ? keys.applyAsLong(values[row])
+              : function.applyAsLong(values[row]);
     }
   }
 }

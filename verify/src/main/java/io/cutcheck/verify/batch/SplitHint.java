@@ -61,6 +61,10 @@ public final class SplitHint {
     return (int) hint & (1 << STATE_BITS) - 1;
   }
 
+  public static int weight(long hint) {
+    return (int) (hint >> WEIGHT_SHIFT) & HEAVIEST;
+  }
+
   public static boolean isOwnValue(long hint) {
     return hint >> RANK_SHIFT == Rank.OWN_VALUE.ordinal();
   }

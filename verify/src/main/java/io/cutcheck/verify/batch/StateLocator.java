@@ -3,6 +3,8 @@ package io.cutcheck.verify.batch;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.formula.StatePath;
 import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /** Works out, for each row of a batch, the process and the range of states that a term means. */
 final class StateLocator {
@@ -19,6 +21,9 @@ final class StateLocator {
 
   /** The dimension of a name for past states; or negative, for a state at the cut. */
   private final int dimension;
+
+  /** The messages that the results are for. Several operators in a row ask about the same. */
+  private final IntArrayList located = new IntArrayList(0);
 
   StateLocator(BlockContext context, StatePath term) {
     this.context = context;
@@ -60,6 +65,11 @@ final class StateLocator {
   }
 
   private void locateEnds(int[] messages, int count) {
+    if (Arrays.equals(messages, 0, count, located.elements(), 0, located.size())) {
+      return;
+    }
+    located.clear();
+    located.addElements(0, messages, 0, count);
     Run run = context.run;
     int[] first = context.first;
     boolean isSender = term.source() == StatePath.Source.SENDER;

@@ -9,6 +9,7 @@ import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 
@@ -17,6 +18,8 @@ import java.util.function.IntToLongFunction;
  * are kept for later questions. Whatever the run lacks is always 0. Safe to share between threads.
  */
 public final class RunColumns {
+
+  private static final int MOST_RECENT = 4096;
 
   private final Run run;
   private final MeteredCache<Column, StepTable> tables;
@@ -96,20 +99,25 @@ public final class RunColumns {
 
   /** Numbers the different values as they come, and returns how many there are. */
   private static int number(int[] messages, IntToLongFunction attribute, int[] numbers) {
-    // With room to spare, a few values seldom collide. The key 0 would take a branch of its own.
-    var byValue = new Long2IntOpenHashMap(Math.min(numbers.length, 4096));
-    byValue.defaultReturnValue(-1);
-    for (int i = 0; i < numbers.length; i++) {
-      long key =
-          Long.MIN_VALUE
-              ^ (attribute instanceof FieldValues field
-                  ? field.applyAsLong(messages[i])
-                  : attribute.applyAsLong(messages[i]));
-      numbers[i] = byValue.get(key);
-      if (numbers[i] < 0) {
-        numbers[i] = byValue.size();
-        byValue.put(key, numbers[i]);
+    var byValue = new Long2IntOpenHashMap();
+    // By its low bits, the last value that was looked up, and its number. The first is number 0.
+    long[] recent = new long[Math.min(MOST_RECENT, Integer.highestOneBit(numbers.length | 1))];
+    int[] ofRecent = new int[recent.length];
+    if (numbers.length > 0) {
+      Arrays.fill(recent, attribute.applyAsLong(messages[0]));
+      byValue.put(recent[0], 0);
+    }
+    for (int i = 1; i < numbers.length; i++) {
+      long value =
+          attribute instanceof FieldValues field
+              ? field.applyAsLong(messages[i])
+              : attribute.applyAsLong(messages[i]);
+      int slot = (int) value & recent.length - 1;
+      if (recent[slot] != value) {
+        recent[slot] = value;
+        ofRecent[slot] = byValue.computeIfAbsent(value, _ -> byValue.size());
       }
+      numbers[i] = ofRecent[slot];
     }
     return byValue.size();
   }

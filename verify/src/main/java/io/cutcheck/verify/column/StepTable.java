@@ -1,7 +1,9 @@
 package io.cutcheck.verify.column;
 
 import io.cutcheck.verify.run.RankedBits;
+import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -41,18 +43,15 @@ public final class StepTable {
 
   public final long greatest;
 
-  /** For a variable, which steps there are; null for a map. */
-  public final StepIndex index;
-
   /** Null for a table that is made from another. */
   private final Column column;
 
   private RangeExtremes extremes;
   private RankedBits falls;
+  private Optional<StepIndex> index;
 
   StepTable(
       Column column,
-      StepIndex index,
       int[] firstSeries,
       int[] firstOfKey,
       char[] processes,
@@ -61,7 +60,7 @@ public final class StepTable {
       int[] states,
       long[] values) {
     this.column = column;
-    this.index = index;
+
     this.firstSeries = firstSeries;
     this.processes = processes;
     this.firstStep = firstStep;
@@ -88,6 +87,22 @@ public final class StepTable {
     return firstStep[processes.length];
   }
 
+  /** Whether it has one value in each state, as a variable does. */
+  public boolean isVariable() {
+    return column != null
+        && column.source() != Column.Source.ENTRY
+        && column.source() != Column.Source.PRESENCE;
+  }
+
+  /** A variable always has one. Threads that race only make it twice. */
+  public Optional<StepIndex> index(Run run) {
+    Optional<StepIndex> known = index;
+    if (known == null) {
+      index = known = StepIndex.of(run, this);
+    }
+    return known;
+  }
+
   /** The extremes of any range of its values. Threads that race only make them twice. */
   public RangeExtremes extremes() {
     RangeExtremes known = extremes;
@@ -110,17 +125,16 @@ public final class StepTable {
     return known.countUpTo(first) != known.countUpTo(last);
   }
 
-  /** Whether this is a test of a map's entries, and the other says where that map has its keys. */
+  /** Whether this is of a map's entries, and the other says where that map has its keys. */
   public boolean impliesPresence(StepTable other) {
     return column != null
         && column.source() == Column.Source.ENTRY
-        && column.test() != null
         && new Column(Column.Source.PRESENCE, column.name(), null).equals(other.column);
   }
 
   /** Whether this is a variable that never changes on these processes. */
   public boolean isSteadyOn(int[] some) {
-    return index != null && IntStream.of(some).allMatch(p -> firstStep[p + 1] == firstStep[p] + 1);
+    return isVariable() && IntStream.of(some).allMatch(p -> firstStep[p + 1] == firstStep[p] + 1);
   }
 
   /** The table that is always 1 where this one, of a map, has a series. */
@@ -132,7 +146,6 @@ public final class StepTable {
     for (int series = 0; series < processes.length; series++) {
       starts[series] = origins[processes[series]];
     }
-    return new StepTable(
-        null, null, firstSeries, firstSeries, processes, ownStep, origins, starts, ones);
+    return new StepTable(null, firstSeries, firstSeries, processes, ownStep, origins, starts, ones);
   }
 }

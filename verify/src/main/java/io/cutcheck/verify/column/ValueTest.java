@@ -28,11 +28,24 @@ public record ValueTest(long least, long greatest, LongSet only, boolean isNegat
   /** 1 for a value that passes, and otherwise 0. */
   @Override
   public long applyAsLong(long value) {
-    // The borrow of an unsigned subtraction says whether it is outside, and takes no branch.
-    long width = greatest - least;
-    long offset = value - least;
-    long isOutside = (~width & offset | ~(width ^ offset) & width - offset) >>> 63;
-    long isIn = only == null ? 1 - isOutside : only.contains(value) ? 1 : 0;
+    long isIn =
+        only == null ? isWithin(value - least, greatest - least) : only.contains(value) ? 1 : 0;
     return isNegated ? 1 - isIn : isIn;
+  }
+
+  /** The same for a range of values. */
+  public void apply(long[] values, int start, int end, long[] results) {
+    long flip = isNegated ? 1 : 0;
+    for (int at = start, stop = only == null ? end : start; at < stop; at++) {
+      results[at] = isWithin(values[at] - least, greatest - least) ^ flip;
+    }
+    for (int at = start; only != null && at < end; at++) {
+      results[at] = applyAsLong(values[at]);
+    }
+  }
+
+  /** The borrow of an unsigned subtraction tells, and takes no branch. */
+  private static long isWithin(long offset, long width) {
+    return ~(~width & offset | ~(width ^ offset) & width - offset) >>> 63;
   }
 }

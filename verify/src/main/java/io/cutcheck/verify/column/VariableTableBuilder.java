@@ -17,7 +17,6 @@ final class VariableTableBuilder {
   private int[] states;
   private long[] values;
   private int steps;
-  private long last;
 
   VariableTableBuilder(Run run, Column column) {
     this.run = run;
@@ -58,14 +57,13 @@ final class VariableTableBuilder {
       states = IntArrays.grow(states, room, steps);
       values = LongArrays.grow(values, room, steps);
       states[steps] = 0;
-      values[steps++] = last = 0;
+      values[steps++] = 0;
       addChanges.accept(process);
-      firstStep[process + 1] = steps;
+      firstStep[process + 1] = steps = keepSteps(firstStep[process], steps);
     }
-    var index = new StepIndex(run, firstStep, states);
+
     return new StepTable(
         column,
-        index,
         new int[] {0, processes.length},
         new int[] {0, steps},
         processes,
@@ -76,42 +74,56 @@ final class VariableTableBuilder {
   }
 
   private void addAssignments(Variable variable, int process) {
+    int shift = steps - variable.first(process);
     for (int at = variable.first(process), end = variable.first(process + 1); at < end; at++) {
-      set(variable.state(at), variable.value(at));
+      states[at + shift] = variable.state(at);
+      values[at + shift] = variable.value(at);
     }
+    steps = variable.first(process + 1) + shift;
   }
 
   private void addSizes(MapChanges map, int process) {
     for (int at = map.first(process), end = map.first(process + 1); at < end; at++) {
       if (at + 1 == end || map.state(at + 1) > map.state(at)) {
-        set(map.state(at), map.sizeAfter(at));
+        states[steps] = map.state(at);
+        values[steps++] = map.sizeAfter(at);
       }
     }
   }
 
   private void addEvents(int process) {
     Column.Source source = column.source();
-    for (int state = 1, event = run.first(process), end = run.first(process + 1);
-        event < end;
-        state++, event++) {
+    int zero = steps - 1;
+    int before = run.first(process) - 1;
+    long value = 0;
+    for (int state = 1, last = run.length(process); state <= last; state++) {
       if (source != Column.Source.TS) {
-        set(state, source == Column.Source.SEQ ? state : run.label(event));
-      } else if (run.hasTimestamp(event)) {
-        set(state, run.timestampFloor(event));
+        value = source == Column.Source.SEQ ? state : run.label(before + state);
+      } else if (run.hasTimestamp(before + state)) {
+        value = run.timestampFloor(before + state);
       }
+      states[zero + state] = state;
+      values[zero + state] = value;
     }
+    steps += run.length(process);
   }
 
-  private void set(int state, long read) {
-    long value = column.tested(read);
-    if (state == 0) {
-      values[steps - 1] = value;
-    } else {
-      long change = value ^ last;
-      states[steps] = state;
-      values[steps] = value;
-      steps += (int) ((change | -change) >>> 63);
+  /**
+   * Of what was added after a process's first step, keeps what changes the column. Returns its end.
+   */
+  private int keepSteps(int first, int end) {
+    if (column.test() != null) {
+      column.test().apply(values, first, end, values);
     }
-    last = value;
+    int start = first + 1 < end && states[first + 1] == 0 ? first + 1 : first;
+    long last = values[first] = values[start];
+    int kept = first + 1;
+    for (int at = start + 1; at < end; at++) {
+      long change = values[at] ^ last;
+      states[kept] = states[at];
+      values[kept] = last = values[at];
+      kept += (int) ((change | -change) >>> 63);
+    }
+    return kept;
   }
 }

@@ -22,7 +22,8 @@ public record Block(List<Name> names, List<JoinFormula> conjuncts) {
         conjuncts, it -> !(it instanceof Read has && Lists.any(reads, test -> implies(test, has))));
   }
 
-  private static boolean implies(Read test, Read has) {
+  /** Whether the first is 0 wherever the second, a key's presence, is. */
+  public static boolean implies(Read test, Read has) {
     return test.table().impliesPresence(has.table())
         && test.state().equals(has.state())
         && test.key().equals(has.key());

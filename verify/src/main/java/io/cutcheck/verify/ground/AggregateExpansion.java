@@ -1,5 +1,6 @@
 package io.cutcheck.verify.ground;
 
+import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
@@ -59,6 +60,12 @@ final class AggregateExpansion {
     this.fold = aggregate.fold();
     List<Name> unbound = new ArrayList<>(aggregate.members().names());
     List<JoinFormula> untested = new ArrayList<>(aggregate.members().neededConjuncts());
+    if (fold == Fold.SUM
+        && aggregate.value() instanceof Read added
+        && added.names().containsAll(unbound)) {
+      // An absent entry adds nothing anyway.
+      untested.removeIf(it -> it instanceof Read has && Block.implies(added, has));
+    }
     Set<Name> scope = new HashSet<>(outer);
     first = grounding.compileAll(takeReady(untested, unbound), outer);
     while (!unbound.isEmpty()) {

@@ -80,6 +80,11 @@ final class MemberLookup {
 
   /** For the innermost loop. Only a member that is always selected can stand for others. */
   void addValue(Aggregate aggregate, boolean hasOnlyOwnConjuncts) {
+    if (aggregate.fold() == Fold.SUM
+        && aggregate.value() instanceof Read it
+        && it.isAt(loop.name)) {
+      addKeysOfProcess(it);
+    }
     if (aggregate.fold() == Fold.SUM || hasOnlyOwnConjuncts) {
       addHolders(aggregate.value(), aggregate.fold() != Fold.SUM);
     }
@@ -106,7 +111,9 @@ final class MemberLookup {
         otherSide);
   }
 
-  /** The conjunct is an entry of an outer name's process, at this loop's key. */
+  /**
+   * A member counts for nothing without this entry of an outer name's process, at this loop's key.
+   */
   private void addKeysOfProcess(Read read) {
     Template key = grounding.compile(read.key(), scope);
     StepTable table = read.table();

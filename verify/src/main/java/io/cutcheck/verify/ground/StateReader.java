@@ -125,14 +125,14 @@ final class StateReader {
     }
     int first = table.firstStep[series];
     int end = table.firstStep[series + 1];
-    boolean isKept = end - first > SHORT_ENTRY || table.index != null;
+    boolean isKept = end - first > SHORT_ENTRY || table.isVariable();
     GroundTerm term = isKept ? known.get(series) : null;
     if (term == null) {
       term =
           StepFunctions.ofSteps(
               process, table.states, table.origins[process], table.values, first, end);
       if (isKept) {
-        terms.made(table.index == null ? end - first : 0);
+        terms.made(table.isVariable() ? 0 : end - first);
         known.put(series, term);
       }
     }

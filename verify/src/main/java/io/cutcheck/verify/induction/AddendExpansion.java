@@ -149,6 +149,7 @@ final class AddendExpansion {
       Arrays.fill(tracks[i].past, 0, width, 0);
       setRange(tracks[i], 0, 0);
     }
+    own = tracks[0];
     value = effect.valueAtTop(addend.term());
     sum.linear.addConstant(Math.multiplyExact(addend.factor(), value));
     for (int i = 0; i < events.size(); i++) {
@@ -187,43 +188,65 @@ final class AddendExpansion {
   }
 
   private void pass(int event) {
+    Track previous = own;
     own = trackOf[run.processOf(event)];
     past = own.past;
     own.states = IntArrays.grow(own.states, own.last + 2);
     own.states[++own.last] = event - run.first(own.process) + 1;
     past[own.index] = own.last;
-    enterBox(MOST_OPEN);
+    enterBox(MOST_OPEN, previous);
     long before = value;
     boolean isSteady = effect.isSteady(addend.term(), own.process);
     value = effect.top();
-    if (isSteady) {
-      sum.linear.add(event, Math.multiplyExact(addend.factor(), Math.subtractExact(value, before)));
-    } else {
-      boolean asks = ++credit > 0;
-      enterBox(asks ? 0 : FEW_OPEN);
+    boolean asks = !isSteady && ++credit > 0;
+    isSteady =
+        isSteady
+            || enterBox(asks ? 0 : FEW_OPEN, previous)
+            || effect.isSteady(addend.term(), own.process);
+    credit = Math.min(MOST_CREDIT, credit + (!asks ? 0 : isSteady ? STAKE : -STAKE));
+    if (!isSteady) {
       partsLeft = CheckerLimits.MOST_PARTS_OF_A_BOX;
-      addChanges();
-      boolean wasHalved = partsLeft < CheckerLimits.MOST_PARTS_OF_A_BOX - 1;
-      credit = Math.min(MOST_CREDIT, credit + (!asks ? 0 : wasHalved ? -STAKE : STAKE));
+      addHalves();
+    } else if (value != before) {
+      sum.linear.add(event, Math.multiplyExact(addend.factor(), Math.subtractExact(value, before)));
     }
   }
 
-  /** First asks the order about each track that has more open events than allowed. */
-  private void enterBox(int allowed) {
+  /**
+   * First asks the order about each track that has more open events than allowed. That of the
+   * previous event comes first, since it may bring the others along.
+   *
+   * @return whether the box is a single point
+   */
+  private boolean enterBox(int allowed, Track previous) {
+    ask(previous, allowed);
+    boolean isPoint = true;
     for (int i = 0; i < width; i++) {
-      Track track = tracks[i];
-      for (int end = track.last - past[i] > allowed ? track.last : 0; past[i] < end; ) {
-        int middle = (past[i] + end + 1) >>> 1;
-        meter.charge(20);
-        if (order.needs(own.process, own.states[own.last], track.process, track.states[middle])) {
-          past[i] = middle;
-        } else {
-          end = middle - 1;
-        }
-      }
+      ask(tracks[i], allowed);
     }
     for (int i = 0; i < width; i++) {
       setRange(tracks[i], past[i], tracks[i].last);
+      isPoint &= past[i] == tracks[i].last;
+    }
+    return isPoint;
+  }
+
+  private void ask(Track track, int allowed) {
+    int index = track.index;
+    if (track.last - past[index] <= allowed) {
+      return;
+    }
+    for (int end = track.last; past[index] < end; ) {
+      int middle = (past[index] + end + 1) >>> 1;
+      meter.charge(20);
+      if (order.needs(own.process, own.states[own.last], track.process, track.states[middle])) {
+        past[index] = middle;
+      } else {
+        end = middle - 1;
+      }
+    }
+    for (int i = 0; i < width && past[index] == track.last; i++) {
+      past[i] = Math.max(past[i], track.past[i]);
     }
   }
 
@@ -240,8 +263,13 @@ final class AddendExpansion {
     }
     if (effect.isSteady(addend.term(), own.process)) {
       addProducts(0, Math.multiplyExact(addend.factor(), effect.change(addend.term())));
-      return;
+    } else {
+      addHalves();
     }
+  }
+
+  /** Just after the change was found not to be steady. */
+  private void addHalves() {
     Track open = trackOf[effect.openProcess()];
     int least = open.least;
     int greatest = open.greatest;

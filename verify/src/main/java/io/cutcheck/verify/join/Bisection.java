@@ -1,15 +1,19 @@
 package io.cutcheck.verify.join;
 
 import io.cutcheck.verify.batch.BlockContext;
+import io.cutcheck.verify.batch.EvaluatorCompiler;
 import io.cutcheck.verify.batch.RangeSlot;
 import io.cutcheck.verify.batch.RowBatch;
 import io.cutcheck.verify.batch.SplitHint;
+import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The last operator of a nest. It has each batch examined, halves the cases that stay undecided,
@@ -28,6 +32,10 @@ final class Bisection implements Sink {
   private final Deque<RowBatch> waiting = new ArrayDeque<>();
   private final Deque<RowBatch> spare = new ArrayDeque<>();
   private final int[] twice;
+  private final int halvedSlot;
+
+  /** Null if it only halves. */
+  private ChangeCutter cutter;
 
   /** By its place among a batch's ranges, the slot of a range that halving has added. */
   private final IntArrayList addedSlots = new IntArrayList();
@@ -35,7 +43,34 @@ final class Bisection implements Sink {
   Bisection(BlockContext context, Examiner examiner) {
     this.context = context;
     this.examiner = examiner;
+    this.halvedSlot = context.newSlot();
     this.twice = new int[context.sizes.batch()];
+  }
+
+  /** Lets it cut ranges at all changes of these reads of bound names, where that is quicker. */
+  Bisection cuttingAt(Supplier<List<JoinFormula.Read>> reads, EvaluatorCompiler compiler) {
+    cutter =
+        new ChangeCutter(
+            reads,
+            compiler,
+            pieces -> {
+              RowBatch copy = newWaiting();
+              copy.copy(pieces);
+              if (copy.ranges.length > 1) {
+                Arrays.fill(halved(copy), 0);
+              }
+            });
+    return this;
+  }
+
+  /** By row of a batch with several ranges: one more than the process last halved, or 0. */
+  int[] halved(RowBatch batch) {
+    return batch.members(halvedSlot);
+  }
+
+  private RowBatch newWaiting() {
+    waiting.push(spare.isEmpty() ? context.newBatch() : spare.pop());
+    return waiting.peek();
   }
 
   @Override
@@ -51,18 +86,20 @@ final class Bisection implements Sink {
   private void halve(RowBatch batch) {
     long[] hints = examiner.examine(batch);
     context.charge(8L * batch.size);
+    if (cutter != null) {
+      cutter.cutSome(batch, hints);
+    }
     for (int end = batch.size; end > 0; end -= batch.capacity / 2) {
       int start = Math.max(0, end - batch.capacity / 2);
       int count = 2 * (end - start);
       for (int half = 0; half < count; half++) {
         twice[half] = start + half / 2;
       }
-      RowBatch halves = spare.isEmpty() ? context.newBatch() : spare.pop();
+      RowBatch halves = newWaiting();
       halves.gather(batch, twice, count);
       for (int half = 0; half < count; half += 2) {
         part(halves, half, hints[twice[half]]);
       }
-      waiting.push(halves);
     }
     if (waiting.size() > CheckerLimits.WAITING_HALVES) {
       throw new CheckerLimitReached("the checker's join has too many open cases");
@@ -81,6 +118,10 @@ final class Bisection implements Sink {
     }
     to[row] = state - 1;
     from[row + 1] = state;
+    if (halves.ranges.length > 1) {
+      int[] halved = halved(halves);
+      halved[row] = halved[row + 1] = halves.members(slot)[row] + 1;
+    }
   }
 
   /**

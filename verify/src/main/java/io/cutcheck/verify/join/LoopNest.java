@@ -35,6 +35,8 @@ import java.util.stream.Stream;
  * as its names are bound. Subclasses say what becomes of the cases that are left.
  */
 abstract class LoopNest {
+  private static final int MOST_REST = 12;
+
   final BlockContext context;
   final EvaluatorCompiler compiler;
 
@@ -209,7 +211,8 @@ abstract class LoopNest {
   private Sink tests(List<Name> names, List<Conjunct> ready, boolean isLast, Sink next) {
     Sink sink = next;
     if (isOutermost() || !isLast) {
-      sink = filter(Lists.filter(ready, it -> it.formula().hasAggregate()), sink);
+      List<Conjunct> dear = Lists.filter(ready, it -> it.formula().hasAggregate());
+      sink = isLast && !dear.isEmpty() ? firstLook(dear, sink) : filter(dear, sink);
       for (Name name : isOutermost() ? names : List.<Name>of()) {
         sink = Presence.assume(context, name, sink);
       }
@@ -218,10 +221,28 @@ abstract class LoopNest {
     for (Name name : names) {
       if (name instanceof Name.States it && it.isCurrent()) {
         var cuts = new CaseCuts(context);
-        sink = Sink.of(batch -> cuts.narrow(batch, it.number()), sink);
+        sink = Sink.of(batch -> cuts.narrow(batch, it.number(), null), sink);
       }
     }
     return sink;
+  }
+
+  /**
+   * The last operator is about to test these again, with the order. So a look that drops few rows
+   * is followed by a rest.
+   */
+  private Sink firstLook(List<Conjunct> tests, Sink next) {
+    ConjunctFilter filter = newFilter(tests);
+    int[] rest = {0};
+    return Sink.of(
+        batch -> {
+          if (--rest[0] < 0) {
+            int size = batch.size;
+            filter.accept(batch);
+            rest[0] = 4 * batch.size > 3 * size ? MOST_REST : 0;
+          }
+        },
+        next);
   }
 
   /** Filters, and cuts ranges where a conjunct that is a single read changes its value. */

@@ -34,6 +34,7 @@ final class OuterNest extends LoopNest {
   private final ConjunctFilter filter;
   private final List<Evaluator> values;
   private final int[] kept;
+  private Bisection halving;
 
   /** Ends the join, at a case that has a cut and in which all conjuncts are surely true. */
   private static final class Found extends RuntimeException {
@@ -97,11 +98,27 @@ final class OuterNest extends LoopNest {
 
   /** A decided case may have no cut. */
   private void run(ObjIntConsumer<RowBatch> decided) {
-    pipeline(
-            context.outerNames,
-            Constant.TRUE,
-            new Bisection(context, batch -> examine(batch, decided)))
-        .push(start(context.unit()));
+    halving =
+        new Bisection(context, batch -> examine(batch, decided))
+            .cuttingAt(this::ownReads, compiler);
+    pipeline(context.outerNames, Constant.TRUE, halving).push(start(context.unit()));
+  }
+
+  /** Those of one name only, since cutting two would pair all their pieces. */
+  private List<JoinFormula.Read> ownReads() {
+    Name first =
+        context.outerNames.stream().filter(Name.States.class::isInstance).findFirst().orElse(null);
+    return JoinFormula.any(block)
+        .flattened()
+        .filter(
+            it ->
+                it instanceof JoinFormula.Read read
+                    && read.state().name().equals(first)
+                    && context.outerNames.containsAll(it.names())
+                    && !it.hasAggregate())
+        .map(JoinFormula.Read.class::cast)
+        .distinct()
+        .toList();
   }
 
   @Override
@@ -151,12 +168,17 @@ final class OuterNest extends LoopNest {
     batch.ordered = true;
     int limits = 0;
     for (RangeSlot range : batch.ranges) {
-      if (range.kind() != RangeSlot.Kind.NAME) {
-        limits++;
-      } else if (batch.ranges.length > 1) {
-        cuts.narrow(batch, range.slot());
+      limits += range.kind() == RangeSlot.Kind.NAME ? 0 : 1;
+    }
+    // A whole range has nothing to tell the others, until they have narrowed it. So it comes last.
+    boolean backwards = batch.ranges.length > 1 && isWhole(batch, batch.ranges[0].slot());
+    for (int i = 0; i < batch.ranges.length && batch.ranges.length > 1; i++) {
+      RangeSlot range = batch.ranges[backwards ? batch.ranges.length - 1 - i : i];
+      if (range.kind() == RangeSlot.Kind.NAME) {
+        cuts.narrow(batch, range.slot(), halving.halved(batch));
       }
     }
+
     if (limits > 1) {
       cuts.load(batch);
       int count = 0;
@@ -166,6 +188,11 @@ final class OuterNest extends LoopNest {
       }
       batch.keep(kept, count);
     }
+  }
+
+  /** Going by the first row. */
+  private boolean isWhole(RowBatch batch, int range) {
+    return batch.to(range)[0] - batch.from(range)[0] == context.box.width(batch.members(range)[0]);
   }
 
   @Override

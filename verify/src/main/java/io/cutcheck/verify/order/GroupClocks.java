@@ -16,11 +16,10 @@ public final class GroupClocks {
   private final RunClocks clocks;
   private final Meter meter;
 
-  // By process: its group or null, its number there, and once fetched its part of the clocks.
+  // By process: its group or null, its number there, and once fetched their clocks.
   private final int[][] groupOf;
   private final int[] memberOf;
-  private final int[][] entries;
-  private final int[] firstRow;
+  private final VectorClocks[] vectors;
 
   /**
    * Groups whose clocks would take too much memory are left out.
@@ -33,8 +32,7 @@ public final class GroupClocks {
     this.meter = meter;
     this.groupOf = new int[run.processes()][];
     this.memberOf = new int[groupOf.length];
-    this.entries = new int[groupOf.length][];
-    this.firstRow = new int[groupOf.length];
+    this.vectors = new VectorClocks[groupOf.length];
     Arrays.fill(memberOf, -1);
     long room = CheckerLimits.scaled(CheckerLimits.CLOCK_ENTRIES, run);
     for (int[] group : groups) {
@@ -61,31 +59,28 @@ public final class GroupClocks {
     if (group == null || group != groupOf[other]) {
       return false;
     }
-    if (entries[process] == null) {
+    if (vectors[process] == null) {
       fetch(group);
     }
     return true;
   }
 
   private void fetch(int[] group) {
-    VectorClocks vectors = clocks.ofGroup(group, meter);
-    for (int member = 0; member < group.length; member++) {
-      entries[group[member]] = vectors.entries;
-      firstRow[group[member]] = vectors.firstRow[member];
+    VectorClocks fetched = clocks.ofGroup(group, meter);
+    for (int process : group) {
+      vectors[process] = fetched;
     }
   }
 
   /** The last state of the other process that this state needs. */
   public int leastBeside(int process, int state, int other) {
-    return entries[process][place(process, state, other)];
+    VectorClocks group = vectors[process];
+    return group
+        .entries[(group.firstRow[memberOf[process]] + state) * group.width + memberOf[other]];
   }
 
   /** The last state of the other process that needs no later state than this. */
   public int greatestBeside(int process, int state, int other) {
-    return entries[process][place(process, state, other) + 1];
-  }
-
-  private int place(int process, int state, int other) {
-    return 2 * ((firstRow[process] + state) * groupOf[process].length + memberOf[other]);
+    return vectors[process].limits(memberOf[process], memberOf[other])[state];
   }
 }

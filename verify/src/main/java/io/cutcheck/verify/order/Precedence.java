@@ -14,10 +14,10 @@ import java.util.stream.Stream;
  */
 public final class Precedence {
   private static final int STEPS_PER_EVENT = 4;
-  private static final int FEW_RECEIPTS = 8;
 
   public final HappenedBefore order;
   public final GroupClocks groups;
+  public final RecentPast trail;
 
   private final Run run;
   private final Meter meter;
@@ -34,6 +34,7 @@ public final class Precedence {
     this.order = order;
     this.groups = new GroupClocks(order.clocks, groups, meter);
     this.run = order.run();
+    this.trail = new RecentPast(run);
     this.meter = meter;
 
     this.reached = new int[run.processes()];
@@ -89,7 +90,8 @@ public final class Precedence {
         return needs;
       }
     }
-    return chainsShow(finestChains(), process, state, other, otherState);
+    return trail.paysFor(1) && trail.heardOf(process, state, other, otherState) >= otherState
+        || chainsShow(finestChains(), process, state, other, otherState);
   }
 
   private boolean chainsShow(
@@ -107,29 +109,14 @@ public final class Precedence {
     if (process == other) {
       return state >= otherState;
     }
+    int earlier = order.first(other) + otherState - 1;
+    int later = order.first(process) + state - 1;
     return groups.areGrouped(process, other)
             && groups.leastBeside(process, state, other) >= otherState
-        || lastHeardOf(process, state, other) >= otherState
+        || trail.heardOf(process, state, other, otherState) >= otherState
         || chainsShow(chains(), process, state, other, otherState)
-        || walk(order.first(other) + otherState - 1, order.first(process) + state - 1);
-  }
-
-  /**
-   * The other process's last state among the senders of the last few messages that this state has
-   * received; or else 0 or less. A chain knows least of that recent past, where the reason for an
-   * invariant mostly lies.
-   */
-  public int lastHeardOf(int process, int state, int other) {
-    int[] sends = run.sendsReceived();
-    int end = run.firstReceipts()[order.first(process) + state];
-    int slot = Math.max(end - FEW_RECEIPTS, run.firstReceipts()[order.first(process)]);
-    int lastEvent = order.first(other + 1) - 1;
-    int last = -1;
-    while (slot != end) {
-      // The send of a later process becomes -1.
-      last = Math.max(last, sends[slot] | lastEvent - sends[slot++] >> 31);
-    }
-    return last - order.first(other) + 1;
+        || mayFollow(later, earlier)
+            && (trail.leadsTo(process, state, other, otherState) || walk(earlier, later));
   }
 
   /** The language's {@code before}, for a state of each of two processes. */
@@ -141,9 +128,7 @@ public final class Precedence {
 
   /** Searches back from the later event, breadth first, through all that may follow the earlier. */
   private boolean walk(int earlier, int later) {
-    if (!mayFollow(later, earlier)) {
-      return false;
-    }
+
     int[] firstReceipts = run.firstReceipts();
     int[] sends = run.sendsReceived();
     int targetEnd = run.first(run.processOf(earlier) + 1);

@@ -32,7 +32,7 @@ public final class RunClocks {
     this.run = run;
     this.groups =
         new MeteredCache<>(
-            CheckerLimits.scaled(CheckerLimits.CLOCK_ENTRIES, run), it -> it.entries.length);
+            CheckerLimits.scaled(CheckerLimits.CLOCK_ENTRIES, run), it -> 2L * it.entries.length);
   }
 
   public Run run() {

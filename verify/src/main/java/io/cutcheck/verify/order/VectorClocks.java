@@ -10,22 +10,25 @@ import java.util.Arrays;
  * <em>rows</em>: one for each state, member by member.
  */
 final class VectorClocks {
-  /**
-   * By row and member, two states of that member side by side: the last that the row's state needs,
-   * and the last that needs no later state than the row's.
-   */
+  /** By row and member, the last state of that member that the row's state needs. */
   final int[] entries;
 
   /** By member, the row of its state 0; and at the end the total. */
   final int[] firstRow;
 
-  /** The entries of a row. */
-  private final int width;
+  /** The members. */
+  final int width;
+
+  /** By two members, once it has been asked for: see {@link #limits}. */
+  private final Inverse[] inverses;
+
+  private record Inverse(int[] limits) {}
 
   /** The processes ascend. */
   VectorClocks(Run run, int[] processes, Meter meter) {
     int size = processes.length;
-    width = 2 * size;
+    width = size;
+    inverses = new Inverse[size * size];
     firstRow = new int[size + 1];
     // By process, what turns an event into its row. It turns those of outsiders negative.
     int[] toRow = new int[run.processes()];
@@ -41,12 +44,6 @@ final class VectorClocks {
       number(member);
     }
     play(links, meter);
-    for (int member = 0; member < size; member++) {
-      invert(member);
-    }
-    for (int member = 0; member < size; member++) {
-      fillGaps(member);
-    }
   }
 
   /**
@@ -75,7 +72,7 @@ final class VectorClocks {
 
   private void number(int member) {
     for (int row = firstRow[member], state = 0; row < firstRow[member + 1]; row++) {
-      entries[row * width + 2 * member] = state++;
+      entries[row * width + member] = state++;
     }
   }
 
@@ -100,7 +97,7 @@ final class VectorClocks {
     for (; at < links.length && isDone[links[at + 1]]; at += 2) {
       int own = links[at] * width;
       int sent = links[at + 1] * width;
-      for (int end = own + width; own != end; own += 2, sent += 2) {
+      for (int end = own + width; own != end; own++, sent++) {
         entries[own] = Math.max(entries[own], Math.max(entries[own - width], entries[sent]));
       }
       isDone[links[at]] = at + 2 == links.length || links[at + 2] != links[at];
@@ -108,20 +105,26 @@ final class VectorClocks {
     return at;
   }
 
-  /** Notes each of the member's states at the last states that it needs. The latest note stays. */
-  private void invert(int member) {
-    for (int row = firstRow[member], state = 0; row < firstRow[member + 1]; row++, state++) {
-      for (int other = 0, at = row * width; other != width / 2; other++, at += 2) {
-        entries[(firstRow[other] + entries[at]) * width + 2 * member + 1] = state;
-      }
+  /**
+   * By a member's state, the last state of another that needs no later one. Threads that race only
+   * make it twice.
+   */
+  int[] limits(int member, int other) {
+    Inverse known = inverses[member * width + other];
+    if (known == null) {
+      inverses[member * width + other] = known = new Inverse(invert(member, other));
     }
+    return known.limits;
   }
 
-  private void fillGaps(int member) {
-    for (int at = (firstRow[member] + 1) * width + 1, end = firstRow[member + 1] * width;
-        at < end;
-        at += 2) {
-      entries[at] = Math.max(entries[at], entries[at - width]);
+  private int[] invert(int member, int other) {
+    int[] last = new int[firstRow[member + 1] - firstRow[member]];
+    for (int row = firstRow[other], start = row, end = firstRow[other + 1]; row < end; row++) {
+      last[entries[row * width + member]] = row - start;
     }
+    for (int state = 0, most = 0; state < last.length; state++) {
+      last[state] = most = Math.max(most, last[state]);
+    }
+    return last;
   }
 }

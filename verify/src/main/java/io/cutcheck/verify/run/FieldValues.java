@@ -27,6 +27,9 @@ public final class FieldValues implements IntToLongFunction {
 
   @Override
   public long applyAsLong(int message) {
+    if (isOnAll) {
+      return field.value(message);
+    }
     int isOn = carriers.mask(message);
     return field.value(carriers.countUpTo(message) - 1 & isOn) & isOn;
   }

@@ -91,10 +91,12 @@ public class ArithmeticBuilder {
     return sumOfMerged(constant, merged);
   }
 
-  /** Adds in halves, so that many small functions of one process cost no more than a sort. */
   private Part addLocals(List<Part> parts) {
     if (parts.size() == 1) {
       return parts.getFirst();
+    }
+    if (parts.size() > FEW_OPERANDS) {
+      return new Part(1, scratch.sum(parts, meter));
     }
     Part a = addLocals(parts.subList(0, parts.size() / 2));
     Part b = addLocals(parts.subList(parts.size() / 2, parts.size()));

@@ -1,9 +1,12 @@
 package io.cutcheck.verify.term;
 
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 
@@ -129,6 +132,38 @@ public final class StepFunctions {
       }
     }
     return build(local.process());
+  }
+
+  /** Adds up many locals of one process, by sorting all their changes. */
+  GroundTerm sum(List<GroundTerm.Part> parts, Meter meter) {
+    size = 0;
+    // Each has a state in its high half. In the low is the place of the amounts before and after.
+    LongArrayList changes = new LongArrayList(2 * parts.size());
+    LongArrayList amounts = new LongArrayList(3 * parts.size());
+    long total = 0;
+    for (GroundTerm.Part part : parts) {
+      Local local = (Local) part.term();
+      amounts.add(Math.multiplyExact(part.factor(), local.values()[local.first()]));
+      total = Math.addExact(total, amounts.topLong());
+      for (int piece = local.first() + 1; piece <= local.last(); piece++) {
+        changes.add((long) local.states()[piece] << 32 | amounts.size() - 1);
+        amounts.add(Math.multiplyExact(part.factor(), local.values()[piece]));
+      }
+    }
+    meter.charge(8L * amounts.size());
+    Arrays.sort(changes.elements(), 0, changes.size());
+    int state = 0;
+    for (int i = 0; i < changes.size(); i++) {
+      long change = changes.getLong(i);
+      if (change >> 32 > state) {
+        add(state, total);
+        state = (int) (change >> 32);
+      }
+      total = Math.subtractExact(total, amounts.getLong((int) change));
+      total = Math.addExact(total, amounts.getLong((int) change + 1));
+    }
+    add(state, total);
+    return build(((Local) parts.getFirst().term()).process());
   }
 
   /** Applies the operation state by state. At least one of the terms is a local. */

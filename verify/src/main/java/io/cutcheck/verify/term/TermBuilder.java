@@ -92,10 +92,10 @@ public final class TermBuilder extends ArithmeticBuilder {
     }
     if (StepFunctions.canCombine(condition, then)
         && StepFunctions.canCombine(condition, otherwise)) {
-      return combine(
-          new Weighted(1, 1),
-          combine(Basic.MULTIPLY, condition, then),
-          combine(Basic.MULTIPLY, not(condition), otherwise));
+      GroundTerm met = combine(Basic.MULTIPLY, condition, then);
+      return Constant.ZERO.equals(otherwise)
+          ? met
+          : combine(new Weighted(1, 1), met, combine(Basic.MULTIPLY, not(condition), otherwise));
     }
     if (min == 0 && max == 1) {
       return or(and(condition, then), and(not(condition), otherwise));

@@ -30,6 +30,8 @@ import java.util.Map;
  */
 public final class WindowBounds {
 
+  private static final int BATCH = 512;
+
   private final int size;
   private final Meter meter;
   private final Map<GroundTerm, long[]> ceilings = new IdentityHashMap<>(8);
@@ -265,17 +267,26 @@ public final class WindowBounds {
 
   /** A message may be in flight in one stretch of windows, and surely is in a shorter one. */
   private void add(Traffic traffic, long factor, boolean greatest, long[] changes) {
-    meter.charge(6L * traffic.messages().length);
-    for (int i = 0; i < traffic.messages().length; i++) {
-      int message = traffic.messages()[i];
-      long weight = traffic.weights()[i];
-      boolean mayBe = weight > 0 == greatest;
-      int receive = run.receive(message);
-      int from = windows.firstWith(run, run.send(message), mayBe);
-      int to = receive == Run.LOST ? size : windows.firstWith(run, receive, !mayBe);
-      if (from < to) {
-        changes[from] += factor * weight;
-        changes[to] -= factor * weight;
+    int[] messages = traffic.messages();
+    long[] weights = traffic.weights();
+    meter.charge(6L * messages.length);
+    int[] from = new int[Math.min(messages.length, BATCH)];
+    int[] to = new int[from.length];
+    // In short loops of their own, the cache misses overlap.
+    for (int start = 0; start < messages.length; start += BATCH) {
+      int count = Math.min(BATCH, messages.length - start);
+      for (int i = 0; i < count; i++) {
+        from[i] = run.send(messages[start + i]);
+        to[i] = run.receive(messages[start + i]);
+      }
+      for (int i = 0; i < count; i++) {
+        from[i] = windows.firstWith(run, from[i], weights[start + i] > 0 == greatest);
+      }
+      for (int i = 0; i < count; i++) {
+        long weight = weights[start + i];
+        int end = to[i] == Run.LOST ? size : windows.firstWith(run, to[i], weight > 0 != greatest);
+        changes[from[i]] += factor * weight;
+        changes[Math.max(from[i], end)] -= factor * weight;
       }
     }
   }
