@@ -3,7 +3,6 @@ package io.cutcheck.check;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
-import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
@@ -34,7 +33,8 @@ record Certifier(Trace trace, Verifier verifier) {
     if (!showsProof && !(options.certify() && verdict.status().isDecided())) {
       return verdict;
     }
-    if (verdict.status() == Status.HELD && !hasProof) {
+    if (decision instanceof Decision.Held it
+        && (!hasProof || !showsProof && verifier.run().isAnEnd(it.witness()))) {
       return Certification.add(verdict, new Finding(Finding.Level.IN_FULL, "by its witness"));
     }
     Verifier.Certificate certificate =

@@ -21,7 +21,6 @@ import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.rules.GroundChecker;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.CutEvaluator;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -135,8 +134,8 @@ final class VerdictCheck {
     if (fault.isPresent() || possibly) {
       return fault.map(Finding::refused).orElse(Finding.inFull("by its witness"));
     }
-    boolean isAnEnd = Arrays.equals(cut, run.fullCut()) || Arrays.equals(cut, new int[cut.length]);
-    return isAnEnd || claims.isUnavoidable(predicate, derivation.orElse(Derivation.END_OF_RUN))
+    return run.isAnEnd(cut)
+            || claims.isUnavoidable(predicate, derivation.orElse(Derivation.END_OF_RUN))
         ? Finding.inFull("every schedule passes a true cut")
         : Finding.refused("the verdict is false: a schedule avoids the predicate");
   }

@@ -20,10 +20,7 @@ import java.util.Optional;
  */
 record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Meter meter) {
   private static final long FEW_STEPS = 2_000_000;
-  private static final long FEW_STEPS_AN_EVENT = 40;
-
-  /** Hints that the evaluator can follow leave it little to look for. */
-  private static final long FEWER_STEPS_AN_EVENT = 10;
+  private static final long FEW_STEPS_AN_EVENT = 10;
 
   /** Why the cut is no witness, if it is none. */
   Optional<String> fault(Expr predicate, int[] cut) {
@@ -52,8 +49,7 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
   }
 
   private Meter firstTurn() {
-    long each = hints.isEmpty() ? FEW_STEPS_AN_EVENT : FEWER_STEPS_AN_EVENT;
-    return meter.share(FEW_STEPS + each * joins.clocks().run().events());
+    return meter.share(FEW_STEPS + FEW_STEPS_AN_EVENT * joins.clocks().run().events());
   }
 
   private CutEvaluator evaluator(int[] cut, Meter steps) {

@@ -10,6 +10,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -295,6 +296,11 @@ public final class Run {
 
   public int[] fullCut() {
     return IntStream.range(0, processes()).map(this::length).toArray();
+  }
+
+  /** Whether it is the empty cut or the full one, which every schedule passes. */
+  public boolean isAnEnd(int[] cut) {
+    return Arrays.equals(cut, fullCut()) || Arrays.equals(cut, new int[processes()]);
   }
 
   public int[] matching(Glob glob) {
