@@ -57,6 +57,7 @@ class ThresholdsTest {
           blend never_held | possibly abs(sum(p.x for p in procs)) * (3 - count(p.a for p in procs)) + count(true for m in inflight) == 2 * #
           staircase never_held | possibly max(proc("n0").up, proc("n1").up) + max(proc("n1").up, proc("n2").up) + max(proc("n2").up, proc("n0").term) + max(proc("n1").up, proc("n0").up) + max(proc("n1").up, proc("n2").x) - 4 * proc("n0").up > #
           staircase never_held | possibly min(proc("n0").up, proc("n1").up) + max(proc("n1").up, proc("n2").up) + min(proc("n2").up, proc("n0").term) + max(proc("n0").up, proc("n1").x) + min(proc("n1").up, proc("n2").up) - 4 * proc("n1").up < 4 - #
+          staircase never_held | possibly max(proc("n0").up, proc("n1").up) + max(proc("n1").up, proc("n2").up) + max(proc("n2").up, proc("n0").term) - 3 * proc("n0").up > #
           factor never_held | possibly count(p.a and q.a for p, q in pairs(procs)) + sum(p.up for p in procs) == 2 * #
           factor never_held | possibly count(p.a and q.b for p, q in pairs(procs)) - count(p.lease for p in procs) > #
           direct never_held | possibly any(count(dst(m) == name(p) for m in inflight) > # for p in procs)

@@ -25,8 +25,14 @@ public final class Normaliser {
   private final FormulaFactory formulas;
   private final TermFactory terms;
   private final ComparisonRewriter rewriter;
+  private final int mostLifted;
 
   public Normaliser(FormulaFactory formulas) {
+    this(formulas, MOST_LIFTED_ADDENDS);
+  }
+
+  private Normaliser(FormulaFactory formulas, int mostLifted) {
+    this.mostLifted = mostLifted;
     this.formulas = formulas;
     this.terms = formulas.terms();
     this.rewriter = new ComparisonRewriter(formulas, this::comparison);
@@ -34,6 +40,11 @@ public final class Normaliser {
 
   public Formula normalise(Formula formula) {
     return rewriter.in(formula);
+  }
+
+  /** The same, but a sum of three or more maxima or conditionals is not multiplied out. */
+  public Formula withFewCases(Formula formula) {
+    return new Normaliser(formulas, 2).normalise(formula);
   }
 
   private Formula comparison(Formula.Compare compare) {
@@ -180,7 +191,7 @@ public final class Normaliser {
   }
 
   /** An addend to take out next, if taking all such out leaves linear sums and not too many. */
-  private static Addend liftable(Term term) {
+  private Addend liftable(Term term) {
     List<Addend> addends = TermFactory.addends(term);
     List<Addend> nonlinear = new ArrayList<>(0);
     double size = addends.size();
@@ -197,7 +208,7 @@ public final class Normaliser {
             default -> Double.POSITIVE_INFINITY;
           };
     }
-    return nonlinear.isEmpty() || nonlinear.size() > MOST_LIFTED_ADDENDS || size > MOST_LIFTED_SIZE
+    return nonlinear.isEmpty() || nonlinear.size() > mostLifted || size > MOST_LIFTED_SIZE
         ? null
         : nonlinear.getFirst();
   }

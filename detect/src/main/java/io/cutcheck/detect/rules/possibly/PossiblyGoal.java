@@ -74,7 +74,7 @@ public final class PossiblyGoal implements Goal {
     return new PossiblyGoal(order, other, context, mayPivot, this);
   }
 
-  PossiblyGoal withoutPivots() {
+  public PossiblyGoal withoutPivots() {
     return new PossiblyGoal(order, formula, context, false, this);
   }
 

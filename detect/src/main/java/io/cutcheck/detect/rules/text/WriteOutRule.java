@@ -4,6 +4,8 @@ import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Subformulas;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
@@ -17,6 +19,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.OutOfSteps;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Writes a predicate's aggregates out for this run, and hands the formula to the rules for
@@ -106,6 +109,14 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   }
 
   private static Conclusion possibly(EventOrder order, Formula bound, PlanningContext context) {
+    // Four maxima over five replicas are 625 cases, where one flow mostly bounds them all.
+    if (hasSeveralExtremes(bound)
+        && context.normaliser().withFewCases(bound) instanceof Formula.Compare whole) {
+      Conclusion atOnce = context.solve(new PossiblyGoal(order, whole, context).withoutPivots());
+      if (!(atOnce instanceof Conclusion.Open)) {
+        return atOnce;
+      }
+    }
     Conclusion conclusion =
         context.solve(new PossiblyGoal(order, context.normaliser().normalise(bound), context));
     // Normalising can square a formula's size, and a search pays for size at every cut.
@@ -113,6 +124,15 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
             && Subformulas.within(open.formula()).size() > 2 * Subformulas.within(bound).size()
         ? new Conclusion.Open(open.order(), bound, open.obstacle(), open.completion())
         : conclusion;
+  }
+
+  private static boolean hasSeveralExtremes(Formula formula) {
+    return formula instanceof Formula.Compare(_, Term left, Term right)
+        && Stream.of(left, right)
+                .flatMap(side -> TermFactory.addends(side).stream())
+                .filter(addend -> addend.term() instanceof Term.Extreme)
+                .count()
+            > 2;
   }
 
   static Formula bind(SymbolicGoal goal, PlanningContext context) {
