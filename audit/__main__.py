@@ -16,6 +16,7 @@ import corpus
 import decks
 import expiry
 import figures
+import hook_receiver
 import lab
 import large_runs
 import protocol
@@ -23,12 +24,13 @@ import races
 import recipes
 import record
 import statements
+import teams
 import unwanted_work
 from api import Api, Transport
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
-EVERY_KIND = sorted({*decks.DECKS["all"], *decks.BURSTS, *ceph.DECKS["all"], *ceph.RECOVERY})
+EVERY_KIND = sorted({*decks.DECKS["all"], *decks.BURSTS, *decks.ARCHIVE, *ceph.DECKS["all"], *ceph.RECOVERY})
 
 
 def _history(folder):
@@ -63,8 +65,20 @@ def run(options):
         api = _api(folder, Transport(hosts.credentials), log)
         load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace, hosts.strict)
         injector = make_faults(hosts, load, options.seed)
+        admin = Api(Transport(hosts.credentials, "admin"), api.corpus, log)
+        team, hook = teams.Teams(api, admin, hosts.urls, options.seed, load._retry), hook_receiver.HookReceiver(admin, hosts.urls)
+
+        def read_back():
+            clients.close(api, hosts.urls, _history(folder), options.patience)
+            if options.teams:
+                team.close()
+                hook.await_deliveries()
+
         with contextlib.suppress(lab.Stuck):
             hosts.await_ready()
+            if options.teams:
+                hook.start()
+                load.further = team.workloads()
             with load:
                 time.sleep(5)
                 if options.zones:
@@ -75,7 +89,7 @@ def run(options):
                 if second_half:
                     unwanted_work.provoke(hosts, load, options.seed)
             injector.restore("after the last fault")
-        clients.close(api, hosts.urls, _history(folder), options.patience)
+        read_back()
         # A rebuild would bring back whatever the faults so far have lost, so it comes only after they have been judged.
         sound = not any(checker.broken(_history(folder)).values())
         if first_half:
@@ -88,7 +102,7 @@ def run(options):
                     time.sleep(5)
                     injector.run(recovery, injector.count + len(recovery), overlay=False)
                 injector.restore("after the last fault")
-            clients.close(api, hosts.urls, _history(folder), options.patience)
+            read_back()
         if options.expiry:
             with contextlib.suppress(lab.Stuck):
                 expiry.Expiry(hosts, api, options.seed).run(_history(folder))
@@ -145,8 +159,10 @@ def census(options):
 
 
 def check(options):
-    """Holds the records of one or more audits against the promises."""
-    return figures.report([_history(folder) for folder in options.dirs], timed=True)
+    """Holds the records of one or more audits or races against the promises."""
+    raced = [folder for folder in options.dirs if (folder / "samples.json").exists()]
+    histories = [_history(folder) for folder in options.dirs if folder not in raced]
+    return all([*map(races.report, raced), not histories or figures.report(histories, timed=True)])
 
 
 def race(options):
@@ -169,11 +185,6 @@ def alone(options):
     return statements.run(options)
 
 
-def judge(options):
-    """Holds the record of an earlier race against the list of promises again."""
-    return races.judge(options.dir)
-
-
 OPTIONS = {
     "dirs": dict(type=Path, nargs="+", metavar="DIR"),
     "listings": dict(type=Path, nargs="+", metavar="LISTING", help="a line with the Unix time, then what sha256sum prints"),
@@ -189,7 +200,8 @@ OPTIONS = {
     "--recipes": dict(nargs="+", choices=recipes.KINDS, metavar="KIND", help="only these: " + " ".join(recipes.KINDS)),
     "--rounds": dict(type=int, default=1, help="times through the faults"),
     "--deck": dict(choices=decks.DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
-    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: any but both"),
+    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: any but both and archive"),
+    "--teams": dict(action="store_true", help="more clients, which gate nights, make and revoke tokens, and receive a webhook"),
     "--recovery": dict(action="store_true", help="afterwards, the recovery deck; with --short, some of it instead of the five faults"),
     "--nodes": dict(type=int, help="default: 5"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),
@@ -207,7 +219,7 @@ OPTIONS = {
 }
 
 COMMANDS = {
-    run: "--seed --short --faults --kinds --deck --recovery --ceph --nodes --keepers --zones --expiry --pace --patience --dir --cutcheck",
+    run: "--seed --short --faults --kinds --deck --teams --recovery --ceph --nodes --keepers --zones --expiry --pace --patience --dir --cutcheck",
     planted: "--port --cutcheck",
     prepare: "--dir --seed --cutcheck",
     load: "--dir --server --credentials --seed --seconds --pace --cutcheck",
@@ -216,7 +228,6 @@ COMMANDS = {
     check: "dirs",
     race: "--seed --only --skip --rounds --pace --patience --dir --cutcheck",
     recover: "--seed --recipes --pace --patience --dir --cutcheck",
-    judge: "--dir",
     large: "--seed --also --patience --dir --cutcheck",
     alone: "--seed --trials --older --port --cutcheck",
 }

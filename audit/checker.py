@@ -1,9 +1,10 @@
-"""Holds a record against each promise of PROMISES.md. A promise yields what broke it: a sentence, and the entry."""
+"""The rules for a record whose clients mostly use a name once. A rule yields what broke it: a sentence, and the entry."""
 import collections
 
 from clients import ACKNOWLEDGED, UNFINISHED, is_final, is_settled, verdicts_of
 from corpus import ad_hoc_key
 from history import FOREVER, SUCCEEDED
+from judge import Finding, Outcome
 from peaks import UNLUCKY
 
 PROMISES = []
@@ -36,12 +37,34 @@ ANSWERS = {
     **dict.fromkeys(["night_upload", "triaged_upload"], {200, 201, 404}),
     **dict.fromkeys(["night_report", "issues"], {200, 404}),
     **dict.fromkeys(["mute", "merge"], {204, 404}),
+    **dict.fromkeys(["team_suite", "declare", "create_token", "add_hook"], {200, 201}),
+    **dict.fromkeys(["record_night", "trail", "hooks", "ballast", "count_large_batch", "delete_large_batch"], {200}),
+    "team_upload": {200, 201, 422},
+    "gate": {200, 404},
+    "revoke_token": {204},
+    "use_token": {401, 403, 404},
 }
 
 
-def promise(check):
-    PROMISES.append(check)
-    return check
+def promise(*numbers, tried_by="", **after):
+    """Makes a rule for these promises of docs/promises.md, and for one more `after` each kind of fault that is named.
+
+    It is put to the test only by a record with one of the entries `tried_by`.
+    """
+    def register(check):
+        check.numbers, check.tried_by, check.after = numbers, tried_by.split(), after
+        PROMISES.append(check)
+        return check
+
+    return register
+
+
+def outcomes(histories):
+    kinds = {fault["kind"] for history in histories for fault in history.calls("fault")}
+    for check in PROMISES:
+        tried = not check.tried_by or any(history.calls(*check.tried_by) for history in histories)
+        numbers = [*check.numbers, *(number for kind, number in check.after.items() if kind in kinds)]
+        yield Outcome(check.__name__, numbers, tried, [Finding(sentence, [entry]) for it in histories for sentence, entry in check(it)])
 
 
 def broken(history):
@@ -49,7 +72,7 @@ def broken(history):
     return {check.__name__: list(check(history)) for check in PROMISES}
 
 
-@promise
+@promise(2, 8, 9, 49, 52, 57, 83, kill_ceph=90, most_nodes_destroyed=91)
 def no_trace_is_lost(history):
     for call in history.calls("logs", "check", "ask", "describe", "pin"):
         if call["status"] == 404 and history.must_exist(call["run"], call):
@@ -60,7 +83,7 @@ def no_trace_is_lost(history):
             yield "its logs could not be had once all faults had healed", upload
 
 
-@promise
+@promise(51, damaged_uploads=64, flipped_bits=79)
 def logs_are_as_uploaded(history):
     for call in history.calls("logs"):
         if call["status"] == 200:
@@ -73,7 +96,7 @@ def logs_are_as_uploaded(history):
                 yield "this is not the tar whose hash came with the run's 201", call
 
 
-@promise
+@promise(50)
 def a_name_has_one_content(history):
     for run, uploads in history.attempts.items():
         for upload in uploads:
@@ -94,7 +117,7 @@ def a_name_has_one_content(history):
             yield "a stored suite was forgotten or replaced", call
 
 
-@promise
+@promise(59, tried_by="add_version")
 def a_suite_version_never_changes(history):
     versions = {}
     for call in history.calls("add_version", "get_suite"):
@@ -113,18 +136,18 @@ def _possible_values(writes, start, end, key, initial):
     return {write[key] for write in current} | (set() if done else {initial})
 
 
-def _grouped(calls, *keys):
+def grouped(calls, *keys):
     groups = collections.defaultdict(list)
     for call in calls:
         groups[tuple(call[key] for key in keys)].append(call)
     return groups
 
 
-@promise
+@promise(42, 60, tried_by="night_report")
 def a_bare_name_is_never_swapped(history):
     """It means the last edit; in a batch, what it meant when it was first used there. A draft's name means that draft."""
-    definitions, uploads = _grouped(history.calls("define"), "suite"), history.calls("night_upload")
-    by_run, by_batch = _grouped(uploads, "run"), _grouped(uploads, "batch", "suite")
+    definitions, uploads = grouped(history.calls("define"), "suite"), history.calls("night_upload")
+    by_run, by_batch = grouped(uploads, "run"), grouped(uploads, "batch", "suite")
     drafts = {call["reply"]["suite"]: call["question"] for call in history.calls("draft") if call["status"] in ACKNOWLEDGED}
 
     def meanings(attempts):
@@ -149,10 +172,10 @@ def a_bare_name_is_never_swapped(history):
             yield "`submit` did not check its own file", call
 
 
-@promise
+@promise(9, 63, tried_by="mute")
 def mutes_and_merges_are_kept(history):
     """Each call has a note of its own, and one that takes a mute or a merge back has none. A list may say that it is not whole yet."""
-    writes, reads = _grouped(history.calls("mute", "merge"), "suite", "op", "issue"), _grouped(history.calls("issues"), "suite")
+    writes, reads = grouped(history.calls("mute", "merge"), "suite", "op", "issue"), grouped(history.calls("issues"), "suite")
     for (suite, op, issue), calls in writes.items():
         for call in calls:
             if call["status"] == 404:
@@ -166,7 +189,7 @@ def mutes_and_merges_are_kept(history):
                     yield f"the {op} of {issue} shows as {notes or None}, which is not the last one", read
 
 
-@promise
+@promise(9, 56, tried_by="pin")
 def pins_and_tags_are_kept(history):
     pinned = {call["run"]: call["end"] for call in reversed(history.calls("pin")) if call["status"] == 204}
     for call in history.calls("describe"):
@@ -179,7 +202,7 @@ def pins_and_tags_are_kept(history):
                 yield "an acknowledged pin is missing", call
 
 
-@promise
+@promise(7, 11, 13, damaged_uploads=64)
 def broken_logs_are_rejected(history):
     for upload in history.calls("upload"):
         sample = history.samples[upload["sample"]]
@@ -195,7 +218,7 @@ def broken_logs_are_rejected(history):
                 yield "the reasons are not those of a local check", upload
 
 
-@promise
+@promise(6, 49, 62, 65, 69)
 def no_job_is_lost(history):
     finished = set()
     for call in history.calls("report", "ask_again"):
@@ -223,7 +246,7 @@ def _final_sightings(history):
     return (sighting for sighting in history.sightings() if sighting[3].get("status") not in UNFINISHED)
 
 
-@promise
+@promise(4, 8)
 def no_verdict_is_wrong(history):
     def is_true(sample, question, status):
         local = _reference(sample, question)
@@ -235,7 +258,7 @@ def no_verdict_is_wrong(history):
             yield f"{run} {question} is not {verdict.get('status')}", call
 
 
-@promise
+@promise(33)
 def peaks_are_exact(history):
     """Against a visit of every cut; and a batch's spread against the peaks of the runs that it counts."""
     def peaks(run, name):
@@ -253,7 +276,7 @@ def peaks_are_exact(history):
             yield f"the spread of {query['name']} is not that of its runs", call
 
 
-@promise
+@promise(34)
 def sometimes_fails_only_a_whole_batch(history):
     """A rejected run leaves it undecided."""
     mixed = {upload["batch"] for upload in history.calls("upload") if "among" in upload and upload["status"] not in ACKNOWLEDGED}
@@ -264,7 +287,7 @@ def sometimes_fails_only_a_whole_batch(history):
             yield f"{query['name']} is {'not ' * missed}marked as unreached", call
 
 
-@promise
+@promise(36)
 def only_a_failure_of_the_tool_is_failed(history):
     """It hits that question alone, says why, ends a wait, and lasts until the question is asked again."""
     spells = {run: spell for spell in history.calls("failing_question") for run in spell["runs"]}
@@ -284,7 +307,7 @@ def only_a_failure_of_the_tool_is_failed(history):
         yield f"{run} never showed one failed question among final verdicts", spells[run]
 
 
-@promise
+@promise(3)
 def held_has_a_confirmed_witness(history):
     for call, run, question, verdict in _final_sightings(history):
         if verdict.get("status") in ("held", "measured") and call["op"] != "summary":
@@ -293,7 +316,7 @@ def held_has_a_confirmed_witness(history):
                 yield f"{run} {question} has no witness that the audit confirmed", call
 
 
-@promise
+@promise(26)
 def decided_verdicts_are_certified(history):
     for call, run, question, verdict in _final_sightings(history):
         if call["op"] == "summary" or verdict.get("status") not in ("held", "never_held", "avoidable", "measured"):
@@ -308,7 +331,7 @@ def decided_verdicts_are_certified(history):
                 yield f"{run} {question} is only {words}", call
 
 
-@promise
+@promise(5, 15, 24, 117)
 def reports_equal_the_local_ones(history):
     def equal(verdict, local, ad_hoc):
         return verdict == (dict(local, name=verdict.get("name")) if ad_hoc else local)
@@ -326,7 +349,7 @@ def reports_equal_the_local_ones(history):
             yield "the report's head or its list of queries differs", call
 
 
-@promise
+@promise(5, 52, 66)
 def verdicts_are_final(history):
     first, first_in_full = {}, {}
     for call, run, question, verdict in history.sightings():
@@ -349,7 +372,7 @@ def _done_by(call):
     return call["end"] if call["status"] in SUCCEEDED else call.get("repeated_by", FOREVER)
 
 
-@promise
+@promise(67, tried_by="cancel")
 def only_delete_cancels(history):
     def is_undone(cancel, job, call):
         return any(_done_by(cancel) < again["start"] and _done_by(again) < call["start"] for again in history.requests[job])
@@ -362,7 +385,7 @@ def only_delete_cancels(history):
                 yield f"{job} is cancelled, though " + ("it was asked for again" if cancels else "nobody cancelled it"), call
 
 
-@promise
+@promise(54, 67, tried_by="cancel")
 def delete_stops_what_is_unfinished(history):
     """An upload that had arrived before the DELETE resumes nothing, however late it ends."""
 
@@ -381,7 +404,7 @@ def delete_stops_what_is_unfinished(history):
                 yield "404 for the DELETE of an acknowledged job", cancel
 
 
-@promise
+@promise(61)
 def summaries_are_whole(history):
     for call in history.calls("summary"):
         members = history.members(call["batch"], call["start"])
@@ -397,7 +420,7 @@ def summaries_are_whole(history):
                 yield f"the counts of {query['name']} disagree with its lists", call
 
 
-@promise
+@promise(53, 54, 57)
 def deleted_runs_stay_deleted(history):
     for call in history.calls("logs", "report", *["describe"] * history.strict):
         if call["status"] == 200 and history.deleted.get(call["run"], FOREVER) < call["start"]:
@@ -408,7 +431,7 @@ def deleted_runs_stay_deleted(history):
                 yield "a deleted run still had its name", upload
 
 
-@promise
+@promise(58, tried_by="mortal_read")
 def runs_are_kept_for_their_retention(history):
     for retention in history.calls("retention"):
         due = {}
@@ -420,21 +443,21 @@ def runs_are_kept_for_their_retention(history):
                 due.setdefault(call["run"], []).append((call, call["start"] + retention["seconds"]))
 
 
-@promise
+@promise(58, 83, 116, tried_by="sweep")
 def runs_expire_and_leave_the_disks(history):
     for sweep in history.calls("sweep"):
         if sweep["listed"] != 0 or sweep["on_disk"]:
             yield "expired, deleted or abandoned runs are still there", sweep
 
 
-@promise
+@promise(56, tried_by="outlasted")
 def pins_outlast_the_retention(history):
     for survey in history.calls("outlasted"):
         if survey["missing"]:
             yield "pinned runs went with the others", survey
 
 
-@promise
+@promise(29, tried_by="proofs")
 def proofs_are_the_verified_ones(history):
     for call in history.calls("proofs"):
         if call["status"] == 404 and history.jobs.get((call["run"], call["suite"]), FOREVER) < call["start"]:
@@ -444,7 +467,7 @@ def proofs_are_the_verified_ones(history):
                 yield "not the local report with proofs, or `verify` did not confirm that in full", call
 
 
-@promise
+@promise(42, tried_by="submit")
 def submit_answers_as_check_does(history):
     accepted = {}
     for call in history.calls("submit", "describe"):
@@ -463,7 +486,7 @@ def submit_answers_as_check_does(history):
             yield "it gave up before its patience had run out", call
 
 
-@promise
+@promise(55, 115)
 def replies_follow_the_contract(history):
     for call in history.calls(*ANSWERS):
         if call["status"] not in ANSWERS[call["op"]] | {0, 503}:
@@ -481,7 +504,7 @@ def replies_follow_the_contract(history):
             yield "an ad-hoc verdict without a Location", call
 
 
-@promise
+@promise(1, 99, tried_by="outage")
 def no_acknowledgement_without_a_majority(history):
     for outage in history.calls("outage"):
         for upload in history.calls("upload"):
@@ -491,7 +514,7 @@ def no_acknowledgement_without_a_majority(history):
                     yield f"acknowledged while {outage['why']}", upload
 
 
-@promise
+@promise(75, tried_by="freeze")
 def no_majority_means_503(history):
     for freeze in history.calls("freeze"):
         for upload in history.calls("upload"):
@@ -500,7 +523,7 @@ def no_majority_means_503(history):
                 yield "an upload got no answer while most ZooKeeper servers were frozen", upload
 
 
-@promise
+@promise(75, 100, tried_by="tolerable")
 def tolerable_faults_stop_nothing(history):
     for spell in history.calls("tolerable"):
         calls = [call for call in history.calls("upload", "report") if spell["start"] < call["start"] and call["end"] < spell["end"]]
@@ -509,7 +532,7 @@ def tolerable_faults_stop_nothing(history):
             yield f"no run was acknowledged and decided while {spell['why']}", spell
 
 
-@promise
+@promise(78, tried_by="replicas")
 def healthy_replicas_keep_their_runs(history):
     for survey in history.calls("replicas"):
         if survey["moved"]:
@@ -518,14 +541,14 @@ def healthy_replicas_keep_their_runs(history):
             yield "the replicas could not be learned", survey
 
 
-@promise
+@promise(81, tried_by="hung_disk")
 def a_node_whose_disk_hangs_gives_up_its_jobs(history):
     for survey in history.calls("hung_disk"):
         if survey["member"] or survey["jobs"] or not survey["successors"]:
             yield "a node whose disk hung stayed a member, or kept jobs", survey
 
 
-@promise
+@promise(87, tried_by="graceful_stop")
 def a_graceful_stop_ends_in_time(history):
     """That it loses nothing is for the other promises to say."""
     for stop in history.calls("graceful_stop"):
@@ -533,7 +556,7 @@ def a_graceful_stop_ends_in_time(history):
             yield f"{stop['machine']} took {stop['end'] - stop['start']:.0f} s to stop", stop
 
 
-@promise
+@promise(92, tried_by="second_cluster displacement")
 def a_bucket_has_one_cluster(history):
     """That the owner keeps its runs, and acknowledges none while it is displaced, is for the other promises to say."""
     for intrusion in history.calls("second_cluster"):
@@ -546,14 +569,14 @@ def a_bucket_has_one_cluster(history):
             yield "nodes did not say that they were displaced", displacement
 
 
-@promise
+@promise(76, 118, tried_by="zones")
 def copies_are_in_different_zones(history):
     for survey in history.calls("zones"):
         if survey["crowded"]:
             yield "runs with fewer than three zones, before any fault", survey
 
 
-@promise
+@promise(74, tried_by="overload")
 def overload_is_refused(history):
     for trial in history.calls("overload"):
         if trial["taken"] - trial.get("moved", 0) > trial["limit"]:
@@ -564,7 +587,7 @@ def overload_is_refused(history):
             yield f"too many {trial['what']} got something else than 503 with Retry-After", trial
 
 
-@promise
+@promise(72, tried_by="endless_work")
 def endless_work_starves_no_upload(history):
     for flood in history.calls("endless_work"):
         if flood["running"] < flood["asked"]:
@@ -573,7 +596,7 @@ def endless_work_starves_no_upload(history):
             yield "uploads got no verdict among endless queries and abandoned proofs", flood
 
 
-@promise
+@promise(67, 73, tried_by="unwanted_work")
 def unwanted_work_ends(history):
     for trial in history.calls("unwanted_work"):
         if not trial["before"]:
@@ -582,7 +605,7 @@ def unwanted_work_ends(history):
             yield f"{trial['what']} went on", trial
 
 
-@promise
+@promise(84, 85, 105, 106, tried_by="catalog_loss")
 def a_rebuild_restores_the_catalog(history):
     """That each run, batch, suite and verdict is back is for the other promises to say."""
     for loss in history.losses:
@@ -594,41 +617,41 @@ def a_rebuild_restores_the_catalog(history):
             yield "old reports were computed again, and not restored", loss
 
 
-@promise
+@promise(86, tried_by="drain")
 def a_drain_ends(history):
     for drain in history.calls("drain"):
         if drain["exits"] != [0, 0]:
             yield "the drain, or its cancellation, failed", drain
 
 
-@promise
+@promise(88, 89, tried_by="zookeeper_view")
 def a_lost_zookeeper_server_shows(history):
     for view in history.calls("zookeeper_view"):
         if view["down"] != view["gone"] or not view["count"] == view["metric"] == len(view["gone"]):
             yield "/v1/cluster or the metric does not show just the servers that are gone", view
 
 
-@promise
+@promise(82, tried_by="full_disk_refusal")
 def a_full_disk_says_so(history):
     for refusal in history.calls("full_disk_refusal"):
         if refusal["status"] != 503 or not all(word in refusal["detail"] for word in ("disk", "full")):
             yield "with every disk at its reserve, a new run did not get a 503 that says so", refusal
 
 
-@promise
+@promise(1, 76, tried_by="census", flipped_bits=79, unread_damage=79)
 def copies_are_on_disk(history):
     for census in history.calls("census"):
         if census["short"]:
             yield f"runs with fewer than {census['wanted']} good copies {census['when']}", census
 
 
-@promise
+@promise(80, 100, tried_by="lab", power_loss_of_all=101)
 def nodes_come_back(history):
     for entry in history.calls("stuck"):
         yield "a node did not become ready, though every fault had healed", entry
 
 
-@promise
+@promise(74, tried_by="strict")
 def no_node_exits_by_itself(history):
     armed = [fault for fault in history.calls("fault") if fault["kind"] == "crash_point"]
     for ending in history.calls("exit") if history.strict else ():
@@ -637,14 +660,14 @@ def no_node_exits_by_itself(history):
             yield f"{ending['machine']} exited with {ending['code']}", ending
 
 
-@promise
+@promise(74, 94, 95, 109, tried_by="attack")
 def attacks_are_repelled(history):
     for attack in history.calls("attack"):
         if not attack["repelled"]:
             yield attack["name"], attack
 
 
-@promise
+@promise()
 def the_audit_saw_work(history):
     """An empty record keeps every other promise."""
     for op, status in ("upload", 201), ("upload", 422), ("report", 200), ("ask", 200), ("logs", 200), ("summary", 200):

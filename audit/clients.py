@@ -29,7 +29,7 @@ class Clients:
         self._tars = collections.defaultdict(dict)
         self._numbers = itertools.count()
         self._stopping = threading.Event()
-        self._workloads = []
+        self._workloads, self.further = [], []  # Further ones are each a pause in seconds, and a function of a random source.
         self._asking = {workload: threading.Lock() for workload in (self.ask, self.ask_plainly, self.cancel_endless)}
         self._nights = nights.Nights(api, seed, self._retry, self._submit_as_stranger)
 
@@ -49,7 +49,7 @@ class Clients:
         workloads += [(6, self.delete_batch), (4, self.edit_suite)]
         workloads += [(3, self.measure), (30, self.submit_with_include), (8, self.cancel_during_upload), (6, self.delete_during_upload)]
         workloads += [(8, self._nights.share_a_name), (3, self._nights.use_an_old_name), (10, self._nights.find_issues), (2, self._nights.triage)]
-        workloads += [(5, self.upload_many), (10, self.thin_out), (1, self.read_packed)]
+        workloads += [(5, self.upload_many), (10, self.thin_out), (1, self.read_packed), *self.further]
         pool = ThreadPoolExecutor(len(workloads))
         self._workloads = [pool.submit(self._repeat, *workload, random.Random(f"{self.seed} {n}")) for n, workload in enumerate(workloads)]
 

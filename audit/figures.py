@@ -3,46 +3,13 @@ import collections
 import json
 import statistics
 
+import archive_rules  # noqa: F401 (it adds its rules to those of checker)
 import checker
+import judge
+import team_rules  # noqa: F401 (the same)
 from clients import ACKNOWLEDGED
 
 SILENCE_BAR_SECONDS = 10
-
-# Without one of these entries in the record, a promise has not been put to the test.
-TRIED_BY = {
-    "runs_are_kept_for_their_retention": "mortal_read",
-    "runs_expire_and_leave_the_disks": "sweep",
-    "pins_outlast_the_retention": "outlasted",
-    "no_node_exits_by_itself": "strict",
-    "proofs_are_the_verified_ones": "proofs",
-    "submit_answers_as_check_does": "submit",
-    "no_acknowledgement_without_a_majority": "outage",
-    "no_majority_means_503": "freeze",
-    "tolerable_faults_stop_nothing": "tolerable",
-    "healthy_replicas_keep_their_runs": "replicas",
-    "copies_are_in_different_zones": "zones",
-    "overload_is_refused": "overload",
-    "only_delete_cancels": "cancel",
-    "delete_stops_what_is_unfinished": "cancel",
-    "endless_work_starves_no_upload": "endless_work",
-    "unwanted_work_ends": "unwanted_work",
-    "a_rebuild_restores_the_catalog": "catalog_loss",
-    "a_lost_zookeeper_server_shows": "zookeeper_view",
-    "a_drain_ends": "drain",
-    "a_suite_version_never_changes": "add_version",
-    "pins_and_tags_are_kept": "pin",
-    "a_bare_name_is_never_swapped": "night_report",
-    "mutes_and_merges_are_kept": "mute",
-    "a_node_whose_disk_hangs_gives_up_its_jobs": "hung_disk",
-    "a_graceful_stop_ends_in_time": "graceful_stop",
-    "a_bucket_has_one_cluster": "second_cluster displacement",
-    "a_full_disk_says_so": "full_disk_refusal",
-    "copies_are_on_disk": "census",
-    "nodes_come_back": "lab",
-    "attacks_are_repelled": "attack",
-    "uploads_resume_in_time": "down",
-    "every_node_resumes_in_time": "down",
-}
 
 
 def longest_silence(acknowledged, start, end):
@@ -98,20 +65,8 @@ def report(histories, timed):
     print("a graceful stop:", _spread([stop["end"] - stop["start"] for stop in every("graceful_stop")]))
     print("all runs expired and off the disks:", _spread([sweep["end"] - sweep["start"] for sweep in every("sweep")]))
 
-    broken = collections.defaultdict(list)
-    for history in histories:
-        for name, cases in checker.broken(history).items():
-            broken[name] += cases
-    if timed:
-        broken["uploads_resume_in_time"] = [(f"{took:.1f} s", down) for down, took, _ in quiet if took > SILENCE_BAR_SECONDS]
-        broken["every_node_resumes_in_time"] = [(f"{took:.1f} s", down) for down, _, took in quiet if took > SILENCE_BAR_SECONDS]
-    untried = [name for name, cases in broken.items() if not cases and name in TRIED_BY and not every(*TRIED_BY[name].split())]
-    broken = {name: cases for name, cases in broken.items() if name not in untried}
-    print("not tried:", ", ".join(untried) or "nothing")
-    for name, cases in broken.items():
-        print(f"{'BROKEN' if cases else 'kept':6} {name}" + (f": {len(cases)} times" if cases else ""))
-        for sentence, entry in cases[:3]:
-            print(f"         {sentence[:700]}\n           {json.dumps(entry)[:700]}")
-    failed = sum(1 for cases in broken.values() if cases)
-    print(f"audit: {len(broken) - failed} passed, {failed} failed")
-    return not failed
+    outcomes = list(checker.outcomes(histories))
+    for rule, column in [("uploads_resume_in_time", 1), ("every_node_resumes_in_time", 2)] * timed:
+        late = [judge.Finding(f"{silence[column]:.1f} s", silence[:1]) for silence in quiet if silence[column] > SILENCE_BAR_SECONDS]
+        outcomes.append(judge.Outcome(rule, [75], bool(quiet), late))
+    return judge.report(outcomes)

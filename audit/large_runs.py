@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import faults
+import judge
 import lab
 from api import Transport
 from race_samples import member
@@ -177,7 +178,7 @@ def run(options):
         waits = sorted(night.waits)
         print(f"{len(waits)} runs, {sum(entry['op'] == 'fault' for entry in entries)} faults; from upload to last verdict,",
               f"median {waits[len(waits) // 2]:.0f} s, longest {waits[-1]:.0f} s")
-    print(len(night.breaches), "breaches")
     for machine in hosts.machines if not night.breaches else ():
         machine.scrap()
-    return not night.breaches
+    findings = [judge.Finding(breach["what"]) for breach in night.breaches]
+    return judge.report([judge.Outcome("full_size_runs_get_the_local_verdicts", [2, 5, 6, 24, 51], True, findings)])

@@ -1,9 +1,7 @@
-"""Races clients on a few hot names while nodes fail, and holds the record against PROMISE-LIST.md."""
-import collections
+"""Races clients on a few hot names while nodes fail, and holds the record against the rules of race_rules.py."""
 import json
 import os
 import random
-import re
 import shutil
 import sys
 import tempfile
@@ -13,49 +11,34 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import judge
 import lab
 import race_faults
 import race_nights
 import race_operator
 from race_clients import Record, World, start_load
-from race_judge import RULES, Judge
+from race_rules import RULES, RaceRules
 from race_samples import FIXED, LONG, Samples
 
 # A rebuild could hide a loss, so all is read back before it too, and before the fault that needs it.
 LAST = [race_faults.LAST, race_operator.LAST, *race_faults.FURTHER_LOSSES]
 KINDS = race_faults.DECK + race_operator.DECK + LAST
-EXAMPLES, LONG_CUTS = 6, 5 * 10**7
-SHOWN = "op run batch suite query text sample tag view note url status failure short answer start end".split()
+LONG_CUTS = 5 * 10**7
 
 
-def judge(folder):
-    """Prints each rule and each promise as kept, untried or broken, and says whether none is broken."""
+def report(folder):
+    """Prints what the record shows, and says whether all is well."""
     entries = [json.loads(line) for line in open(folder / "record.jsonl")]
-    found = Judge(entries, json.loads((folder / "samples.json").read_text()))
-    zero = min(call["start"] for call in found.calls)
-    by_rule = collections.defaultdict(list)
-    for finding in found.findings:
-        by_rule[finding.rule].append(finding)
+    found = RaceRules(entries, json.loads((folder / "samples.json").read_text()))
     print(f"\n{len(found.calls)} calls, {sum(call['status'] in (0, 503) for call in found.calls)} of them unanswered;",
           f"{sum(call['op'] == 'upload' and call['status'] == 201 for call in found.calls)} runs made;",
           f"{sum(entry['op'] == 'fault' for entry in entries)} faults; {sum(entry['op'] == 'exit' for entry in entries)} nodes exited by themselves")
-    for rule in RULES:
-        print(f"{'BROKEN' if by_rule[rule] else 'kept' if found.tried[rule] else 'untried':8}{rule}: {len(by_rule[rule])} of {found.tried[rule]}")
-        sorts = {}  # Different sorts first, and of each the clearest: that on a name with one user.
-        for finding in sorted(by_rule[rule], key=lambda it: "hot-" in it.sentence or "edited-" in it.sentence):
-            sorts.setdefault((finding.entries[-1]["op"], re.sub(r"[-#]?\d+", "", finding.sentence.partition(" was ")[0].partition(" ")[2])[:30].split(" ")[0]), finding)
-        for finding in list(sorts.values())[:EXAMPLES]:
-            print("           " + finding.sentence[:300])
-            for entry in finding.entries:
-                shown = {key: round(entry[key] - zero, 2) if key in ("start", "end") else entry[key] for key in SHOWN if entry.get(key) is not None}
-                print(f"             line {entry['n'] + 1}:", " ".join(f"{key}={value}" for key, value in shown.items())[:250])
-    numbers = [int(n) for n in re.findall(r"^\| P(\d+) \|", Path(__file__).with_name("PROMISE-LIST.md").read_text(), re.M)]
-    broken = {n for rule in RULES if by_rule[rule] for n in RULES[rule]}
-    kept = {n for rule in RULES if found.tried[rule] for n in RULES[rule]} - broken
-    print()
-    for word, these in ("kept", kept), ("untried", set(numbers) - kept - broken), ("broken", broken):
-        print(f"{word}:", " ".join(f"P{n}" for n in sorted(these)) or "none")
-    return not broken
+    # The clearest come first: those on a name with one user.
+    findings = sorted(found.findings, key=lambda it: "hot-" in it.sentence or "edited-" in it.sentence)
+    return judge.report(
+        judge.Outcome(rule, numbers, found.tried[rule] > 0, [judge.Finding(it.sentence, it.entries) for it in findings if it.rule == rule])
+        for rule, numbers in RULES.items()
+    )
 
 
 def _race(options, folder):
@@ -106,7 +89,7 @@ def run(options):
     threading.excepthook = lambda failure: crashes.append(failure) or traceback.print_exception(failure.exc_value)
     _race(options, folder)
     print(f"It took {time.monotonic() - start:.0f} s on {len(os.sched_getaffinity(0))} cores; load average", *(f"{n:.1f}" for n in os.getloadavg()))
-    kept = judge(folder)
+    kept = report(folder)
     if crashes:
         raise RuntimeError("a client crashed")
     if kept and not options.dir:

@@ -1,4 +1,4 @@
-"""Tries promises of PROMISE-LIST.md that need no test hosts, on one machine. A trial yields what it tried, whether that was kept, and what it saw."""
+"""Tries promises of docs/promises.md that need no test hosts, on one machine. A trial yields what it tried, whether that was kept, and what it saw."""
 import contextlib
 import gzip
 import io
@@ -18,6 +18,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import judge
 from api import Transport
 from race_samples import CORE, FIXED, QUESTIONS, make_events, state_at, toml, truth_of
 
@@ -443,18 +444,14 @@ def company_certificates(bench):
             yield "a wrong file is ignored", shown() in renewed, ""
 
 
+def _outcomes(bench, names):
+    for promises, trial in TRIALS:
+        if not names or trial.__name__ in names:
+            results = list(trial(bench))
+            failures = [judge.Finding(what, [{"saw": str(saw)}]) for what, holds, saw in results if not holds]
+            yield judge.Outcome(trial.__name__, promises, bool(results), failures)
+
+
 def run(options):
-    kept, broken = set(), set()
     with tempfile.TemporaryDirectory(prefix="statements-") as folder:
-        bench = Bench(options.cutcheck, options.older, Path(folder), options.seed, options.port)
-        for promises, trial in TRIALS:
-            if options.trials and trial.__name__ not in options.trials or not (results := list(trial(bench))):
-                continue
-            failures = [(what, saw) for what, holds, saw in results if not holds]
-            print(f"{'BROKEN' if failures else 'kept':8}{trial.__name__}: {len(failures)} of {len(results)}", flush=True)
-            for what, saw in failures[:20]:
-                print(f"           {what}\n             {str(saw)[:500]}")
-            (broken if failures else kept).update(promises)
-    for word, these in ("kept", kept - broken), ("broken, or tried with one that is", broken):
-        print(f"{word}:", " ".join(f"P{n}" for n in sorted(these)) or "none")
-    return not broken
+        return judge.report(_outcomes(Bench(options.cutcheck, options.older, Path(folder), options.seed, options.port), options.trials))

@@ -401,7 +401,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(broken_by(), set())
 
     def test_every_promise_can_be_broken(self):
-        self.assertEqual({*BREACHES, *STRICT_BREACHES}, {promise.__name__ for promise in checker.PROMISES})
+        self.assertEqual({*BREACHES, *STRICT_BREACHES}, {promise.__name__ for promise in checker.PROMISES if promise.__module__ == "checker"})
         for promise, breaches in BREACHES.items():
             for breach in breaches:
                 with self.subTest(promise, breach=breach):

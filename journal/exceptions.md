@@ -1,6 +1,6 @@
 # The exceptions
 
-At `54240ace` the documents made twenty exceptions to the promises ([E1 to E20](../audit/PROMISE-LIST.md)), and twenty limits, excuses or looser tests had taken the place of a fix.
+At `54240ace` the documents made twenty exceptions to the promises ([E1 to E20](#as-the-documents-had-them)), and twenty limits, excuses or looser tests had taken the place of a fix.
 Somebody who wrote none of the product has settled each. One that loses data or gives a wrong answer is an **open bug**, however well it is documented.
 "Tried" names a [run](promise-checks.md) or an experiment with real nodes. All else is by reading the code, the documents and the fix's test.
 
@@ -34,7 +34,7 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | the limit, excuse or looser test | is | why, and how we know |
 | --- | --- | --- |
 | a late upload undoes a `DELETE` | fixed | E1 |
-| a rebuild forgets calls, and the audit excuses it | fixed | E2 and E3. Only `audit run --short` still [excuses it](../audit/PROMISES.md#what-only-the-short-form-excuses) |
+| a rebuild forgets calls, and the audit excuses it | fixed | E2 and E3. Only `audit run --short` still [excuses it](../audit/README.md#what-only-the-short-form-excuses) |
 | "rebuild soon", or a lost pin expires | fixed | [No run expires while its manifests know more](bugs/rebuild-undoes-pin-and-renewal.md) |
 | the protocol's suite excuses an earlier catalog's reports | still so; it hides no loss | A report that is computed again may replace the old file. That it says the same is judged from outside, by `verdicts_are_final`, and the suite still wants one verdict across the loss |
 | a run of over 1,000 checks is deleted in parts | fixed | [Whole or not at all](bugs/half-deleted-run-loses-verdicts.md); tried: `crowded_deletion` |
@@ -79,3 +79,36 @@ The README's known issues are exceptions too. [promise-checks.md](promise-checks
 
 Another reader has gone through every line that `SchedulingRulesTest`, `SchedulerTest`, `RunClient` and `Api` have lost since `54240ace`. The first three are as strict.
 `Api.send` is not: it repeats one kind of 503, and so hides a wrong refusal of a plain write. [Two tests](bugs/held-back-call-undoes-later-ones.md) make up for that, but for rare ones.
+
+## As the documents had them
+
+E21 to E24 came with 3.0. An exception excuses nothing: a run that shows one has broken the promise named.
+
+| | the documents say | source | weakens |
+| --- | --- | --- | --- |
+| E1 | "A known fault": an upload that is under way may store a run whose name was deleted meanwhile | promises.md | P54, P53, P8 |
+| E2 | A rebuild may forget a check or an ad-hoc query that was acknowledged (202, 200) shortly before the catalog was lost: "it is 404: ask again" | promises.md; operations.md | P6, P9 |
+| E3 | A rebuild may forget a cancellation, a resumption or a deletion; a deleted run "returns", or is "listed without files" | promises.md; operations.md | P6, P9, P54 |
+| E4 | After a catalog is lost or restored, acknowledged runs get 404 until an operator rebuilds, and "a node that holds no run can't tell, and serves the empty catalog" | operations.md | P8, P52 |
+| E5 | Until a rebuild, "a run whose pin was lost expires like any other"; set-aside files go after `--retention`; if a name was reused meanwhile, the older run does not come back | operations.md | P9, P56 |
+| E6 | "Most ZooKeeper servers are gone": the survivor's catalog, which "may lack the last moments' uploads", is served before a rebuild | operations.md | P8, P52 |
+| E7 | "The checker does not always finish": a `never_held` or `definitely held` may be published confirmed "in part, or not at all"; `--no-certify` checks only witnesses; `verify` exits 0 for both without `--strict` | promises.md; proofs.md | P4 ("provably"), P3 for `definitely` |
+| E8 | The checker shares the parser and the trace with the engine; only `cutcheck verify` reads the raw logs, and a cluster never does | proofs.md; architecture.md | P3 ("independent") |
+| E9 | "Proofs that an earlier build of 2.0 wrote may be refused", and a query "may get another method or witness than before", under one `engine` of 2.0 | CHANGELOG | P5, P25 |
+| E10 | A report whose copies are all lost is computed again "with the same statuses": its witness is not promised | promises.md | P5 |
+| E11 | If a run's three replicas are cut off from each other, though not from the rest, its jobs wait until a link is back | promises.md | P6 (only time, but without limit) |
+| E12 | A job that keeps failing stays `running` for ever, tried every 64 minutes; a `failed` question waits until somebody asks again | promises.md | P6 |
+| E13 | A crash costs a `definitely` search more than one checkpoint: the levels since the last frontier, or all of it if it ends in a schedule | search.md | P6 ("resumes"), P69 |
+| E14 | With `--copies 1`, or on a cluster of one, an acknowledgement means one copy; with `--store`, it means whatever the bucket does | promises.md | P1, P2 |
+| E15 | From 50 nodes on, `/readyz` says 200 before the node's files are back | promises.md | P8, P80 |
+| E16 | With one of three ZooKeeper servers gone, the reboot of another stops the cluster until an operator acts | operations.md | P8 (only time, but without limit) |
+| E17 | A node lowers `--max-memory-bytes` by itself, to half for a run that exhausted its heap, so sound logs get 422 `too_large` from one node and not from another | log-format.md | P5, P7, P16 |
+| E18 | A rolling restart that goes on after a machine is lost puts repair before the night's checks (runs waited up to 380 s) | operations.md; performance.md | P10, P87 |
+| E19 | The counts of a large finished batch may be 15 minutes (OpenAPI) or two hours (page.md) old | OpenAPI; page.md | P52, P61 |
+| E20 | A cluster that is started from a copy of another's `keeper` folders passes for it, and may use its bucket | operations.md | P9 |
+| E21 | A write without `Cutcheck-Sent-At` that a proxy holds back, with its close, looks like a new one | promises.md | P54, P110 |
+| E22 | Blank nodes look like a new cluster, and serve an empty catalog until a node that knows better reaches them | promises.md | P8, P52, P105 |
+| E23 | If most keepers go back past a change of holders, while every node that knows better is down, the cluster serves from that state | promises.md | P8, P52, P105 |
+| E24 | A bucket that denies objects which it has can make a rebuild miss the newest history | promises.md | P9, P106 |
+
+The documents of 3.0 no longer make E1 to E6.

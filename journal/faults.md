@@ -2,7 +2,7 @@
 
 The cluster's own fault tests were written with its code in view, so they share its blind spots. The
 [audit](../audit/README.md) was written from the documents alone. It records what clients send and get back while nodes
-fail, and holds that record against [each promise](../audit/PROMISES.md).
+fail, and holds that record against [each promise](../docs/promises.md).
 
 ## Choices
 
@@ -141,7 +141,7 @@ machine include all 42 kinds and all twelve crash points, and were followed by 2
 The separate machines had nine power losses (three of all), ten partitions, a pause, and three machines destroyed, two of them keepers.
 One keeper came back empty under its name, and `--replace-keeper` replaced the other. The disks were listed after each power loss of
 all and at the end: every run had two copies, and at the end three. Nothing was attacked there, and overload, expiry, zones, the choice
-of holders and the time to be ready were not judged. [Much else is not audited](../audit/PROMISES.md#promised-but-not-audited-here).
+of holders and the time to be ready were not judged. [Much else is not audited](../audit/README.md#promised-but-not-audited-here).
 Above 24 nodes there is only one trial, on the earlier e33776d: 52 nodes on one machine kept every promise through 14 faults.
 
 | with one machine down, until | one machine, six audits on 20 cores | separate machines |

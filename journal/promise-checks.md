@@ -1,6 +1,6 @@
 # Checks of the promises
 
-[The list](../audit/PROMISE-LIST.md) has the 98 promises of `54240ace` and those that 3.0 added, and is frozen. [The races](../audit/README.md#races) hold a record against it, and were written and run by
+[The list](../docs/promises.md) has the 98 promises of `54240ace` and those that 3.0 added. [The races](../audit/README.md#races) hold a record against it, and were written and run by
 somebody who wrote none of the product. Their first form, with 16 faults and 32 rules, found P5, P8, P9, P52, P54, P66 and P84 broken at `54240ace`. It is kept unchanged outside the
 repository, and is `check` below. `python3 audit race` has all its faults and rules, and more of each.
 
@@ -299,7 +299,7 @@ The README's known issues break promises in ways that these runs did not try. By
 
 | check | change | as strict? |
 | --- | --- | --- |
-| `audit run`, but for `--short` | [excuses less](../audit/PROMISES.md#what-only-the-short-form-excuses), times every node after a loss, and keeps five pins through `--expiry`. It says when it leaves the recovery deck out, and counts a crash point that was not reached as a kill | stricter. `test_checker.py` shows that it catches all that the short form does |
+| `audit run`, but for `--short` | [excuses less](../audit/README.md#what-only-the-short-form-excuses), times every node after a loss, and keeps five pins through `--expiry`. It says when it leaves the recovery deck out, and counts a crash point that was not reached as a kill | stricter. `test_checker.py` shows that it catches all that the short form does |
 | the races' count of copies | leaves out those that are set aside | stricter |
 | `overload.py` | takes off those of its own queries that the logs name as taken by other nodes, each once, at a moment when none moves. Other clients' queries take places unseen, so it counts a second time while they ask none | exact. With a limit of 257 planted it counted 257 (seed 35303; a first form, without the second count, missed that on seed 35302), and with the real one 256 (seed 35304). Those three runs were stopped by hand or by a time limit, so they are no passes |
 | `SchedulerTest.everyClassGetsItsShare…` | starts its spare work 1 ms later, when the others have asked for the core, and plays 20 seeds for one | it still wants none of that work done. 100 seeds pass |

@@ -4,7 +4,7 @@ import itertools
 import random
 import unittest
 
-from race_judge import RULES, Judge
+from race_rules import RULES, RaceRules
 from race_nights import DESCRIPTION, REJECTED
 from race_samples import CORE, FIXED, QUESTIONS, TEXTS, make_events, state_at, toml, truth_of
 
@@ -192,7 +192,7 @@ def operator_cases():
     ]
 
 
-class RaceJudgeTest(unittest.TestCase):
+class RulesTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.facts = {"s0": sample(0), "s1": sample(1), "causal_cycle": {"reports": {"quick": {"rejected": [{"code": "causal_cycle"}]}}}}
@@ -200,7 +200,7 @@ class RaceJudgeTest(unittest.TestCase):
 
     def broken(self, before, last):
         steps = itertools.chain(before, last if isinstance(last, list) else [last])
-        return {finding.rule for finding in Judge(record(steps), self.facts).findings}
+        return {finding.rule for finding in RaceRules(record(steps), self.facts).findings}
 
     def test_a_sound_record_breaks_no_rule(self):
         for number, (rule, before, right, _) in enumerate(self.cases):

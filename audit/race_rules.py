@@ -1,4 +1,4 @@
-"""Holds a record against the promises of PROMISE-LIST.md.
+"""The rules for a record whose clients race on a few names.
 
 Most rules are about a *register*: one small fact of one name, such as its logs, its pin and batches, or the state of one question.
 A reply is a *sight*: the register was in one of some states at some instant of the call. A call that changes things is a *move*: it may
@@ -81,7 +81,7 @@ Sight = collections.namedtuple("Sight", "end start states entry")
 Move = collections.namedtuple("Move", "start over step entry unless")
 
 
-class Judge:
+class RaceRules:
     def __init__(self, entries, samples):
         self.entries, self.samples = entries, samples
         self.gates = [entry for entry in entries if entry["op"] == "gate"]
