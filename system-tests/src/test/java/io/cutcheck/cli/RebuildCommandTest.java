@@ -70,7 +70,16 @@ class RebuildCommandTest {
       paths.addAll(
           List.of("runs", "batches", "batches/new", "batches/new/checks/s", "batches/old"));
       paths.addAll(List.of("runs/deleted", "runs/member", "runs/pinned", "runs/kept", "suites/s"));
+      paths.addAll(List.of("suites/s@v1", "suites/s/issues", "batches/next/checks/s/gate"));
+      api.get("/v1/batches/new/checks/s?wait=60").is(200);
+      assertThat(gate(cluster, "new", "--line")).isOne();
+      api.put("/v1/batches/next", "{\"runs\": 1}").is(201);
+      api.put("/v1/runs/replaced?suite=s&batch=next", tar(true)).is(200);
+      assertThat(gate(cluster, "next", "--base")).isZero();
       Map<String, String> before = answers(api, paths);
+      var gone = List.of("batches/old", "runs/deleted", "runs/member");
+      before.forEach(
+          (path, answer) -> assertThat(answer).startsWith(gone.contains(path) ? "404" : "200"));
 
       node.kill();
       for (String part : List.of("keeper", "rows")) {
@@ -318,6 +327,11 @@ class RebuildCommandTest {
     Ran ran = cutcheck(words.toArray());
     assertThat(ran.exit()).as(ran.err()).isZero();
     return ran;
+  }
+
+  private static int gate(TestCluster cluster, String batch, String role) throws Exception {
+    return cutcheck("digest", batch, "--fail-on-new", role, "main", "--server", cluster.servers())
+        .exit();
   }
 
   private static Ran digest(TestCluster cluster) throws Exception {
