@@ -20,6 +20,7 @@ import backups
 from api import Transport
 from corpus import member
 from machine import HTTP_PORT
+from overload import retry
 from record import now
 
 LOG = b'{"init":{"x":0}}\n{"set":{"x":1}}\n'
@@ -156,6 +157,11 @@ def tokens(target, _):
         if path not in OPEN_TO_ALL:
             status, _, body = transport.send(url, method, path, headers={"Authorization": token})
             yield f"{method} {path} with {who}", status in ((400, 401, 404) if (method, path) in sly else (401, 403)), (status, body)
+    target.send("PUT", "/v1/suites/gated", "[q]\nquery = 'possibly true'\n")
+    target.send("PUT", "/v1/runs/gated?suite=gated&batch=gated", member("a.jsonl", LOG) + END)
+    status = retry(lambda: transport.send(url, "PUT", "/v1/batches/gated/checks/gated/gate?line=readers", headers={"Authorization": reader}))[0]
+    batch = json.loads(target.send("GET", "/v1/batches/gated")[1])
+    yield "a reader's gate gives its batch no line", status == 200 and batch.get("runs") == ["gated"] and not batch.get("line"), (status, batch)
 
 
 def forged_backup(target, _):
