@@ -1,5 +1,6 @@
 """Losses beyond what the cluster repairs by itself, each with what docs/operations.md tells the operator to do."""
 import json
+import random
 import re
 import shutil
 import signal
@@ -14,7 +15,7 @@ from lab import PATIENCE_SECONDS
 from machine import ZOOKEEPER_PORT, sh
 from record import now
 
-COMPARED_REPORTS = 20
+COMPARED_REPORTS, SINGLE_UPLOADS = 20, 6000
 
 
 def _until(done, call):
@@ -183,6 +184,16 @@ class RecoveryFaults(Faults):
         self._record_zookeeper_views(self.lab.others(gone), [f"{gone.address}:{ZOOKEEPER_PORT}"])
         self.machine_gone(gone)
         self._record_zookeeper_views(self.lab.machines, [])
+
+    def many_files_and_loss(self, machine):
+        """The same, once thousands of small runs have each come by a call of their own. Repair then has as many files to move."""
+        def upload(seed):
+            rng = random.Random(seed)
+            self.clients.upload_new(rng.choice(self.lab.urls), rng, self.operator)
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(upload, [self.rng.random() for _ in range(SINGLE_UPLOADS)]))
+        self.zookeeper_server_destroyed(machine)
 
     def _record_zookeeper_views(self, machines, gone):
         def view(url):
