@@ -64,13 +64,14 @@ def a_token_works_until_it_is_revoked(history: History) -> Breaches:
 
 @promise(123, tried_by="trail")
 def a_deed_is_stored_with_its_effect(history: History) -> Breaches:
-    """A token's run is uploaded, pinned and deleted, each once."""
+    """A token's run is uploaded, pinned and deleted, each once. After a rebuild the operator repeats deletions that have no answer yet."""
     calls = grouped(history.calls("pin", "delete", "describe"), "op", "run")
     for read in history.calls("trail"):
         if read["status"] != 200 or (run := read["run"]) not in history.stored:
             continue
         deeds, sights = read["reply"]["deeds"], [it for it in calls["describe", run] if history.stored[run]["end"] < it["start"]]
-        if any((deed["actor"], deed["subject"]) != (read["token"], run) for deed in deeds):
+        made = {(call.get("token", "write.token"), f"{call['op']} run", run) for call in calls["pin", run] + calls["delete", run]}
+        if any((deed["actor"], deed["action"], deed["subject"]) not in made for deed in deeds):
             yield "a deed is put down to another token or name", read
         effects = {
             "pin": [(it, it["reply"]["pinned"]) for it in sights if it["status"] == 200],

@@ -130,8 +130,8 @@ class Teams:
         """None is repeated, so that only the run and the trail can tell what became of one that got no answer."""
         api, run = self._tokens[token], f"{token}-run"
         if api.upload(rng.choice(self.urls), run, api.corpus.pick(rng, "peaks"))["status"] == 201:
-            for deed in api.pin, api.delete:
-                deed(rng.choice(self.urls), run)
+            for op, method, ending in ("pin", "PUT", "/pin"), ("delete", "DELETE", ""):
+                api.call(op, rng.choice(self.urls), method, f"/v1/runs/{run}{ending}", run=run, token=token)
                 self._look_back(rng, token)
 
     def _look_back(self, rng: random.Random, token: str) -> None:

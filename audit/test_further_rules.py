@@ -46,11 +46,11 @@ SOUND = {
     "foreign": dict(op="use_token", token="t", own=False, status=403),
     "upload": dict(op="upload", run="r", status=201, batch=None, suite=None),
     "no deed": trail(),
-    "pin": dict(op="pin", run="r", status=0),
+    "pin": dict(op="pin", token="t", run="r", status=0),
     "pinned": dict(op="describe", run="r", status=200, reply={"pinned": True}),
     "one deed": trail("pin"),
     "still pinned": dict(op="describe", run="r", status=200, reply={"pinned": True}),
-    "delete": dict(op="delete", run="r", status=204),
+    "delete": dict(op="delete", token="t", run="r", status=204),
     "two deeds": trail("pin", "delete"),
     "revoke": dict(op="revoke_token", token="t", status=204),
     "revoked": dict(op="use_token", token="t", own=True, status=401),
@@ -71,7 +71,7 @@ BREACHES = {
     ],
     "a_token_works_until_it_is_revoked": [("own", dict(status=401)), ("foreign", dict(status=404)), ("revoked", dict(status=404)), ("revoke", LEFT_OUT)],
     "a_deed_is_stored_with_its_effect": [
-        ("no deed", trail("pin")), ("one deed", trail()), ("one deed", trail("pin", actor="u")), ("two deeds", trail("pin")),
+        ("no deed", trail("pin")), ("one deed", trail()), ("one deed", trail("pin", actor="write.token")), ("two deeds", trail("pin")),
         ("still pinned", dict(reply={"pinned": False})),
     ],
     "each_event_happens_once_and_is_delivered": [
