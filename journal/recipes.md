@@ -1,7 +1,7 @@
 # The operator's recipes, carried out
 
 Each recipe under [Recover](../docs/recovery.md), as it is written, on three real nodes with TLS and disks of their own, while the audit's clients upload, ask, edit and delete.
-`python3 audit recover` waits for the words that the table quotes, does what it says, and counts three copies of every run afterwards. At the end it reads everything back, and holds the record against [the promises](../audit/PROMISES.md).
+`python3 audit recover` waits for the words that the table quotes, does what it says, and counts three copies of every run afterwards. At the end it reads everything back, and holds the record against [the promises](../docs/promises.md).
 CI does not run it.
 
 | recipe | how | kind |
