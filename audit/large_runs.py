@@ -10,7 +10,7 @@ import sys
 import tempfile
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import faults
@@ -24,6 +24,9 @@ KINDS = """kill kill_leader kill_all pause partition power_loss power_loss_of_al
 flipped_bits rolling_restart""".split()
 JAVA = f"-Xms1g -Xmx{4096 * 60 // 100}m -XX:ActiveProcessorCount=1"
 CLIENTS, KEPT_RUNS, CALL_SECONDS = 7, 16, 120
+
+# In a fault that lasts much longer, the clients could fill the disks.
+ROOM_SECONDS = 15
 
 
 class Sample:
@@ -50,6 +53,7 @@ class Night:
         self.hosts, self.samples, self.patience, self.transport = hosts, samples, patience, Transport(hosts.credentials)
         self.stored, self.decided, self.waits, self.breaches = {}, [], [], []
         self.stopping, self._numbers, self._deadline = threading.Event(), itertools.count(), float("inf")
+        self.counted, self._counting = set(), threading.Lock()
 
     def require(self, holds, what):
         if not holds:
@@ -72,7 +76,10 @@ class Night:
                 return content
 
     def tars(self):
-        return {run: {digest: size} for run, (_, digest, size) in dict(self.stored).items()}
+        """These runs stay until the fault is over, so that their copies can be counted."""
+        with self._counting:
+            self.counted.update(stored := dict(self.stored))
+        return {run: {digest: size} for run, (_, digest, size) in stored.items()}
 
     def work(self):
         while not self.stopping.is_set():
@@ -105,8 +112,13 @@ class Night:
     def make_room(self):
         """The test hosts' disks are small. The oldest runs stay, to go through every fault."""
         for run in [run for run in self.decided if run in self.stored][KEPT_RUNS // 2 : -KEPT_RUNS // 2]:
+            if run in self.counted:
+                continue
             self.read_back(run)
-            del self.stored[run]
+            with self._counting:
+                if run in self.counted:
+                    continue
+                del self.stored[run]
             self.persist("DELETE", f"/v1/runs/{run}")
 
     def stop(self):
@@ -122,7 +134,7 @@ class LargeFaults(faults.Faults):
             self.restore("after a disk came back empty, old or damaged")
 
     def _read_back(self, machine, harmed):
-        for run in set(self.clients.decided) & self.clients.stored.keys() & {part for path in harmed for part in path.split("/")}:
+        for run in set(self.clients.decided) & self.clients.tars().keys() & {part for path in harmed for part in path.split("/")}:
             self.clients.read_back(run)
 
 
@@ -133,12 +145,17 @@ def _generated(cutcheck, folder, shape, seed):
 
 
 def _go_through(night, injector, kinds):
-    with ThreadPoolExecutor(CLIENTS) as pool:
+    with ThreadPoolExecutor(CLIENTS + 1) as pool:
         clients = [pool.submit(night.work) for _ in range(CLIENTS)]
         try:
             for kind in kinds:
                 time.sleep(10)
-                injector.inject(kind)
+                fault = pool.submit(injector.inject, kind)
+                fault.add_done_callback(lambda ended: ended.exception() and night.stop())  # Or a read might wait for ever.
+                while wait([fault], ROOM_SECONDS).not_done:
+                    night.make_room()
+                fault.result()
+                night.counted.clear()
                 night.make_room()
         finally:
             night.stop()
