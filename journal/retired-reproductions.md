@@ -160,3 +160,19 @@ Model-reviewed too, by somebody who wrote none of the above.
 | `SpreadTest`'s case of reports | it names the refusal again, and now its words too |
 | the audit's forged backup | it is also restored on a lone node that has lost its archive. The forged suite must be there, and its verdict true |
 | the audit's count of runs that are set aside | it finds compressed and packed runs, and looks before the reads too. A run that was sent twice, or in a pack, counts if fewer than two copies are in use |
+
+## Third review
+
+Model-reviewed too, by somebody who wrote none of these changes.
+
+| change | finding |
+| --- | --- |
+| `RecoveryTest`'s eleven cases, against `RebuildCommandTest` | **weaker in two ways**, both mended. It compared each answer with the one before the loss, so two equal errors would have passed. And no gate crossed a rebuild, though the table above says so. It now requires 200 or 404 of each, and compares an excused gate, the issues and a suite's earlier version |
+| `LateCallsTest`'s late stop and late gate | **could not fail**: the batch was only deleted, and both routes then give 404. With the batch sent again, by hand, the new batch remembered the late gate, and its page could show a failure as excused. `8a5d7667` mended the bug and both cases |
+| its cases of many runs, tokens and hooks | sound |
+| `RebuildTest` | stricter: renamed nodes now rebuild at every size, and a lost bucket is rebuilt without an election first. The repeated rebuild never reaches its `catch`, but it requires words that only a leftover snapshot gives |
+| `ArchitectureTest` | the evaluator of witnesses may use one more class of the checker, and no class of the checker the engine's lookups. On the whole stricter. The new rule knows four classes by name, and would miss a fifth |
+| `LateCallsRuleTest`, `GuessedPositionsTest` (`c74d8db8`) | stricter. The replaced case asserted the bug |
+| `PlainCatalog`, `OrdersTest`, `TreeImportTest`, `DeletedBatchTest`, `StoredGatesTest`, `LinesTest`, for pinned remains and readers' gates | they follow the new rules, and compare as much or more |
+| the audit and `NamedTokensTest` let a read token send a gate | **weaker**, since its refusal had shown that it changes nothing. The audit now requires that such a gate gives its batch no line |
+| `VerdictPublisherTest`'s lost witness | stricter about final verdicts. But such a `held` has no witness, which is now [a stated limit](../docs/promises.md#what-is-not-promised) |
