@@ -87,9 +87,9 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [compiling-payments](compiling-payments.md) | why the JVM's settings stayed as they were |
 | | [warm-up](warm-up.md) | which flags still pay, why there is no AOT cache, and how a check stays within 1.5 GiB |
 | | [hot-node](hot-node.md) | when most uploads go to one node; what else a node spends, warm and cold |
-| | [scale](scale.md) | measurements on 12 to 1,000 machines |
 | showing | [page](page.md) | a diagram that stays readable at two million events |
 | | [scale](scale.md) | the climb from 12 machines to 1,000 |
+| | [thousand-nodes](thousand-nodes.md) | what grew with the number of nodes on the new catalog, and the nights on 1,000 light nodes and 200 machines |
 | showing | [page](page.md) | a picture that survives two million events |
 | | [finding the cause](finding-the-cause.md) | which events to draw, comparing nights, and libraries without a build step |
 | | [issues](issues.md) | which failures have one cause, and which of them are news |
