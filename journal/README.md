@@ -54,6 +54,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [blind-questions](blind-questions.md) | 160 questions about three other systems, written from the contract alone; other spellings |
 | | [cliffs](cliffs.md) | a fuzzer of spellings, two normal forms, and what new questions showed |
 | | [shapes of runs](shapes-of-runs.md) | cliffs that come from fine timestamps and few processes |
+| | [earlier figures](earlier-figures.md) | what 1.0, 2.0 and 2.1 measured, on one machine and on up to 1,000 |
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
 | the cluster | [one-history](one-history.md) | a catalog that is replayed and never merged: the decision, the rows and the commands |
 | | [calls-on-the-log](calls-on-the-log.md) | a call is one command or one query; dating calls back; lost logs |

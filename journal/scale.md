@@ -1,7 +1,7 @@
 # From 12 machines to 1,000
 
 **Problem.** A whole night in ten minutes, with no byte through a central node. The figures are in
-[docs/performance.md](../docs/performance.md); this is what the climb taught us. It cost 33 core-hours up to 200 machines,
+[docs/performance.md](earlier-figures.md); this is what the climb taught us. It cost 33 core-hours up to 200 machines,
 fault tests included, and 311 for the one night on 1,000, of which 185 went on starting the machines.
 
 ## How to feed it

@@ -40,7 +40,7 @@ the quiet machine has not been asked again. Next to try: have a node check a sma
 is ready. A leader's death with no cold node about has not been measured by itself.
 
 At `1a4b4b3` the quiet machine gave 5.0, 4.9 and 7.6 s, within the bar; the skewed night fell to 0.87, 0.77 and 0.79
-([docs/performance.md](../docs/performance.md)); [hot-node](hot-node.md) has the cause.
+([docs/performance.md](earlier-figures.md)); [hot-node](hot-node.md) has the cause.
 
 ## A cold node
 

@@ -1,7 +1,7 @@
 # Why runs waited on real machines
 
 At 70% load on twelve one-core machines, the longest wait for a payments run was 34 s undisturbed, 46 to 91 s when a machine was destroyed, and
-150 s in a rolling restart. [performance.md](../docs/performance.md#the-night-on-real-machines) has the figures after the changes below.
+150 s in a rolling restart. [performance.md](earlier-figures.md#the-night-on-real-machines) has the figures after the changes below.
 
 ## The causes, measured apart
 
@@ -84,7 +84,7 @@ each long wait had been waiting for. It does not charge for calls to peers or fo
 
 The trickle doubled the machines' context switches. Idle time was not free either: checks on the fastest machines took half as long again, probably because machines share their hosts' cores.
 The third design stayed. But in its trial the machines had got slower, the load was over 80%, and waits reached 49 s during repair and 26 s after it. So a fetch now also waits for an idle core,
-for at most twice its own time at the rate, and the rate is 6. The cost is time at two copies, which [performance.md](../docs/performance.md#the-night-on-real-machines) gives.
+for at most twice its own time at the rate, and the rate is 6. The cost is time at two copies, which [performance.md](earlier-figures.md#the-night-on-real-machines) gives.
 
 **The longest waits were collisions.** With no node idle, an upload pauses some check for as long as it takes to fetch, validate and copy it. That is harmless on a fast machine and sets the
 longest wait on a slow one. So a backlog now counts the machine's speed, how far its check has come, and whether that has been held up already. Weighing by speed at first gained nothing, and

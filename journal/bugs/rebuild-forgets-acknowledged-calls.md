@@ -50,7 +50,7 @@ A batch's check or cancellation writes a manifest for each unfinished run before
 and get 503 without. A deletion takes one more transaction, and a batch's takes all that for each run. A record grows by 20 bytes for each token, up to 64.
 
 Older nodes store no notes, and drop `turns`, `acks` and `ids`; such copies are not ordered, and what is in doubt stays. So does a run that returns from a disk
-which was away for more than 64 repeated uploads and pins. With all other fixes, the calls that write [take 3.4 times as long](../../docs/performance.md#what-the-fixes-of-21-cost), and a deletion 61 ms where it took 11.
+which was away for more than 64 repeated uploads and pins. With all other fixes, the calls that write [take 3.4 times as long](../earlier-figures.md#what-the-fixes-of-21-cost), and a deletion 61 ms where it took 11.
 
 Fixed since: [rebuild-cancels-check-asked-again](rebuild-cancels-check-asked-again.md).
 
