@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Holds one count of a batch against the records, as one gate does or as all of its gates do. */
@@ -86,7 +87,7 @@ final class BatchJudge {
 
   DigestService.Judged by(GateRow gate, Baseline asked) throws Unavailable {
     Baseline baseline = asked.within(counted.row());
-    if (ownLine == null && gate.line() != null && !gate.line().equals(baseline.nightsOf())) {
+    if (ownLine == null && !Objects.equals(gate.line(), baseline.nightsOf())) {
       baseline = new Baseline(null, gate.line(), null);
     }
     List<Night> nights =

@@ -99,6 +99,13 @@ class StoredGatesTest {
   }
 
   @Test
+  void aReadersLineDoesNotSoftenAGateThatHadNone() throws Exception {
+    played.night("mon", 10).gate("mon", MAIN);
+    assertThat(played.night("tue", 10).gate("tue", Baseline.NONE)).isOne();
+    assertThat(played.batches.digests().digest("tue", "s", MAIN, 0).gate().exit()).isOne();
+  }
+
+  @Test
   void theLineThatAReaderCouldNotDeclareCountsToo() throws Exception {
     played.night("mon", 0).gate("mon", MAIN);
     played.add("tue", 1, "nn");
