@@ -15,11 +15,16 @@ And hosts that each write `app.jsonl` were checked one by one. Both have one cau
 
 One layout is still taken for runs, since no byte tells it from them: hosts that are not named like machines, whose logs have the same names, and which each have a manifest or log messages within the host, but none between hosts.
 
+Of 13 healthy layouts that a newcomer made up, 8 did not pass. Three had a machine's word by chance, as in `5nodes-seed1`, `replication-1` and `ghost-write-1`, and pass now.
+One scenario called `node-crash-1`, or a night of one run, still needs `'night/*'`. A folder `logs`, an `index.jsonl`, or `upgrade-old` beside `upgrade` must be moved or renamed, since each may be a run that has gone wrong.
+
 ## Copies
 
 Equal logs alone were not taken for a copy: two seeds of a small simulation can give the same logs, and their night would be short for good. It would also read every run once more.
 So only links, and names that differ by a suffix such as `.tar`, are compared. A copy that can't be read, such as a `.tar.gz`, is sent and rejected, since it might hold anything.
 
 Looking for more of the kind found a night whose first tar had been unpacked in place. It was one run, and its other tars were ignored. That is refused now.
+The first fix compared only plain tars, as wholes. It missed compressed ones, which are those that people unpack, and refused a run beside its own hosts' tars. Now each log in any archive is compared with the folder's.
+To refuse every archive would be simpler, but runs keep their core dumps so. After 64 MiB of other files, and for formats such as xz, only the archives' names decide.
 
 `check` needed no change. It never takes a folder for several runs, and counts none towards a whole. It ignores a tar beside a run's logs, as the format says.

@@ -65,3 +65,33 @@ My first scanner kept one open quote, and so let `"$(a "{seed}")"` through. It n
 ## Owners
 
 `--owner` changes only the Markdown. Filtering the digest itself would have given the gate a second input, which could have made it pass.
+
+## A newcomer's walk
+
+Somebody who wrote none of it, and had read only the documents, used three secure nodes, the tokens of two teams, and nights of 12 tiny runs.
+
+| step | what was seen |
+| --- | --- |
+| a red gate | exit code 1, with the issue, its owner and a run |
+| the webhook | `issue.reported` with the owner and the commit, and only at that team's hook. The documented four lines verified all 154 deliveries of this and the trials below, Slack's too |
+| the owner | `digest --owner` and `issues --owner` listed that owner's, and said what they left out |
+| the reproduction | in the terminal, the JUnit file and `issues --show`, with the last good and first bad commit. A tag with `;`, `'` and `$` was rightly quoted |
+| the fix | a pull request on the base `main` passed, and `compare` named the six fixed seeds |
+| across nights | DuckDB 1.5.1 read both formats as they were. `recheck` asked two nights a new suite |
+
+| stumble | now |
+| --- | --- |
+| without `--run-prefix` each run was refused, and nothing named that option. Sent again with it, the batch had 24 runs, half of them rejected for good: their rejections went by names that the token can never upload | they go by their tars, as those of illegal names do, and the refusal names the option |
+| a named token was told that it "takes write.token" | or a named token with that role |
+| the examples for CI gave `submit` a bare folder, which is rejected if it has one run | they give `'runs/*'` |
+| after the pull request, `issues` called the issue `gone`, though `main` still had it | left, and documented: that list goes by the latest batch of any kind. It has no `--line` |
+
+**The guards,** tried after reading the code. Nothing got through.
+
+- 436 calls made from the API's description, with a foreign name in each place of a path, foreign filters, and a reader on each route that writes. Also a tar with a foreign run, `export`, `compare`, `trail`, `--since`, and seven pages in Chromium.
+- Two teams that both call their line `main`, with equal questions, excuse nothing for each other.
+- A token was revoked while a node was paused. That node refused its first call, and all did after a restart.
+- A backup had no token, hash, secret or hook's address.
+- Four events waited for a failing receiver when the catalog's leader was killed, and came 2 s later under the same ids. Two more came after the other nodes were killed right behind the gate's answer, and restarted.
+
+The chart was not tried, and the examples for CI were only read.

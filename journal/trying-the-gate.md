@@ -78,3 +78,34 @@ So do the tests of stored gates, old mutes and short batches' files, but for `aM
 - A pinned leftover's verdicts counted in the new batch. So it could meet a `sometimes`, and excuse a failure through `--since`. [The mark was the wrong design](gate.md#what-pins-keep-of-a-deleted-batch).
 - `digest --fail-on-new` judged the suites that "Ask the batch" had made, and the home page left them out. The page now counts every suite. To leave them out of the gate instead would have let a suite's name excuse it.
 - A ShiViz event kept trailing spaces and colour codes, so `"enter "` was not `"enter"`.
+
+## The third attempt
+
+A third newcomer, against the newest fixes only. It took 15 minutes by the clock, reading and fixing included, on three secure nodes. Every finding was first guessed from the code.
+
+| on what | how much |
+| --- | --- |
+| the kept runs of a deleted batch | 9 commands |
+| gates of a token that may only read | 200 on two batches. None pushed out a real gate |
+| folders of runs | 13 healthy layouts, and 10 with a failing run |
+| ShiViz events with invisible text | 7 files |
+| a batch's deletion beside an upload, alone or in a tar of runs, with and without pins | 60 races. Each time exactly one got 503, and the gate agreed with the other |
+
+| what passed | cause |
+| --- | --- |
+| a night of compressed tars or zips, of which one was unpacked in place, if it declared no size | only sound, plain tars were compared with the folder's logs ([now](folders-of-runs.md#copies)) |
+| `submit --batch B --wait`, without runs or the gate, for a deleted batch whose pinned run fails | a short batch was forgiven even if nothing had been checked |
+| on the page, the issue that had failed a build, once a reader's gate with `--since` had failed for another | of two equally grave answers the first was shown, and readers' rows sort first |
+| the digest's text, with `CUTCHECK_LINE` set, for a batch whose gate had failed with no line | a remembered gate that had no line took the reader's |
+| a ShiViz event with a link, a title, tmux's reset or a no-break space, or with colours under a pattern that names one | only two kinds of code were known, and such a pattern switched off their removal from the groups too |
+
+The new tests fail on the code before the fixes. The deleted batch's was not run so; that bug was seen on the command line.
+
+**Left as it is:**
+
+- A run two folders down in a hidden folder is ignored, as a file server's `.snapshot` must be. So is an archive inside one run of a folder of runs.
+- A colour that syslog has spelt out, as `#033[32m`, is visible text and stays.
+- If two gates that may write fail for different issues, the page shows only one gate's.
+
+**The reproductions** of the groups `gate`, `imports`, `outside`, `passes` and `checker` were run at `af0bd581`, which has all these fixes but that of the digest's text. Of 93, 87 kept their promise and none showed its bug.
+One has no script. Five could not set their case up, and are [retired](retired-reproductions.md): `new-bug-blamed-on-common-issue` and the four `upgrade-…`.
