@@ -1,5 +1,6 @@
 package io.cutcheck.check;
 
+import io.cutcheck.detect.Ascent;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.SkewAwareDetector;
 import io.cutcheck.detect.search.Budget;
@@ -65,18 +66,19 @@ final class PeakMeasurement implements PeakSearch.Engine {
   }
 
   @Override
-  public Decision passes(long value) {
+  public Ascent passes(long value) {
     lastAsked = value;
     Budget budget = budget();
-    Decision decision =
-        detector.decide(
+    Ascent ascent =
+        detector.climb(
             fit.query().passing(value),
             question.skew(),
             budget,
             options.workers().spillingTo(options.spill()));
     stepsLeft = budget.remaining();
     freeForPlanning = Math.max(0, freeForPlanning - budget.planning().used());
-    return decision;
+
+    return ascent;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cutcheck.check;
 
+import io.cutcheck.detect.Ascent;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.query.Modality;
 import java.util.Optional;
@@ -20,7 +21,7 @@ final class PeakSearch {
   /** The work on one peak, within its budget. */
   interface Engine {
     /** Whether the expression goes beyond this value at some consistent cut. */
-    Decision passes(long value);
+    Ascent passes(long value);
 
     long valueAt(int[] cut);
 
@@ -53,15 +54,15 @@ final class PeakSearch {
     for (int refutations = 0; limit == null || limit.value() != best.value(); ) {
       long from = rank(best.value());
       long asked = rank(from + (refutations == 2 ? 0 : stepFrom(from, gain)));
-      switch (engine.passes(asked)) {
+      Ascent ascent = engine.passes(asked);
+      switch (ascent.decision()) {
+        case Decision.Held held when ascent.summit().orElse(null) instanceof Ascent.Summit it -> {
+          reach(new Reached(it.value(), held), from);
+          limit = new Limit(it.value(), it.proof());
+        }
         case Decision.Held held -> {
-          best =
-              new Reached(engine.valueIfCheap(held.witness()).orElse(rank(rank(asked) + 1)), held);
-          if (rank(best.value()) <= rank(asked)
-              || limit != null && rank(best.value()) > rank(limit.value())) {
-            throw new IllegalStateException(
-                "the engine's answers contradict each other at the value " + best.value());
-          }
+          long least = rank(asked) + 1;
+          reach(new Reached(engine.valueIfCheap(held.witness()).orElse(rank(least)), held), least);
           gain = rank(best.value()) - from;
           refutations = 0;
         }
@@ -76,6 +77,15 @@ final class PeakSearch {
       }
     }
     return Optional.empty();
+  }
+
+  private void reach(Reached next, long leastRank) {
+    if (rank(next.value()) < leastRank
+        || limit != null && rank(next.value()) > rank(limit.value())) {
+      throw new IllegalStateException(
+          "the engine's answers contradict each other at the value " + next.value());
+    }
+    best = next;
   }
 
   /** Distances between two longs may need all 64 bits, and so are unsigned. */

@@ -2,6 +2,7 @@ package io.cutcheck.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.RuleEntry;
 import io.cutcheck.detect.rules.RuleTable;
 import io.cutcheck.query.Queries;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -35,6 +37,7 @@ class RuleCoverageTest {
   void everyRuleDecidesSomethingAndEveryVerdictIsConfirmedInFull() {
     Seeds.inParallel(LongStream.range(0, RUNS), seed -> compareWithBruteForce((int) seed));
 
+    Seeds.inParallel(LongStream.range(0, RUNS), seed -> compareOnLongRun((int) seed));
     System.out.println("verdicts confirmed in full, by rule: " + confirmed);
     assertThat(confirmed.keySet())
         .containsAll(
@@ -55,6 +58,27 @@ class RuleCoverageTest {
           .as("%s on %s", query, run)
           .isEqualTo(truth.status(Queries.parse(query)));
     }
+  }
+
+  /** Some rules are only for long runs. Events that do nothing make one, and change no verdict. */
+  private void compareOnLongRun(int seed) {
+    RandomRun run = RandomRuns.tiny(seed);
+    BruteForce truth = new BruteForce(withIdleProcess(run, 0));
+    Checker checker = new Checker(withIdleProcess(run, EngineLimits.LEAST_EVENTS_FOR_BOXES));
+    RandomQueries random = new RandomQueries(seed);
+    for (QueryClass kind : QueryClass.values()) {
+      String query = "possibly " + random.predicate(kind);
+      assertThat(check(checker, query))
+          .as("%s on %s", query, run)
+          .isEqualTo(truth.status(Queries.parse(query)));
+    }
+  }
+
+  private static Trace withIdleProcess(RandomRun run, int events) {
+    Map<String, String> logs = new TreeMap<>(run.logs());
+    logs.replaceAll((_, log) -> log.replaceAll("\\{\"end\":\\d+}", ""));
+    logs.put("idle.jsonl", "{}\n".repeat(events));
+    return new RandomRun(run.recipe(), logs).trace();
   }
 
   private Status check(Checker checker, String query) {

@@ -109,6 +109,19 @@ public final class Detector {
         : Optional.of(decision instanceof Decision.Held);
   }
 
+  /** For a query that asks whether a peak {@linkplain Query#passing passes} a value. */
+  Ascent climb(Query query, Budget budget, Workers workers) {
+    if (query.predicate().hasTabularForm()) {
+      return new Ascent(decide(query, budget, workers), Optional.empty());
+    }
+    Plan plan = planner.plan(query, true, budget.planning());
+    return new Ascent(
+        decisionOf(plan, query, budget, workers),
+        plan.conclusion() instanceof Conclusion.Peak it
+            ? Optional.of(new Ascent.Summit(it.value(), neverHeld(plan, it.derivation())))
+            : Optional.empty());
+  }
+
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
   WholeQueryAnswer judge(Query query, Budget budget, Spill spill) {
     return query.predicate() instanceof Tabular.NotLinearizable form
@@ -127,15 +140,21 @@ public final class Detector {
   }
 
   private Decision byRules(Query query, Budget budget, Workers workers) {
-    Plan plan = planner.plan(query, budget.planning());
+    return decisionOf(planner.plan(query, budget.planning()), query, budget, workers);
+  }
+
+  private static Decision.NeverHeld neverHeld(Plan plan, Derivation derivation) {
+    String coverage = "all cuts: " + describe(plan, it -> it.name() + " " + it.summary(), "; ");
+    return new Decision.NeverHeld(describe(plan, RuleEntry::name, "+"), coverage, derivation);
+  }
+
+  private static Decision decisionOf(Plan plan, Query query, Budget budget, Workers workers) {
     String method = describe(plan, RuleEntry::name, "+");
     return switch (plan.conclusion()) {
       case Conclusion.Witness it ->
           new Decision.Held(method, it.cut(), Optional.empty(), it.tuple());
-      case Conclusion.Refuted(Derivation derivation) -> {
-        String coverage = "all cuts: " + describe(plan, it -> it.name() + " " + it.summary(), "; ");
-        yield new Decision.NeverHeld(method, coverage, derivation);
-      }
+      case Conclusion.Peak it -> new Decision.Held(method, it.cut());
+      case Conclusion.Refuted(Derivation derivation) -> neverHeld(plan, derivation);
       case Conclusion.Unavoidable it ->
           new Decision.Held(method, it.cut(), Optional.of(it.derivation()), List.of());
       case Conclusion.Avoided it -> new Decision.Avoidable(method, it.schedule(), it.neverTrue());

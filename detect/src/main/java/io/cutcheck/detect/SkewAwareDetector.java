@@ -46,6 +46,12 @@ public final class SkewAwareDetector {
     return unbounded.holds(query, budget);
   }
 
+  /** For a query that asks whether a peak {@linkplain Query#passing passes} a value. */
+  public Ascent climb(Query query, ClockSkew skew, Budget budget, Workers workers) {
+    Ascent ascent = (ordersEvents(skew) ? under(skew) : unbounded).climb(query, budget, workers);
+    return new Ascent(withoutTicks(ascent.decision()), ascent.summit());
+  }
+
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
   public WholeQueryAnswer judge(Query query, ClockSkew skew, Budget budget, Spill spill) {
     return (ordersEvents(skew) ? under(skew) : unbounded).judge(query, budget, spill);

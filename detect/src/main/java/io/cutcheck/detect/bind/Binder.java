@@ -2,6 +2,7 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
@@ -31,10 +32,18 @@ public final class Binder {
   /** Unless it is null, the sink gets the addends of each {@code !=} that is in no aggregate. */
   public Formula bind(Expr predicate, FormulaFactory formulas, AddendSink sink) {
     Expr nested = ClauseNesting.of(predicate);
+    return translatorOf(nested, formulas, sink).formula(nested).get();
+  }
+
+  /** The same for an integer expression. */
+  public Term bindTerm(Expr value, FormulaFactory formulas) {
+    Expr nested = ClauseNesting.of(value);
+    return translatorOf(nested, formulas, null).term(nested).get();
+  }
+
+  private ExpressionTranslator translatorOf(Expr nested, FormulaFactory formulas, AddendSink sink) {
     formulas.memory().keep(WORDS_PER_EXPRESSION * sizeAsTree(nested, new IdentityHashMap<>()));
-    return new ExpressionTranslator(new RunValues(trace, indexes, formulas), trace, formulas, sink)
-        .formula(nested)
-        .get();
+    return new ExpressionTranslator(new RunValues(trace, indexes, formulas), trace, formulas, sink);
   }
 
   /** Nesting the clauses of a maximum repeats its filters, and each copy is translated anew. */

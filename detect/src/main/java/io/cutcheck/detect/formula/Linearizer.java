@@ -35,6 +35,11 @@ public final class Linearizer {
     return term instanceof StepFunction || term instanceof InFlightSum;
   }
 
+  public static boolean isLinearSum(Term term) {
+    return term instanceof Term.Constant
+        || TermFactory.addends(term).stream().allMatch(Linearizer::isLinear);
+  }
+
   /** The same sum, with each message in flight counted at its sender and against its receiver. */
   public Term withoutMessages(Term sum) {
     List<Addend> addends = TermFactory.addends(sum);

@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarTranslator;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.Stability;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.Expr;
@@ -53,6 +54,32 @@ public final class JoinQuery {
    */
   public boolean suitsJoin() {
     return Lists.any(alternatives, this::suitsJoin);
+  }
+
+  /** Whether it may have to split cuts to settle an aggregate, which can take exponential time. */
+  public boolean splitsForAggregates() {
+    return alternatives.stream()
+        .anyMatch(
+            it ->
+                !Stability.staysTrue(it)
+                    && !it.conditions().contains(new Scalar.AtFullCut())
+                    && it.conditions().stream().anyMatch(Scalars::hasAggregate));
+  }
+
+  /** At most how many cases it has once it is written out. */
+  public double mostCases() {
+    return alternatives.stream()
+        .mapToDouble(
+            it -> it.names().stream().mapToDouble(this::membersOf).reduce(1, (a, b) -> a * b))
+        .sum();
+  }
+
+  private double membersOf(BoundName name) {
+    return switch (name.sort()) {
+      case CURRENT_STATE -> name.processes().length;
+      case KEY -> name.map().keyCount();
+      default -> trace.events().count();
+    };
   }
 
   /** A weaker query, if this has totals over the whole run beside other conditions. */

@@ -49,12 +49,23 @@ public final class JoinSolver {
   private final EventOrder order;
   private final ClusterClocks clusters;
   private final RunIndexes indexes;
+  private final long stepsForEarlierMatch;
 
   /** The order must be a whole run's, not a slice. */
   public JoinSolver(EventOrder order, RunIndexes indexes) {
+    this(order, indexes, EngineLimits.stepsForEarlierMatch(order.events().count()));
+  }
+
+  private JoinSolver(EventOrder order, RunIndexes indexes, long stepsForEarlierMatch) {
+    this.stepsForEarlierMatch = stepsForEarlierMatch;
     this.order = order;
     this.indexes = indexes;
     this.clusters = indexes.clusters();
+  }
+
+  /** A solver that does not look for an earlier match. */
+  public JoinSolver stoppingAtFirstMatch() {
+    return new JoinSolver(order, indexes, 0);
   }
 
   /** Looks at all consistent cuts. */
@@ -73,7 +84,7 @@ public final class JoinSolver {
         case JoinResult.Match match -> {
           earliest =
               earliest == null || size(match.cut()) < size(earliest.cut()) ? match : earliest;
-          meter.allowOnly(EngineLimits.stepsForEarlierMatch(order.events().count()));
+          meter.allowOnly(stepsForEarlierMatch);
         }
         case JoinResult.NoMatch(JoinPlan plan) -> loops.addAll(plan.loops());
         case JoinResult.Unfinished _ -> complete = false;
@@ -137,11 +148,7 @@ public final class JoinSolver {
     JoinResult atEnd =
         join(query, alternative, new CutRange(range.greatest(), range.greatest()), meter);
     if (atEnd instanceof JoinResult.Match
-        && join(
-                query,
-                alternative,
-                range,
-                meter.share(EngineLimits.stepsForEarlierMatch(order.events().count())))
+        && join(query, alternative, range, meter.share(stepsForEarlierMatch))
             instanceof JoinResult.Match earlier) {
       return earlier;
     }
@@ -171,7 +178,7 @@ public final class JoinSolver {
       CutBounds bounds =
           new CutBounds(order, indexes, range.get().least(), range.get().greatest(), meter);
       JoinContext context = new JoinContext(order, indexes, columns, bounds, meter);
-      return new JoinExecution(alternative, context).run(modality);
+      return new JoinExecution(alternative, context, stepsForEarlierMatch).run(modality);
     } catch (OutOfSteps _) {
       return new JoinResult.Unfinished();
     }

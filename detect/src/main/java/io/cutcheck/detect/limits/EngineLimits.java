@@ -33,6 +33,15 @@ public final class EngineLimits {
 
   public static final int JOIN_PASSES = 1_000;
   public static final int SHORT_JOIN_PASSES = 10;
+
+  /** A join with aggregates pauses after so many, for a try of the written-out form. */
+  public static final int FIRST_JOIN_PASSES = 100;
+
+  public static final int FIRST_JOIN_PASSES_ON_FEW_CASES = 40;
+  public static final int QUICK_BINDING_PASSES = 25;
+  public static final int BOX_PASSES = 100;
+  public static final int BOX_PASSES_ON_WIDE_SUMS = 3;
+  public static final int PATIENT_BOX_PASSES = 400;
   public static final int BALANCE_PASSES = 600;
   public static final int LAW_PASSES = 500;
 
@@ -52,10 +61,13 @@ public final class EngineLimits {
   /** With two cases that stay open, only a witness could still spare the search. */
   public static final int PASSES_ON_OPEN_CASES = 400;
 
-  /** Writing out three nested names of processes must leave steps for a join. */
-  public static final int DEEP_WRITE_OUT_PASSES = 1_000;
+  /** The rules for formulas must leave steps for the boxes, or for a join. */
+  public static final int WRITE_OUT_PASSES = 1_000;
 
-  public static final long DEEP_WRITE_OUT_STEPS = 500_000_000;
+  public static final long WRITE_OUT_STEPS = 500_000_000;
+
+  /** On a shorter run a pass for each case is cheap, and so is the search. */
+  public static final int LEAST_EVENTS_FOR_BOXES = 10_000;
 
   // Joins.
 

@@ -7,12 +7,16 @@ import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Implications;
+import io.cutcheck.detect.order.MovingCut;
+import io.cutcheck.query.meter.Meter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** The parts of a conjunction, sorted into regular, linear, post-linear and other ones. */
 public final class ClassifiedConjuncts {
+  private static final int STEPS_PER_PROCESS = 16;
+
   private final EventOrder order;
   private final List<StepFunction> locals = new ArrayList<>();
   private final List<InFlightSum> quiet = new ArrayList<>();
@@ -74,13 +78,13 @@ public final class ClassifiedConjuncts {
   }
 
   /** The least cut at which the regular and linear parts hold. */
-  public Optional<int[]> leastCut() {
-    return firstCut(true, linear);
+  public Optional<int[]> leastCut(Meter meter) {
+    return firstCut(true, linear, meter);
   }
 
   /** The greatest cut at which the regular and post-linear parts hold. */
-  public Optional<int[]> greatestCut() {
-    return firstCut(false, postLinear);
+  public Optional<int[]> greatestCut(Meter meter) {
+    return firstCut(false, postLinear, meter);
   }
 
   /** The cuts from the given one on at which the regular parts hold. */
@@ -95,13 +99,21 @@ public final class ClassifiedConjuncts {
     return order.slice(implications);
   }
 
-  private Optional<int[]> firstCut(boolean rising, List<LinearConstraint> sums) {
+  /** It costs the events that it passes, which are few if the processes keep to themselves. */
+  private Optional<int[]> firstCut(boolean rising, List<LinearConstraint> sums, Meter meter) {
     List<LinearConstraint> rules = new ArrayList<>();
     locals.forEach(holds -> rules.add(new LinearConstraint(List.of(holds), 1, false)));
 
     rules.addAll(sums);
-    return StateElimination.firstCut(
-        order.frontier(rising, quietEdges()), order.events().processCount(), rules);
+    MovingCut frontier = order.frontier(rising, quietEdges());
+    int[] start = rising ? order.least() : order.greatest();
+    Optional<int[]> cut = StateElimination.firstCut(frontier, start.length, rules);
+    long steps = 0;
+    for (int process = 0; process < start.length; process++) {
+      steps += STEPS_PER_PROCESS + Math.abs(frontier.state(process) - start[process]);
+    }
+    meter.charge(quiet.isEmpty() ? steps : steps + order.openCount());
+    return cut;
   }
 
   private Implications quietEdges() {

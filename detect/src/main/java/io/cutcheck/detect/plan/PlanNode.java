@@ -26,6 +26,7 @@ public final class PlanNode {
 
   static String resultOf(Conclusion conclusion) {
     return switch (conclusion) {
+      case Conclusion.Peak _ -> "measured";
       case Conclusion.Witness _ -> "witness";
       case Conclusion.Refuted _ -> "refuted";
       case Conclusion.Unavoidable _ -> "unavoidable";

@@ -29,8 +29,16 @@ public final class Planner {
   }
 
   public Plan plan(Query query, Meter meter) {
+    return plan(query, false, meter);
+  }
+
+  /**
+   * If the query {@linkplain SymbolicGoal#climbs climbs}, the conclusion may be the peak itself.
+   */
+  public Plan plan(Query query, boolean climbs, Meter meter) {
     SymbolicGoal goal =
-        new SymbolicGoal(query.modality(), query.predicate(), NormalForm.preparedFor(query), order);
+        new SymbolicGoal(
+            query.modality(), query.predicate(), NormalForm.preparedFor(query), order, climbs);
     Plan plan = plan(goal, meter);
     boolean givesUp =
         plan.conclusion() instanceof Conclusion.TooLarge

@@ -9,11 +9,13 @@ import io.cutcheck.query.Modality;
  * A predicate with its aggregates intact, on all cuts of the run.
  *
  * @param predicate the normal form of what was written
+ * @param climbs whether it asks if a peak passes a value, so that the best witness is the highest
  */
-public record SymbolicGoal(Modality modality, Expr written, Expr predicate, EventOrder order)
+public record SymbolicGoal(
+    Modality modality, Expr written, Expr predicate, EventOrder order, boolean climbs)
     implements Goal {
   public SymbolicGoal(Modality modality, Expr written, EventOrder order) {
-    this(modality, written, NormalForm.of(written), order);
+    this(modality, written, NormalForm.of(written), order, false);
   }
 
   /** The same question about another predicate. */

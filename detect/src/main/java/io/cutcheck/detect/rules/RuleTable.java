@@ -26,6 +26,7 @@ import io.cutcheck.detect.rules.laws.LawRule;
 import io.cutcheck.detect.rules.laws.RunningTotalRule;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
 import io.cutcheck.detect.rules.possibly.AnyIntervalRule;
+import io.cutcheck.detect.rules.possibly.BoxRule;
 import io.cutcheck.detect.rules.possibly.CaseSplitRule;
 import io.cutcheck.detect.rules.possibly.ConstantRule;
 import io.cutcheck.detect.rules.possibly.CuttingPlanesRule;
@@ -34,12 +35,15 @@ import io.cutcheck.detect.rules.possibly.EliminationRule;
 import io.cutcheck.detect.rules.possibly.ExactSumRule;
 import io.cutcheck.detect.rules.possibly.FactoringRule;
 import io.cutcheck.detect.rules.possibly.FewerConjunctsRule;
+import io.cutcheck.detect.rules.possibly.PeakGoal;
 import io.cutcheck.detect.rules.possibly.PivotRule;
 import io.cutcheck.detect.rules.possibly.PossiblyGoal;
 import io.cutcheck.detect.rules.possibly.SliceRule;
 import io.cutcheck.detect.rules.possibly.StaircaseRule;
+import io.cutcheck.detect.rules.possibly.SumPeakRule;
 import io.cutcheck.detect.rules.possibly.SumRangeRule;
 import io.cutcheck.detect.rules.possibly.SumRule;
+import io.cutcheck.detect.rules.possibly.UnnormalisedGoal;
 import io.cutcheck.detect.rules.possibly.WeakeningRule;
 import io.cutcheck.detect.rules.text.AlternativesRule;
 import io.cutcheck.detect.rules.text.BalanceRule;
@@ -75,6 +79,8 @@ public final class RuleTable {
               "writes it out, in case it is a conservation law"),
           step(TEXT, "relational", WeakerJoinRule.FIRST, "restates a part of it as a join"),
           step(TEXT, "relational", RelationalFormRule.FIRST, "restates it as a join"),
+          step(TEXT, "write out", WriteOutRule::ifQuick, "writes the aggregates out for this run"),
+          step(TEXT, "relational", RelationalFormRule.AGAIN, "restates it as a join"),
           step(TEXT, "relational", WeakerJoinRule.OTHERWISE, "restates a part of it as a join"),
           method(
               TEXT,
@@ -101,6 +107,12 @@ public final class RuleTable {
               "induction",
               new LawRule(),
               "finds by how much each event changes a sum, whatever the others have done"),
+          method(PeakGoal.class, "sum", new SumPeakRule(), "finds the peak of each sum by a flow"),
+          method(
+              UnnormalisedGoal.class,
+              "boxes",
+              new BoxRule(),
+              "halves the cuts until bounds settle each part"),
           method(
               POSSIBLY,
               "weaken",
@@ -223,10 +235,20 @@ public final class RuleTable {
               "follows every schedule of the few processes that block the way"),
           method(
               DEFINITELY,
+              "interval",
+              OverlapRule.AS_AT_RARE_EVENTS,
+              "looks for such intervals of the states that one true cut has"),
+          method(
+              DEFINITELY,
               "gate",
               BottleneckRule.AT_RARE_EVENTS,
               "finds a stretch that every schedule passes, and in which it can't be false"),
           method(BEFORE_SEARCH, "schedule", new TrialScheduleRule(), "tries a few schedules"),
+          method(
+              BEFORE_SEARCH,
+              "boxes",
+              BeforeSearchGoal::byBoxes,
+              "halves the cuts until bounds settle each part"),
           method(
               LastResortGoal.class,
               "schedule",

@@ -81,6 +81,12 @@ public sealed interface Derivation {
   record Factoring(Derivation rest) implements Derivation {}
 
   /**
+   * Halving the cuts refutes the disjuncts in which no box is hard. Unless all are, the others have
+   * {@code rest}.
+   */
+  record Boxes(Derivation rest) implements Derivation {}
+
+  /**
    * Some compared sums are replaced by their linear forms: by induction over the events, each event
    * changes such a sum by one amount, whatever the other processes have done. For a conservation
    * law all amounts are 0. The rest may also be a step for every schedule.

@@ -62,7 +62,21 @@ public final class Grounding {
    */
   public static GroundTerm of(
       Expr predicate, boolean byInduction, HappenedBefore order, RunColumns columns, Meter meter) {
+    return of(predicate, byInduction, false, order, columns, meter);
+  }
+
+  /** The same, perhaps {@linkplain TermBuilder#keepSumsWhole keeping sums whole}. */
+  public static GroundTerm of(
+      Expr predicate,
+      boolean byInduction,
+      boolean keepsSumsWhole,
+      HappenedBefore order,
+      RunColumns columns,
+      Meter meter) {
     var grounding = new Grounding(order, columns, meter);
+    if (keepsSumsWhole) {
+      grounding.terms.keepSumsWhole();
+    }
     grounding.induction = byInduction ? new Induction(order, grounding.terms, meter) : null;
     return grounding.compile(new FormulaBuilder(columns, meter).of(predicate), Set.of()).term();
   }

@@ -72,7 +72,10 @@ public final class GroundChecker {
 
   /** The step {@code induction} is made here, while the compared sums are still whole. */
   private GroundTerm ground(Expr predicate, Derivation first, Meter meter) {
-    return Grounding.of(predicate, first instanceof Derivation.Induction, order, columns, meter);
+    boolean byBoxesAlone =
+        first instanceof Derivation.Boxes it && Derivation.BOUNDS.equals(it.rest());
+    return Grounding.of(
+        predicate, first instanceof Derivation.Induction, byBoxesAlone, order, columns, meter);
   }
 
   private RefutationReplay refutations(LinearForms forms, Derivation first, Meter meter) {

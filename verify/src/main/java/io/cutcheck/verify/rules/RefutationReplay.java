@@ -75,6 +75,7 @@ final class RefutationReplay {
 
       case Derivation.Induction it -> hasHints(it.rest());
       case Derivation.Factoring _,
+          Derivation.Boxes _,
           Derivation.DirectMessages _,
           Derivation.TimeSplit _,
           Derivation.SumSplit _,
@@ -103,6 +104,8 @@ final class RefutationReplay {
           isFalseThroughout(open.term(), it.process()) ? List.of() : List.of(open);
       case Derivation.Factoring it ->
           replay(it.rest(), open.with(new PairProductRewriter(meter).rewrite(open.term())), facts);
+      case Derivation.Boxes it ->
+          new BoxesReplay(forms, meter).of(it, open, rest -> replay(it.rest(), rest, facts));
       case Derivation.TimeSplit it -> timeSplit(it, open, facts);
       case Derivation.SumSplit it -> sumSplit(it, open, facts);
       case Derivation.SumBounds it -> {

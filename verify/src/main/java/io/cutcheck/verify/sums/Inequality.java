@@ -41,7 +41,7 @@ public record Inequality(long constant, List<Part> parts) {
   }
 
   /** By how much it is met when every part is at its greatest. */
-  long slack() {
+  public long slack() {
     long slack = constant;
     for (Part part : parts) {
       slack = Math.addExact(slack, part.max());

@@ -27,6 +27,8 @@ public final class TermBuilder extends ArithmeticBuilder {
 
   private final Map<GroundTerm, GroundTerm> negations = new IdentityHashMap<>(2);
 
+  private boolean liftsFromSums = true;
+
   public TermBuilder(Meter meter) {
     super(meter, CheckerLimits.MAX_SIZE);
   }
@@ -34,6 +36,11 @@ public final class TermBuilder extends ArithmeticBuilder {
   /** For a pass whose terms grow with the run. */
   public TermBuilder(Run run, Meter meter) {
     super(meter, CheckerLimits.scaled(CheckerLimits.MAX_SIZE, run));
+  }
+
+  /** From now on, compared sums stay whole. That is much smaller, and as good for bounds. */
+  public void keepSumsWhole() {
+    liftsFromSums = false;
   }
 
   public GroundTerm and(GroundTerm a, GroundTerm b) {
@@ -180,7 +187,7 @@ public final class TermBuilder extends ArithmeticBuilder {
     if (bound == sum.min() + 1 && isOfLocals(sum)) {
       return extreme(true, sum.parts().stream().map(this::isAboveLeast).toList());
     }
-    int index = partToLift(sum);
+    int index = liftsFromSums ? partToLift(sum) : -1;
     if (index < 0) {
       return new Threshold(sum, bound, true);
     }

@@ -22,7 +22,7 @@ public final class JoinExecution {
   private final Matches matches;
   private final ConjunctiveQuery query;
 
-  public JoinExecution(ConjunctiveQuery query, JoinContext context) {
+  public JoinExecution(ConjunctiveQuery query, JoinContext context, long stepsForEarlierMatch) {
     this.query = query;
     this.context = context;
     context.timeMatters &=
@@ -31,7 +31,7 @@ public final class JoinExecution {
         Scope.of(
             context,
             Stream.concat(query.namedProcesses().stream(), query.names().stream()).toList());
-    this.matches = new Matches(scope, query.names());
+    this.matches = new Matches(scope, query.names(), stepsForEarlierMatch);
   }
 
   /** For {@code definitely}, every schedule must also pass through a match. */

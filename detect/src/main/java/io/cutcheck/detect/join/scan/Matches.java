@@ -3,7 +3,6 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
-import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.JoinPlan;
 import java.util.Arrays;
@@ -23,6 +22,7 @@ final class Matches {
   private final List<BoundName> names;
   private final JoinContext context;
   private final CutBounds bounds;
+  private final long stepsForEarlier;
   private final int[] kept = new int[Batch.CAPACITY];
   private int earliestRank = Integer.MAX_VALUE;
 
@@ -32,7 +32,8 @@ final class Matches {
   /** The most that an earlier case may need of each process; null until it is asked for. */
   private int[] earlierStates;
 
-  Matches(Scope scope, List<BoundName> names) {
+  Matches(Scope scope, List<BoundName> names, long stepsForEarlier) {
+    this.stepsForEarlier = stepsForEarlier;
     this.scope = scope;
     this.names = names;
     this.context = scope.context;
@@ -52,7 +53,7 @@ final class Matches {
       if (rank < 0) {
         throw new JoinAbandoned();
       }
-      context.meter.allowOnly(EngineLimits.stepsForEarlierMatch(context.order.events().count()));
+      context.meter.allowOnly(stepsForEarlier);
     }
   }
 

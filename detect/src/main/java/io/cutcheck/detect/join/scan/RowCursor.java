@@ -53,7 +53,7 @@ public final class RowCursor {
   }
 
   private void run(ConjunctiveQuery query, Batch start, Consumer<RowCursor> action) {
-    Matches none = new Matches(scope, query.names());
+    Matches none = new Matches(scope, query.names(), 0);
     Pipeline pipeline = new Pipeline(scope, query.names(), query.conditions(), query.conditions());
     List<Scalar> conditions = pipeline.remainingConditions();
     Narrowing narrowing =

@@ -23,8 +23,6 @@ public enum BottleneckRule implements Rule<DefinitelyGoal> {
   /** After the events that can make the formula true, if those are rare. */
   AT_RARE_EVENTS;
 
-  private static final int MOST_RARE_EVENTS = 1 << 15;
-
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
     BottleneckCandidates candidates = goal.candidates();
@@ -47,8 +45,7 @@ public enum BottleneckRule implements Rule<DefinitelyGoal> {
               goal.trials().deadEnds(),
               EngineLimits.BOTTLENECK_PASSES,
               cut -> test.apply(candidates.atDeadEnd(cut)));
-      case AT_RARE_EVENTS ->
-          test.apply(candidates.after(goal.trials().rareTurns(MOST_RARE_EVENTS)));
+      case AT_RARE_EVENTS -> test.apply(candidates.after(goal.rareTurns()));
     };
   }
 }

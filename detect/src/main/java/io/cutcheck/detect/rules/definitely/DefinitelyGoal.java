@@ -27,6 +27,8 @@ public final class DefinitelyGoal implements Goal {
   private static final int MOST_CUTS_BEYOND = 32;
   private static final int PASSES_PER_TRIALS = 100;
 
+  private static final int MOST_RARE_EVENTS = 1 << 15;
+
   private final EventOrder order;
   private final Formula bound;
   private final PlanningContext context;
@@ -34,6 +36,7 @@ public final class DefinitelyGoal implements Goal {
   private ScheduleTrials trials;
   private Predicate<int[]> evaluator;
   private BottleneckTester tester;
+  private List<Integer> rareTurns;
 
   public DefinitelyGoal(EventOrder order, Formula bound, PlanningContext context) {
     this.order = order;
@@ -62,6 +65,14 @@ public final class DefinitelyGoal implements Goal {
       trials = new ScheduleTrials(order, bound, context.meter());
     }
     return trials;
+  }
+
+  /** The events that can make it true and leave it so in the run's own order, if they are few. */
+  List<Integer> rareTurns() {
+    if (rareTurns == null) {
+      rareTurns = trials().rareTurns(MOST_RARE_EVENTS);
+    }
+    return rareTurns;
   }
 
   /** Evaluates the formula, quickly if the cut is near the last one. */

@@ -34,7 +34,13 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
   OF_A_DISJUNCT,
 
   /** Likewise for every process being as it is at some true cut, as when all agree on a value. */
-  AS_AT_A_TRUE_CUT;
+  AS_AT_A_TRUE_CUT,
+
+  /**
+   * The same at each cut of the run's own order that turns true. That passes all that is
+   * unavoidable.
+   */
+  AS_AT_RARE_EVENTS;
 
   private static final int MOST_PARTS = 20_000;
 
@@ -45,11 +51,17 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
           ? decide(goal.formula(), goal, context)
           : Optional.empty();
     }
-    if (this == AS_AT_A_TRUE_CUT) {
+    if (this != OF_A_DISJUNCT) {
       Function<int[], Optional<Conclusion>> attempt =
           cut ->
               decide(asAt(cut, goal.formula(), context), goal, context)
                   .filter(Conclusion.Unavoidable.class::isInstance);
+      if (this == AS_AT_RARE_EVENTS) {
+        return goal.firstOf(
+            goal.rareTurns(),
+            EngineLimits.BOTTLENECK_PASSES,
+            event -> attempt.apply(goal.order().cutAt(goal.order().ranks()[event] + 1)));
+      }
       return goal.trials()
           .witness()
           .flatMap(attempt)

@@ -7,7 +7,12 @@ import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.query.Modality;
 
 /** A predicate in the form that a join works on, on all cuts of the run. */
-public record JoinGoal(Modality modality, JoinQuery query, EventOrder order) implements Goal {
+public record JoinGoal(Modality modality, JoinQuery query, EventOrder order, boolean anyMatchDoes)
+    implements Goal {
+  /** With an early witness, which is the one that a user wants to see. */
+  public JoinGoal(Modality modality, JoinQuery query, EventOrder order) {
+    this(modality, query, order, false);
+  }
 
   @Override
   public Conclusion undecided() {

@@ -19,7 +19,9 @@ public final class JoinRule implements Rule<JoinGoal> {
   @Override
   public Optional<Conclusion> apply(JoinGoal goal, PlanningContext context) {
     boolean possibly = goal.modality() == Modality.POSSIBLY;
-    return switch (context.joins().solve(goal.query(), context.meter())) {
+    JoinSolver solver =
+        goal.anyMatchDoes() ? context.joins().stoppingAtFirstMatch() : context.joins();
+    return switch (solver.solve(goal.query(), context.meter())) {
       case JoinResult.Match match ->
           Optional.<Conclusion>of(new Conclusion.Witness(match.cut(), match.tuple()))
               .filter(_ -> possibly);

@@ -17,8 +17,13 @@ import java.util.Optional;
 public enum RelationalFormRule implements Rule<SymbolicGoal> {
   /** Before the predicate is written out, if a join is likely to do better. */
   FIRST,
+  /** With all its steps, if its first turn was cut short for a try of the written-out form. */
+  AGAIN,
+
   /** For the others, once they have proved too large to write out. */
   OTHERWISE;
+
+  private static final int FEW_CASES = 8192;
 
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
@@ -30,7 +35,7 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
     Conclusion conclusion =
         context
             .nested(context.stepsOfPasses(passes))
-            .solve(new JoinGoal(goal.modality(), query, goal.order()));
+            .solve(new JoinGoal(goal.modality(), query, goal.order(), goal.climbs()));
     return Optional.of(conclusion).filter(it -> !(it instanceof Conclusion.TooLarge));
   }
 
@@ -41,11 +46,30 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
    */
   private int passesFor(JoinQuery query, SymbolicGoal goal) {
     boolean possibly = goal.modality() == Modality.POSSIBLY;
-    if ((query.suitsJoin() || possibly && query.isAboutPairs()) == (this == FIRST)) {
+    boolean goesFirst = query.suitsJoin() || possibly && query.isAboutPairs();
+    if (isInDoubt(query, goal) && this == FIRST) {
+      double cases = query.mostCases();
+      return cases <= FEW_CASES
+          ? Math.clamp(
+              (long) cases / 4,
+              EngineLimits.SHORT_JOIN_PASSES,
+              EngineLimits.FIRST_JOIN_PASSES_ON_FEW_CASES)
+          : EngineLimits.FIRST_JOIN_PASSES;
+    } else if (this == AGAIN ? isInDoubt(query, goal) : goesFirst == (this == FIRST)) {
       return EngineLimits.JOIN_PASSES;
     }
     return this == FIRST && possibly && query.onlyComparesProcesses()
         ? EngineLimits.SHORT_JOIN_PASSES
         : 0;
+  }
+
+  /**
+   * Whether it goes to the join first, but only a try can tell if that is the better way. Bounds
+   * settle an aggregate at once if it has some slack, and hardly ever if it has none.
+   */
+  public static boolean isInDoubt(JoinQuery query, SymbolicGoal goal) {
+    return goal.modality() == Modality.POSSIBLY
+        && query.splitsForAggregates()
+        && (query.suitsJoin() || query.isAboutPairs());
   }
 }

@@ -37,8 +37,7 @@ public final class EliminationRule implements Rule<PossiblyGoal> {
       return Optional.of(Conclusion.refuted(Derivation.ELIMINATION));
     }
     if (conclusion.isEmpty() && goal.conjuncts().hasPostLinearParts()) {
-      context.chargePasses(goal.order(), 1);
-      return judge(goal.conjuncts().greatestCut(), goal, context);
+      return judge(goal.conjuncts().greatestCut(context.meter()), goal, context);
     }
     return conclusion;
   }

@@ -63,8 +63,10 @@ final class PivotCases {
     for (Formula part : parts) {
       if (!countIfPair(part, comparisons) && part instanceof Formula.Compare compare) {
         for (Term.Addend addend : TermFactory.addends(compare.left())) {
-          if (!Linearizer.isLinear(addend)) {
-            countIfPair(addend.term(), comparisons);
+          if (!Linearizer.isLinear(addend)
+              && !countIfPair(addend.term(), comparisons)
+              && addend.term() instanceof Term.Choice(Formula.Local(StepFunction holds), _, _)) {
+            comparisons[holds.process()]++;
           }
         }
       }

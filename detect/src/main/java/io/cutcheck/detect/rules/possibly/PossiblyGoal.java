@@ -74,7 +74,7 @@ public final class PossiblyGoal implements Goal {
     return new PossiblyGoal(order, other, context, mayPivot, this);
   }
 
-  public PossiblyGoal withoutPivots() {
+  PossiblyGoal withoutPivots() {
     return new PossiblyGoal(order, formula, context, false, this);
   }
 
@@ -89,8 +89,7 @@ public final class PossiblyGoal implements Goal {
   /** The least cut at which the regular and linear conjuncts hold. */
   Optional<int[]> leastCut() {
     if (leastCut == null) {
-      context.chargePasses(order, 1);
-      leastCut = conjuncts().leastCut();
+      leastCut = conjuncts().leastCut(context.meter());
     }
     return leastCut;
   }

@@ -2,24 +2,29 @@ package io.cutcheck.detect.rules.text;
 
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.normal.NormalForm;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.detect.rules.definitely.DefinitelyGoal;
+import io.cutcheck.detect.rules.join.RelationalFormRule;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
-import io.cutcheck.detect.rules.possibly.PossiblyGoal;
+import io.cutcheck.detect.rules.possibly.BoxRule;
+import io.cutcheck.detect.rules.possibly.PeakGoal;
+import io.cutcheck.detect.rules.possibly.UnnormalisedGoal;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
+import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.OutOfSteps;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Writes a predicate's aggregates out for this run, and hands the formula to the rules for
@@ -27,20 +32,40 @@ import java.util.stream.Stream;
  * of the nested domains, less what the run makes constant; if it is too large, the goal passes on.
  */
 public final class WriteOutRule implements Rule<SymbolicGoal> {
-  /** With more nested names of processes than this, steps must be left for a join. */
-  private static final int MOST_NAMES = 2;
+  private static final int FEW_PROCESSES = 6;
 
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
+    return attempt(false, goal, context);
+  }
+
+  private static Optional<Conclusion> attempt(
+      boolean joinWaits, SymbolicGoal goal, PlanningContext context) {
     long steps =
-        nestedProcessNames(goal.predicate()) > MOST_NAMES
-            ? EngineLimits.DEEP_WRITE_OUT_STEPS
-                + context.stepsOfPasses(EngineLimits.DEEP_WRITE_OUT_PASSES)
-            : Long.MAX_VALUE;
+        EngineLimits.WRITE_OUT_STEPS + context.stepsOfPasses(EngineLimits.WRITE_OUT_PASSES);
     try {
       // Once the nested context is gone, its memory is free for the schedules and the search.
-      return Optional.of(beforeSearch(goal, context, decide(goal, context.nested(steps))));
+      return peak(goal, context, steps)
+          .or(() -> decide(joinWaits, goal, context.nested(steps)))
+          .map(it -> beforeSearch(goal, context, it));
     } catch (MemoryLimit.Exceeded | OutOfSteps _) {
+      return Optional.empty();
+    }
+  }
+
+  /** After the first turn of a join, if it is quick to write out. The join gets what stays open. */
+  public static Optional<Conclusion> ifQuick(SymbolicGoal goal, PlanningContext context) {
+    return context
+        .asJoin(goal.predicate())
+        .filter(it -> RelationalFormRule.isInDoubt(it, goal))
+        .flatMap(_ -> attempt(true, goal, context))
+        .map(it -> it instanceof Conclusion.Open ? joinedAgain(goal, context).orElse(it) : it);
+  }
+
+  private static Optional<Conclusion> joinedAgain(SymbolicGoal goal, PlanningContext context) {
+    try {
+      return RelationalFormRule.AGAIN.apply(goal, context);
+    } catch (OutOfSteps _) {
       return Optional.empty();
     }
   }
@@ -58,19 +83,6 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
     }
   }
 
-  private static int nestedProcessNames(Expr expr) {
-    int names = expr.children().stream().mapToInt(it -> nestedProcessNames(it)).max().orElse(0);
-    if (expr instanceof Expr.Aggregate aggregate) {
-      for (Expr.Clause clause : aggregate.clauses()) {
-        Expr.Domain domain = clause.domain();
-        if (domain instanceof Expr.Domain.Processes || domain instanceof Expr.Domain.ProcessPairs) {
-          names += domain.names().size();
-        }
-      }
-    }
-    return names;
-  }
-
   private static Conclusion beforeSearch(
       SymbolicGoal goal, PlanningContext context, Conclusion conclusion) {
     return conclusion instanceof Conclusion.Open open
@@ -78,8 +90,55 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
         : conclusion;
   }
 
-  private static Conclusion decide(SymbolicGoal goal, PlanningContext context) {
-    Formula bound = bind(goal, context);
+  /** For a climb on sums, the peak itself. */
+  private static Optional<Conclusion> peak(SymbolicGoal goal, PlanningContext context, long steps) {
+    if (!goal.climbs()
+        || !(goal.written() instanceof Expr.Comparison(Relation relation, Expr value, _, _))
+        || value
+            .descendants()
+            .noneMatch(
+                it ->
+                    it instanceof Expr.Aggregate total
+                        && (total.fold() == Expr.Fold.SUM || total.fold() == Expr.Fold.COUNT))) {
+      return Optional.empty();
+    }
+    try {
+      Term term =
+          new Binder(context.trace(), context.indexes())
+              .bindTerm(NormalForm.of(value), forQuickBinding(context).formulas());
+      int sign = relation == Relation.GREATER ? 1 : -1;
+      return Optional.of(context.nested(steps).solve(new PeakGoal(goal.order(), term, sign)))
+          .filter(it -> !(it instanceof Conclusion.TooLarge));
+    } catch (MemoryLimit.Exceeded | OutOfSteps _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<Conclusion> decide(
+      boolean joinWaits, SymbolicGoal goal, PlanningContext context) {
+    return Optional.of(bind(goal, joinWaits ? forQuickBinding(context) : context))
+        .filter(bound -> !joinWaits || !suitsJoin(bound, context))
+        .map(bound -> decide(goal, bound, context));
+  }
+
+  private static PlanningContext forQuickBinding(PlanningContext context) {
+    return context.nested(context.stepsOfPasses(EngineLimits.QUICK_BINDING_PASSES));
+  }
+
+  /**
+   * A join's cost grows exponentially with the processes of a case, so it is good where they are
+   * few.
+   */
+  private static boolean suitsJoin(Formula bound, PlanningContext context) {
+    List<Formula> hard =
+        FormulaFactory.disjuncts(bound).stream()
+            .filter(it -> !(it instanceof Formula.Truth) && !BoxRule.hasExactMethod(it))
+            .toList();
+    return !hard.isEmpty()
+        && hard.stream().allMatch(it -> context.processesOf(it).length <= FEW_PROCESSES);
+  }
+
+  private static Conclusion decide(SymbolicGoal goal, Formula bound, PlanningContext context) {
     context.meter().allowOnly(stepsWorthPlanning(goal.order(), bound));
     try {
       return context.solve(
@@ -93,7 +152,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   /** By the rules after those for laws. */
   static Conclusion byOtherRules(SymbolicGoal goal, Formula formula, PlanningContext context) {
     return goal.modality() == Modality.POSSIBLY
-        ? possibly(goal.order(), formula, context)
+        ? context.solve(new UnnormalisedGoal(goal.order(), formula, context))
         : context.solve(new DefinitelyGoal(goal.order(), formula, context));
   }
 
@@ -106,33 +165,6 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
     return mostCuts > Integer.MAX_VALUE
         ? Long.MAX_VALUE
         : EngineLimits.STEPS_BEYOND_FEW_CUTS + (long) mostCuts * Subformulas.within(formula).size();
-  }
-
-  private static Conclusion possibly(EventOrder order, Formula bound, PlanningContext context) {
-    // Four maxima over five replicas are 625 cases, where one flow mostly bounds them all.
-    if (hasSeveralExtremes(bound)
-        && context.normaliser().withFewCases(bound) instanceof Formula.Compare whole) {
-      Conclusion atOnce = context.solve(new PossiblyGoal(order, whole, context).withoutPivots());
-      if (!(atOnce instanceof Conclusion.Open)) {
-        return atOnce;
-      }
-    }
-    Conclusion conclusion =
-        context.solve(new PossiblyGoal(order, context.normaliser().normalise(bound), context));
-    // Normalising can square a formula's size, and a search pays for size at every cut.
-    return conclusion instanceof Conclusion.Open open
-            && Subformulas.within(open.formula()).size() > 2 * Subformulas.within(bound).size()
-        ? new Conclusion.Open(open.order(), bound, open.obstacle(), open.completion())
-        : conclusion;
-  }
-
-  private static boolean hasSeveralExtremes(Formula formula) {
-    return formula instanceof Formula.Compare(_, Term left, Term right)
-        && Stream.of(left, right)
-                .flatMap(side -> TermFactory.addends(side).stream())
-                .filter(addend -> addend.term() instanceof Term.Extreme)
-                .count()
-            > 2;
   }
 
   static Formula bind(SymbolicGoal goal, PlanningContext context) {

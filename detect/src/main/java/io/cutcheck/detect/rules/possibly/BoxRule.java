@@ -1,0 +1,194 @@
+package io.cutcheck.detect.rules.possibly;
+
+import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.Subformulas;
+import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.plan.Conclusion;
+import io.cutcheck.detect.plan.PlanningContext;
+import io.cutcheck.detect.plan.Rule;
+import io.cutcheck.detect.split.BoxSplitter;
+import io.cutcheck.query.Lists;
+import io.cutcheck.query.Relation;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Derivation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Tries each disjunct with the {@link BoxSplitter}, and leaves to the other rules those on which it
+ * gives up. They take passes over the whole run for each case, and need a known shape; but they are
+ * exact where bounds are not, as on a sum near its peak. So it gives up at the first box that is
+ * hard.
+ */
+public final class BoxRule implements Rule<UnnormalisedGoal> {
+  private static final int BOXES_PER_CHANGE = 4;
+
+  /** With no more cases, those that have an exact method are left to it. */
+  private static final int FEW_CASES = 32;
+
+  private static final int CASES_PER_PROCESS = 4;
+
+  /** It stops once it has given up on so many more disjuncts than it has refuted. */
+  private static final int MOST_MISSES = 8;
+
+  @Override
+  public Optional<Conclusion> apply(UnnormalisedGoal goal, PlanningContext context) {
+    if (goal.order().openCount() < EngineLimits.LEAST_EVENTS_FOR_BOXES) {
+      return Optional.empty();
+    }
+    List<Formula> disjuncts = FormulaFactory.disjuncts(goal.formula());
+    long limit = context.meter().used() + context.stepsOfPasses(EngineLimits.BOX_PASSES);
+    List<Formula> left = new ArrayList<>();
+    int processCount = goal.order().events().processCount();
+    int misses = 0;
+    for (Formula disjunct : disjuncts) {
+      int passes = misses < MOST_MISSES ? passesFor(disjunct, disjuncts.size(), processCount) : 0;
+      if (passes == 0) {
+        left.add(disjunct);
+        continue;
+      }
+      try {
+        Meter share =
+            context
+                .meter()
+                .share(Math.min(limit - context.meter().used(), context.stepsOfPasses(passes)));
+        Optional<int[]> cut =
+            BoxSplitter.trueCut(
+                goal.order(), withoutRelays(disjunct, context), BOXES_PER_CHANGE, share);
+        if (cut.isPresent()) {
+          return cut.map(Conclusion::witness);
+        }
+        misses--;
+        limit += goal.order().openCount(); // any other rule would have taken a pass
+      } catch (OutOfSteps _) {
+        left.add(disjunct);
+        misses++;
+      }
+    }
+    if (left.size() == disjuncts.size()) {
+      return Optional.empty();
+    } else if (left.isEmpty()) {
+      return Optional.of(Conclusion.refuted(new Derivation.Boxes(Derivation.BOUNDS)));
+    }
+    Formula rest = context.formulas().any(left);
+    int[] processes = context.processesOf(rest);
+    return Optional.of(
+        new UnnormalisedGoal(goal.order(), rest, context)
+            .undecided()
+            .under(
+                it ->
+                    new Derivation.Boxes(
+                        new Derivation.Cases(casesOf(rest, it, processes), Derivation.BOUNDS))));
+  }
+
+  /** Once all other rules have failed, it gets more steps, and no box is too hard. */
+  public static Optional<Conclusion> patiently(Formula formula, PlanningContext context) {
+    EventOrder order = context.wholeRun();
+    if (order.openCount() < EngineLimits.LEAST_EVENTS_FOR_BOXES) {
+      return Optional.empty();
+    }
+    List<Formula> disjuncts = FormulaFactory.disjuncts(formula);
+    long steps = context.stepsOfPasses(EngineLimits.PATIENT_BOX_PASSES);
+    long limit = context.meter().used() + steps;
+    try {
+      for (Formula disjunct : disjuncts) {
+        Meter meter = context.meter().share(limit - context.meter().used());
+        Optional<int[]> cut =
+            BoxSplitter.trueCut(order, withoutRelays(disjunct, context), Integer.MAX_VALUE, meter);
+        if (cut.isPresent()) {
+          return cut.map(Conclusion::witness);
+        }
+        limit += 2 * steps / disjuncts.size(); // progress earns more
+      }
+      return Optional.of(Conclusion.refuted(new Derivation.Boxes(Derivation.BOUNDS)));
+    } catch (OutOfSteps _) {
+      return Optional.empty();
+    }
+  }
+
+  /** The refutation of a formula, as cases of a longer disjunction. */
+  static List<Derivation.Case> casesOf(Formula formula, Derivation refutation, int[] processes) {
+    return refutation instanceof Derivation.Cases it && !(formula instanceof Formula.All)
+        ? it.cases()
+        : List.of(new Derivation.Case(processes, refutation));
+  }
+
+  private static int passesFor(Formula disjunct, int cases, int processes) {
+    if (disjunct instanceof Formula.Truth || AnyIntervalRule.takes(disjunct)) {
+      return 0;
+    }
+    if (hasExactMethod(disjunct)) {
+      // A process's own messages bound its inbox more quickly.
+      boolean readsMessages =
+          disjunct instanceof Formula.Compare(_, Term left, Term right)
+              && Stream.of(left, right)
+                  .flatMap(it -> TermFactory.addends(it).stream())
+                  .anyMatch(it -> it.term() instanceof InFlightSum);
+      return cases > (readsMessages ? CASES_PER_PROCESS * processes : FEW_CASES) ? 1 : 0;
+    }
+    // Flows are good at a few wide sums.
+    return cases <= FEW_CASES && hasWideSum(disjunct)
+        ? EngineLimits.BOX_PASSES_ON_WIDE_SUMS
+        : EngineLimits.BOX_PASSES;
+  }
+
+  private static boolean hasWideSum(Formula disjunct) {
+    return Lists.any(
+        FormulaFactory.conjuncts(disjunct),
+        it ->
+            it instanceof Formula.Compare(_, Term left, Term right)
+                && InFlightSum.noneIn(it) == null
+                && InFlightSum.someIn(it) == null
+                && (isOfWideSum(left) || isOfWideSum(right)));
+  }
+
+  private static boolean isOfWideSum(Term term) {
+    return Linearizer.isWideSum(term) || Lists.any(Subformulas.of(term), Linearizer::isWideSum);
+  }
+
+  /** Whether elimination or one flow decides it. */
+  public static boolean hasExactMethod(Formula disjunct) {
+    return FormulaFactory.conjuncts(disjunct).stream().allMatch(Formula.Local.class::isInstance)
+        || disjunct instanceof Formula.Compare(_, Term left, Term right)
+            && Linearizer.isLinearSum(left)
+            && Linearizer.isLinearSum(right);
+  }
+
+  /** A message that is passed on counts only once, as the bounds on a sum by events can see. */
+  private static Formula withoutRelays(Formula disjunct, PlanningContext context) {
+    if (disjunct instanceof Formula.All(List<Formula> parts)) {
+      return context.formulas().all(Lists.map(parts, it -> withoutRelays(it, context)));
+    }
+    if (!(disjunct instanceof Formula.Compare(_, InFlightSum flight, Term.Constant _))
+        || InFlightSum.noneIn(disjunct) != null
+        || InFlightSum.someIn(disjunct) != null) {
+      return disjunct;
+    }
+    return context
+        .linear(disjunct)
+        .filter(
+            it ->
+                !it.exact()
+                    && it.parts().stream().mapToInt(part -> part.size() - 1).sum() <= flight.size())
+        .map(
+            it ->
+                context
+                    .formulas()
+                    .compare(
+                        Relation.AT_LEAST,
+                        context
+                            .terms()
+                            .sum(0, Lists.map(it.parts(), part -> new Term.Addend(1, part))),
+                        it.bound()))
+        .orElse(disjunct);
+  }
+}

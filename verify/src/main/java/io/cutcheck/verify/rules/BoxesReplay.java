@@ -1,0 +1,79 @@
+package io.cutcheck.verify.rules;
+
+import io.cutcheck.query.Lists;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.HappenedBefore;
+import io.cutcheck.verify.rules.OpenCase.Stage;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.sums.LinearForm;
+import io.cutcheck.verify.sums.LinearForms;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Constant;
+import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.GroundTerm.Threshold;
+import io.cutcheck.verify.term.GroundTerm.Traffic;
+import io.cutcheck.verify.term.TermBuilder;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Replays the step {@code boxes}: drops the disjuncts that a {@link BoxRefuter} closes. */
+record BoxesReplay(LinearForms forms, Meter meter) {
+  private static final int BOXES_PER_CHANGE = 4;
+
+  /** The cases that stay open. If no disjunct has steps of its own, no box is too hard. */
+  List<OpenCase> of(Derivation.Boxes step, OpenCase open, Function<OpenCase, List<OpenCase>> rest) {
+    boolean isAlone = Derivation.BOUNDS.equals(step.rest());
+    long patience = isAlone ? Integer.MAX_VALUE : BOXES_PER_CHANGE;
+    Map<long[], Boolean> ascending = new IdentityHashMap<>();
+    List<GroundTerm> left = new ArrayList<>(List.of(Constant.ZERO));
+    Meter share = meter.share(meter.remaining() / 4 * (isAlone ? 3 : 1));
+    for (GroundTerm disjunct : open.term().disjuncts()) {
+      try {
+        GroundTerm same = withoutRelays(disjunct, open.cuts().run());
+        if (new BoxRefuter(open.cuts().order(), true, 1, ascending, share).refutes(same)) {
+          continue;
+        }
+        var search = new BoxRefuter(open.cuts().order(), false, patience, ascending, share);
+        if (!search.refutes(same)) {
+          left.add(disjunct);
+          if (search.suspect().flatMap(it -> open.cuts().with(meter, it)).orElse(null)
+              instanceof CutInterval(HappenedBefore order, int[] cut, _)) {
+            return List.of(
+                new OpenCase(disjunct, new CutInterval(order, cut, cut), Stage.SEARCH), open);
+          }
+        }
+      } catch (OutOfSteps _) {
+        left.add(disjunct);
+      }
+    }
+    return rest.apply(open.with(new TermBuilder(meter).extreme(true, left)));
+  }
+
+  /**
+   * The same condition by events, if most receipts then cancel against the sends that pass them on.
+   */
+  private GroundTerm withoutRelays(GroundTerm disjunct, Run run) {
+    TermBuilder terms = new TermBuilder(meter);
+    if (disjunct.conjuncts().size() > 1) {
+      return terms.extreme(false, Lists.map(disjunct.conjuncts(), it -> withoutRelays(it, run)));
+    }
+    if (!(disjunct instanceof Threshold threshold && threshold.term() instanceof Traffic traffic)
+        || threshold.bound() <= 1) {
+      return disjunct;
+    }
+    LinearForm margin = forms.marginOf(threshold);
+    GroundTerm total = margin.weights().total(run, meter);
+    if (total.operands().stream().mapToInt(it -> ((Local) it).pieces() - 1).sum()
+        > traffic.messages().length) {
+      return disjunct;
+    }
+    return terms.atLeast(terms.sum(margin.high(), List.of(new Part(margin.unit(), total))), 0);
+  }
+}
