@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -27,12 +26,11 @@ public final class TickedOrder {
     }
     this.sorted = sortBy(latestTick);
     this.firstNeed = new int[realEvents + ticks.count() + 1];
-    IntArrayList edges = new IntArrayList(plain.messages().count() + realEvents);
+    int[] edges = new int[plain.messages().count() + realEvents + 1];
     for (int process = 0; process < plain.events().processCount(); process++) {
       addNeedsOfEvents(process, latestTick, edges);
     }
-    addNeedsOfTicks(edges);
-    this.needs = edges.toIntArray();
+    this.needs = withNeedsOfTicks(edges, latestTick);
   }
 
   /** The run without the ticks. */
@@ -79,43 +77,52 @@ public final class TickedOrder {
   }
 
   /** An event needs a tick only if its own timestamp is what first puts that in its past. */
-  private void addNeedsOfEvents(int process, int[] latestTick, IntArrayList edges) {
+  private void addNeedsOfEvents(int process, int[] latestTick, int[] edges) {
     int[] receipts = plain.messages().firstReceipts();
     int[] sends = plain.messages().sendsReceived();
     int known = 0;
     int end = plain.events().first(process + 1);
     for (int event = plain.events().first(process); event < end; event++) {
-      for (int slot = receipts[event]; slot < receipts[event + 1]; slot++) {
-        edges.add(sends[slot]);
+      int count = firstNeed[event];
+      // The first receipt and the tick are written in any case, and kept without a branch.
+      edges[count] = sends.length == 0 ? 0 : sends[Math.min(receipts[event], sends.length - 1)];
+      for (int more = receipts[event + 1] - receipts[event] - 1; more > 0; more--) {
+        edges[count + more] = sends[receipts[event] + more];
       }
-      if (latestTick[event] > known && latestTick[event] == ticks.lastBefore(event)) {
-        edges.add(eventOf(latestTick[event]));
-      }
-      known = latestTick[event];
-      firstNeed[event + 1] = edges.size();
+      count += receipts[event + 1] - receipts[event];
+      int latest = latestTick[event];
+      edges[count] = eventOf(latest);
+      firstNeed[event + 1] =
+          count + ((known - latest & ~(ticks.lastBefore(event) - latest)) >>> 31);
+      known = latest;
     }
   }
 
   /** A tick need not name an event if it, or an earlier tick, needs a later one of that process. */
-  private void addNeedsOfTicks(IntArrayList edges) {
+  private int[] withNeedsOfTicks(int[] edges, int[] room) {
     Events events = plain.events();
-    IntArrayList needed = new IntArrayList();
+    int count = 0;
     for (int process = 0; process < events.processCount(); process++) {
       int earliest = ClockTicks.NEVER;
       for (int event = events.first(process + 1) - 1; event >= events.first(process); event--) {
-        if (ticks.firstAfter(event) < earliest) {
-          earliest = ticks.firstAfter(event);
-          needed.add(event);
-          firstNeed[eventOf(earliest) + 1]++;
-        }
+        int tick = ticks.firstAfter(event);
+        room[count] = event;
+        count += tick - earliest >>> 31;
+        earliest = Math.min(earliest, tick);
       }
+    }
+    for (int at = 0; at < count; at++) {
+      firstNeed[eventOf(ticks.firstAfter(room[at])) + 1]++;
     }
     for (int tick = realEvents; tick + 1 < firstNeed.length; tick++) {
       firstNeed[tick + 1] += firstNeed[tick];
     }
     int[] next = Arrays.copyOfRange(firstNeed, realEvents, firstNeed.length);
-    edges.size(edges.size() + needed.size());
-    needed.forEach(event -> edges.set(next[ticks.firstAfter(event) - 1]++, event));
+    int[] all = Arrays.copyOf(edges, firstNeed[firstNeed.length - 1]);
+    for (int at = 0; at < count; at++) {
+      all[next[ticks.firstAfter(room[at]) - 1]++] = room[at];
+    }
+    return all;
   }
 
   private int eventOf(int tick) {

@@ -197,7 +197,18 @@ public final class RuleTable {
               OverlapRule.OF_CONJUNCTS,
               "looks for true intervals, one a process, that overlap in every schedule"),
           step(DEFINITELY, "never true", new NeverTrueRule(), "asks whether it is possible at all"),
-          method(DEFINITELY, "schedule", new GreedyScheduleRule(), "tries a few schedules"),
+          method(DEFINITELY, "schedule", GreedyScheduleRule.PLAIN, "tries a few schedules"),
+          method(
+              DEFINITELY,
+              "interval",
+              OverlapRule.OF_AN_EARLY_DISJUNCT,
+              "looks for such intervals for one of its disjuncts"),
+          method(
+              DEFINITELY,
+              "gate",
+              BottleneckRule.FROM_FORMULA,
+              "finds a stretch that every schedule passes, and in which it can't be false"),
+          method(DEFINITELY, "schedule", GreedyScheduleRule.EAGER, "tries a few schedules"),
           method(
               DEFINITELY,
               "interval",
@@ -213,11 +224,6 @@ public final class RuleTable {
               "first",
               new FirstTimeRule(),
               "shows that it is true as soon as an unavoidable part of it is"),
-          method(
-              DEFINITELY,
-              "gate",
-              BottleneckRule.FROM_FORMULA,
-              "finds a stretch that every schedule passes, and in which it can't be false"),
           method(
               DEFINITELY,
               "valley",

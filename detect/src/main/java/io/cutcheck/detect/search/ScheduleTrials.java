@@ -40,7 +40,12 @@ public final class ScheduleTrials {
 
   /** A schedule that avoids the formula, if a greedy one gets through. Not for a slice. */
   public Optional<Supplier<Schedule>> avoid() {
-    return GreedyScheduler.avoid(program, deadEnds::add);
+    return avoid(false).or(() -> avoid(true));
+  }
+
+  /** The same with one plan: that which hurries the helpful events, or else the run's order. */
+  public Optional<Supplier<Schedule>> avoid(boolean eagerly) {
+    return GreedyScheduler.avoid(program, eagerly, deadEnds::add);
   }
 
   /** A schedule that avoids the formula, by steering that keeps close to this order of events. */

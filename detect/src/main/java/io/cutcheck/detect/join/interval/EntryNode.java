@@ -77,9 +77,12 @@ public final class EntryNode extends Node {
   }
 
   private void findFirstSlots(int[] process, int[] from, int size) {
-    for (int row = 0; row < size; row++) {
+    for (int row = 0, next = 0; row < size; next = firstSlots[row++] + 1) {
       int position = origins[process[row]] + from[row];
-      if (keyEnds[row] - keyStarts[row] < BUSY_SLOTS) {
+      // A table of holders has its rows in the order of their slots.
+      if (next >= keyStarts[row] && next < keyEnds[row] && steps.start(next) == position) {
+        firstSlots[row] = next;
+      } else if (keyEnds[row] - keyStarts[row] < BUSY_SLOTS) {
         firstSlots[row] = index.slotAt(position, keyStarts[row], keyEnds[row], -1);
       } else {
         lastRead = lastRead == null ? new int[REMEMBERED] : lastRead;

@@ -38,15 +38,23 @@ final class AggregateCache extends Node {
 
   AggregateCache(Node aggregate, Scalar.Reduce reduce, Scope outer) {
     super(false);
-    Set<Scalar> read = new LinkedHashSet<>();
-    collectArguments(reduce, Scalars.freeNames(reduce), read);
+
     this.aggregate = aggregate;
-    this.arguments = outer.compile(List.copyOf(read));
+    this.arguments = outer.compile(argumentsOf(reduce, true));
     this.meter = outer.context.meter;
   }
 
-  /** The largest parts that read only outer names, and each outer state that the rest reads. */
-  private static void collectArguments(Scalar scalar, Set<BoundName> outer, Set<Scalar> found) {
+  /**
+   * The largest parts that read only outer names, and perhaps each outer state that the rest reads.
+   */
+  static List<Scalar> argumentsOf(Scalar.Reduce reduce, boolean withStates) {
+    Set<Scalar> read = new LinkedHashSet<>();
+    collectArguments(reduce, Scalars.freeNames(reduce), withStates, read);
+    return List.copyOf(read);
+  }
+
+  private static void collectArguments(
+      Scalar scalar, Set<BoundName> outer, boolean withStates, Set<Scalar> found) {
     Set<BoundName> names = Scalars.freeNames(scalar);
     if (Collections.disjoint(names, outer)) {
       return;
@@ -56,12 +64,12 @@ final class AggregateCache extends Node {
       return;
     }
     for (StateTerm state : scalar.states()) {
-      if (outer.contains(state.name())) {
+      if (withStates && outer.contains(state.name())) {
         found.add(Scalars.nameOf(state));
         found.add(Scalars.seqOf(state));
       }
     }
-    scalar.operands().forEach(operand -> collectArguments(operand, outer, found));
+    scalar.operands().forEach(operand -> collectArguments(operand, outer, withStates, found));
   }
 
   @Override

@@ -31,6 +31,7 @@ final class Filter {
   /** By row that is left: 1 if all conditions are true throughout, and otherwise 0. */
   final int[] sure = new int[Batch.CAPACITY];
 
+  private boolean inVain;
   private int pause;
   private int rowsToSkip;
 
@@ -80,13 +81,19 @@ final class Filter {
   boolean applyIfUseful(Batch batch) {
     int before = batch.size();
     rowsToSkip -= before;
+    inVain = false;
     if (rowsToSkip < 0) {
       apply(batch);
-      boolean useful = ROWS_PER_DROPPED * (before - batch.size()) >= before;
-      pause = useful ? 0 : Math.min(2 * pause + before, LONGEST_PAUSE);
+      inVain = ROWS_PER_DROPPED * (before - batch.size()) < before;
+      pause = inVain ? Math.min(2 * pause + before, LONGEST_PAUSE) : 0;
       rowsToSkip = pause - before;
     }
     return batch.size() > 0;
+  }
+
+  /** Whether that has just made its test, and dropped few rows. */
+  boolean wasInVain() {
+    return inVain;
   }
 
   /** Drops all but these rows, from {@link #sure} too. */

@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * Narrows each window of a case by what its others imply, and drops the cases that have no cut
- * left. The clocks are cheap and often enough, so the conditions are tested before the timeline is
- * searched.
+ * left. Either the windows or the timeline are often enough, so the conditions are tested between
+ * the two, which change places when that is in vain.
  */
 final class Narrowing implements Stage {
   private final JoinContext context;
@@ -18,6 +18,8 @@ final class Narrowing implements Stage {
   private final Matches matches;
   private final int[] empty = new int[Batch.CAPACITY];
   private final int[] kept = new int[Batch.CAPACITY];
+
+  private boolean prefersTicks;
 
   Narrowing(Scope scope, List<Scalar> conditions, Matches matches) {
     this.context = scope.context;
@@ -31,12 +33,20 @@ final class Narrowing implements Stage {
   public void push(Batch batch) {
     withoutOrder(batch);
     if (batch.windows().length > 1 && mayNarrow(batch)) {
-      byWindows(batch, true);
-      if (filter.applyIfUseful(batch)
-          && bounds.repaysTicks(batch.size())
-          && bounds.findTicks(batch)) {
-        byTicks(batch);
+      boolean ticksFirst = prefersTicks;
+      narrow(batch, ticksFirst);
+      if (filter.applyIfUseful(batch)) {
+        narrow(batch, !ticksFirst);
       }
+      prefersTicks ^= filter.wasInVain() && bounds.repaysTicks(0);
+    }
+  }
+
+  private void narrow(Batch batch, boolean byTicks) {
+    if (!byTicks) {
+      byWindows(batch, true);
+    } else if (bounds.repaysTicks(batch.size()) && bounds.findTicks(batch)) {
+      byTicks(batch);
     }
   }
 

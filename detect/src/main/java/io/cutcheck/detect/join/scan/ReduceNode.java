@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
+import io.cutcheck.detect.join.interval.Split;
 import io.cutcheck.detect.join.interval.Splits;
 import io.cutcheck.detect.range.Saturating;
 import io.cutcheck.query.Lists;
@@ -22,6 +23,7 @@ final class ReduceNode extends Node implements Nest {
   private static final int MANY_MEMBERS = 16;
 
   private final Scalar.Reduction reduction;
+  private final List<Node> arguments;
   private final int parentSlot;
   private final int[] ownRanges;
   private final Filter conditions;
@@ -40,12 +42,15 @@ final class ReduceNode extends Node implements Nest {
 
   private final Batch undecided = new Batch();
   private final Batch openMembers = new Batch();
+  private final int[] otherRows = new int[Batch.CAPACITY];
   private final int[] openRows = new int[Batch.CAPACITY];
   private final Splits ofMembers = new Splits();
   private final Splits ofRows = new Splits();
 
-  private ReduceNode(Scalar.Reduce reduce, Scope scope) {
+  private ReduceNode(Scalar.Reduce reduce, Scope outer) {
     super(false);
+    Scope scope = outer.inner(reduce.names());
+    this.arguments = outer.compile(AggregateCache.argumentsOf(reduce, false));
     this.reduction = reduce.reduction();
     this.parentSlot = scope.context.newSlots(1);
     this.totals = new ReductionBounds(reduction);
@@ -85,7 +90,7 @@ final class ReduceNode extends Node implements Nest {
     Map<Scalar, Long> constants = outer.context.constants;
     if (!constants.containsKey(reduce)) {
       Scalar.Reduce needed = reduce.withoutIdleProcesses();
-      ReduceNode node = new ReduceNode(needed, outer.inner(needed.names()));
+      ReduceNode node = new ReduceNode(needed, outer);
       if (!Scalars.freeNames(reduce).isEmpty()) {
         return node.hasManyMembers && outer.context.bounds.isSingleCut()
             ? new AggregateCache(node, reduce, outer)
@@ -126,8 +131,30 @@ final class ReduceNode extends Node implements Nest {
     evaluated = null;
   }
 
+  /** A range of an outer name comes first, and the members need not be asked for that. */
   @Override
   public void propose(Batch batch, int[] rows, int count, Splits splits) {
+    ofRows.reset(splits.level());
+    for (Node argument : arguments) {
+      if (!argument.isExact()) {
+        argument.evaluate(batch);
+        argument.proposeSplits(batch, rows, count, ofRows);
+      }
+    }
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      if (ofRows.of(rows[i]) instanceof Split split && split.slot() != Split.OF_CUT) {
+        splits.propose(rows[i], split);
+      } else {
+        otherRows[left++] = rows[i];
+      }
+    }
+    if (left > 0) {
+      proposeByMembers(batch, otherRows, left, splits);
+    }
+  }
+
+  private void proposeByMembers(Batch batch, int[] rows, int count, Splits splits) {
     undecided.copy(batch, rows, count);
     ofRows.reset(splits.level());
     proposing = true;

@@ -24,7 +24,7 @@ final class TupleIndex {
   /** How many places each first value has for itself: a power of 2. */
   private final int spread;
 
-  /** The number of a tuple plus 1, or 0. At most half are taken. */
+  /** The number of a tuple plus 1, or 0; the spare bits have its hash. At most half are taken. */
   private int[] places;
 
   /** The tuples, one after another, after a blank one for the places that are free. */
@@ -85,7 +85,7 @@ final class TupleIndex {
     }
     long[] first = columns[0];
     for (int i = 0; i < count; i++) {
-      found[i] = places[nearPlace(first[rows[i]], hashes[i])] - 1;
+      found[i] = (places[nearPlace(first[rows[i]], hashes[i])] & places.length - 1) - 1;
     }
     Arrays.fill(differences, 0, count, 0);
     for (int part = 0; part < width; part++) {
@@ -106,23 +106,30 @@ final class TupleIndex {
     return (int) first * spread + ((int) hash & spread - 1) & places.length - 1;
   }
 
-  private int placeOf(long first, long hash, int tries) {
-    int stride = tries < NEAR_TRIES ? 1 : (int) HashCommon.mix(hash + first) | 1;
-    return nearPlace(first, hash) + tries * stride & places.length - 1;
+  private int placeOf(int near, long scrambled, int tries) {
+    return near + (tries < NEAR_TRIES ? tries : (tries >> 1) * ((int) scrambled | 1) + (tries & 1))
+        & places.length - 1;
+  }
+
+  private int tagOf(long scrambled) {
+    return (int) (scrambled >>> Integer.SIZE) & -places.length;
   }
 
   private int search(long hash, long[][] columns, int row, boolean adding) {
-    long first = columns[0][row];
-    int place = nearPlace(first, hash);
-    for (int tries = 1; places[place] != 0; place = placeOf(first, hash, tries++)) {
-      if (matches(places[place], columns, row)) {
-        return places[place] - 1;
+    long scrambled = HashCommon.mix(hash + columns[0][row]);
+    int tag = tagOf(scrambled);
+    int near = nearPlace(columns[0][row], hash);
+    int place = near;
+    for (int tries = 1; places[place] != 0; place = placeOf(near, scrambled, tries++)) {
+      int tuple = places[place] ^ tag;
+      if ((tuple & -places.length) == 0 && matches(tuple, columns, row)) {
+        return tuple - 1;
       }
     }
     if (!adding) {
       return ABSENT;
     }
-    places[place] = ++size;
+    places[place] = ++size | tag;
     for (int part = 0; part < width; part++) {
       values[size * width + part] = columns[part][row];
     }
@@ -144,11 +151,13 @@ final class TupleIndex {
       for (int part = 1; part < width; part++) {
         hash = HashCommon.mix(hash + values[tuple * width + part]);
       }
+      long scrambled = HashCommon.mix(hash + values[tuple * width]);
+      int near = nearPlace(values[tuple * width], hash);
       int tries = 0;
-      while (places[placeOf(values[tuple * width], hash, tries)] != 0) {
+      while (places[placeOf(near, scrambled, tries)] != 0) {
         tries++;
       }
-      places[placeOf(values[tuple * width], hash, tries)] = tuple;
+      places[placeOf(near, scrambled, tries)] = tuple | tagOf(scrambled);
     }
   }
 }

@@ -9,9 +9,14 @@ import java.util.Optional;
  * Builds a schedule greedily, holding back each event that would make the formula true. If it gets
  * through, it is the evidence. If not, its dead ends guide the later rules. Cost: linear.
  */
-public final class GreedyScheduleRule implements Rule<DefinitelyGoal> {
+public enum GreedyScheduleRule implements Rule<DefinitelyGoal> {
+  /** Keeps close to the run's own order. */
+  PLAIN,
+  /** Takes the events that may make it false as early as it can. That plan costs a sweep. */
+  EAGER;
+
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
-    return goal.trials().avoid().map(Conclusion::avoided);
+    return goal.trials().avoid(this == EAGER).map(Conclusion::avoided);
   }
 }

@@ -32,6 +32,8 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
    * every process at its best, as at a barrier that a count asks most of them to reach.
    */
   OF_A_DISJUNCT,
+  /** The same, for as long as a few passes take. */
+  OF_AN_EARLY_DISJUNCT,
 
   /** Likewise for every process being as it is at some true cut, as when all agree on a value. */
   AS_AT_A_TRUE_CUT,
@@ -42,6 +44,7 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
    */
   AS_AT_RARE_EVENTS;
 
+  private static final int FEW_PASSES = 8;
   private static final int MOST_PARTS = 20_000;
 
   @Override
@@ -76,7 +79,7 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
         FormulaFactory.disjuncts(goal.formula()).stream()
             .limit(EngineLimits.OVERLAP_DISJUNCTS)
             .toList(),
-        EngineLimits.OVERLAP_PASSES,
+        this == OF_A_DISJUNCT ? EngineLimits.OVERLAP_PASSES : FEW_PASSES,
         part ->
             decide(atBest(part, context), goal, context)
                 .filter(Conclusion.Unavoidable.class::isInstance));

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
@@ -8,6 +9,7 @@ import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.sum.BranchAndCut;
 import io.cutcheck.detect.sum.FunctionOfSums;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import java.util.Optional;
 
@@ -30,7 +32,9 @@ public final class CuttingPlanesRule implements Rule<PossiblyGoal> {
    * other's flows.
    */
   public static Optional<Conclusion> onWholeFormula(PossiblyGoal goal, PlanningContext context) {
-    return !goal.isWhole || goal.formula() instanceof Formula.Compare
+    return !goal.isWhole
+            || Lists.all(
+                FormulaFactory.disjuncts(goal.formula()), Formula.Compare.class::isInstance)
         ? Optional.empty()
         : functionOf(goal.formula(), goal.order(), context)
             .filter(FunctionOfSums::repeatsItsSums)

@@ -8,6 +8,7 @@ import io.cutcheck.query.Schedule;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Walks through false cuts only, one risky move at a time, and after each makes every harmless move
@@ -75,6 +76,25 @@ public final class FalseCutWalker {
   /** Makes the lane's next move, unless that is not allowed yet or leads to a true cut. */
   public boolean step(int lane) {
     int move = walker.position(lane);
+    if (!tryMove(lane)) {
+      return false;
+    }
+    made(move, move + 1);
+    woken.push(lane);
+    runHarmless();
+    return true;
+  }
+
+  /** Whether no lane can step. */
+  boolean isAtDeadEnd() {
+    int mark = walker.mark();
+    boolean stuck = IntStream.range(0, greatest.length).noneMatch(this::tryMove);
+    walker.undo(mark);
+    return stuck;
+  }
+
+  private boolean tryMove(int lane) {
+    int move = walker.position(lane);
     if (move == greatest[lane] || !walker.allows(move)) {
       return false;
     }
@@ -84,9 +104,6 @@ public final class FalseCutWalker {
       walker.undo(mark);
       return false;
     }
-    made(move, move + 1);
-    woken.push(lane);
-    runHarmless();
     return true;
   }
 

@@ -29,6 +29,8 @@ public final class GreedyScheduler {
    */
   private static final int PLACES_AHEAD = 2;
 
+  private static final int PLACES_PER_LOOK = 64;
+
   private final SearchSpace space;
   private final BitSet effective;
   private final FalseCutWalker stepper;
@@ -47,16 +49,13 @@ public final class GreedyScheduler {
     due = space.least();
   }
 
-  /** The program must not be projected. Each attempt that fails tells at which cut it ended. */
-  public static Optional<Supplier<Schedule>> avoid(Program program, Consumer<int[]> deadEnds) {
+  /** The program must not be projected. If it fails, it tells at which cut it ended. */
+  public static Optional<Supplier<Schedule>> avoid(
+      Program program, boolean eagerly, Consumer<int[]> deadEnds) {
     Monotonicity monotonicity = new Monotonicity(program);
     EventOrder order = program.space().order();
-    return new GreedyScheduler(program, monotonicity)
-        .follow(order.sweep(), deadEnds)
-        .or(
-            () ->
-                new GreedyScheduler(program, monotonicity)
-                    .follow(LazyScheduler.asNeededBy(order, monotonicity.helpful()), deadEnds));
+    int[] plan = eagerly ? LazyScheduler.asNeededBy(order, monotonicity.helpful()) : order.sweep();
+    return new GreedyScheduler(program, monotonicity).follow(plan, deadEnds);
   }
 
   /** As {@link #avoid}, with a topological order of all events for its plan. */
@@ -114,6 +113,9 @@ public final class GreedyScheduler {
     for (int place = from; place < plan.length; place++) {
       if (waiting.isEmpty() && place - calmFrom > PLACES_AHEAD * space.lanes()) {
         return place;
+      }
+      if ((place - from + 1) % (PLACES_PER_LOOK * space.lanes()) == 0 && stepper.isAtDeadEnd()) {
+        break;
       }
       if (risky.get(plan[place]) && !isSpent()) {
         offer(plan[place]);
