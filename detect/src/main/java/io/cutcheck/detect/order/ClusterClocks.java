@@ -15,16 +15,21 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  */
 public final class ClusterClocks {
   private static final int NONE = -1;
+  private static final int NARROW = 8;
+  private static final int FREE_ENTRIES = 1 << 16;
 
   private final Trace trace;
-  private final List<int[]> clusters = new ArrayList<>();
+  private final List<int[]> clusters;
   private final int[] clusterOf;
   private final int[] positions;
+  private final ClusterClocks narrow;
+  private long wideEntries;
   private final AtomicReferenceArray<GroupClocks> clocks;
 
   /** They hold for any order that has the run's messages, and so under any skew. */
   public ClusterClocks(Trace trace) {
     this.trace = trace;
+    this.clusters = new ArrayList<>();
     this.clusterOf = new int[trace.processNames().size() + 1]; // the last is for a skew's ticks
     this.positions = new int[clusterOf.length];
     Arrays.fill(clusterOf, NONE);
@@ -40,9 +45,35 @@ public final class ClusterClocks {
           positions[members[position]] = position;
         }
         clusters.add(members);
+        wideEntries += members.length > NARROW ? GroupClocks.sizeOf(trace.events(), members) : 0;
       }
     }
     this.clocks = new AtomicReferenceArray<>(clusters.size());
+    this.narrow = new ClusterClocks(this);
+  }
+
+  private ClusterClocks(ClusterClocks all) {
+    this.trace = all.trace;
+    this.clusters = all.clusters;
+    this.positions = all.positions;
+    this.clocks = all.clocks;
+    this.clusterOf = new int[positions.length];
+    Arrays.setAll(
+        clusterOf, process -> all.isInNarrowCluster(process) ? all.clusterOf[process] : NONE);
+    this.narrow = this;
+  }
+
+  private boolean isInNarrowCluster(int process) {
+    return clusterOf[process] != NONE && clusters.get(clusterOf[process]).length <= NARROW;
+  }
+
+  /**
+   * Wide clusters have dear clocks, and are mostly stars, whose direct messages say as much. So a
+   * question does without them until it has lost about as many steps to a weak order as they would
+   * take.
+   */
+  public ClusterClocks worth(long lostSteps) {
+    return lostSteps + FREE_ENTRIES >= wideEntries ? this : narrow;
   }
 
   /** The clocks of the process's cluster, or null if it is in none. */

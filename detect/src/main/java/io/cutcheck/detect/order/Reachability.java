@@ -46,7 +46,10 @@ public final class Reachability {
       return false;
     }
     return walk.surelyNeeds(later, earlier)
-        || clusters.leastBeside(laterProcess, laterState, process) >= state
+        || clusters
+                .worth(STEPS_PER_VISIT * walk.visited())
+                .leastBeside(laterProcess, laterState, process)
+            >= state
         || search(process, state, laterProcess, laterState);
   }
 

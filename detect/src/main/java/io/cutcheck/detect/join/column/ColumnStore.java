@@ -11,12 +11,15 @@ import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -24,6 +27,9 @@ import java.util.function.IntToLongFunction;
  * becomes a {@link StepColumn}, by merging the changes of what it reads.
  */
 public final class ColumnStore {
+  private static final Set<Scalar.StateAttribute> DENSE =
+      EnumSet.of(Scalar.StateAttribute.SEQ, Scalar.StateAttribute.LABEL, Scalar.StateAttribute.TS);
+
   private final RunIndexes indexes;
   private final Trace trace;
   private final int[] origins;
@@ -66,7 +72,10 @@ public final class ColumnStore {
 
   /** The column of a literal, or of a scalar that has an {@link #onlyState}. */
   public StepColumn columnOf(Scalar scalar) {
-    Object shape = Shapes.of(scalar, _ -> 0);
+    boolean isDense =
+        Scalars.contains(
+            scalar, it -> it instanceof Scalar.OfState read && DENSE.contains(read.attribute()));
+    Object shape = Shapes.of(scalar, name -> isDense ? IntArrayList.wrap(name.processes()) : 0);
     StepColumn column = columns.get(shape);
     if (column == null) {
       column = compute(scalar);
@@ -113,6 +122,7 @@ public final class ColumnStore {
     RankedBitSet events = indexes.labels().map(it -> it.carriersOf(test.values())).orElse(null);
     if (events == null || test.admits(0)) {
       return everyState(
+          (Scalar.OfState) test.read(),
           (process, state) -> test.admits(trace.labels().codeAt(process, state)) ? 1 : 0);
     }
     StepColumn.Builder builder =
@@ -137,9 +147,9 @@ public final class ColumnStore {
       case MAP_SIZE -> assignments(trace.maps().get(read.variable()).sizes());
       case NAME -> perProcess(codes::nameOf);
       case LAST_SEQ -> perProcess(trace.events()::countOf);
-      case SEQ -> everyState((_, state) -> state);
-      case LABEL -> everyState(trace.labels()::codeAt);
-      case TS -> everyState(trace.timestamps()::floorAt);
+      case SEQ -> everyState(read, (_, state) -> state);
+      case LABEL -> everyState(read, trace.labels()::codeAt);
+      case TS -> everyState(read, trace.timestamps()::floorAt);
       default -> throw new IllegalArgumentException("depends on the order: " + read);
     };
   }
@@ -167,11 +177,14 @@ public final class ColumnStore {
     return builder.build();
   }
 
-  private StepColumn everyState(StateFunction function) {
-    meter.charge(origins[processes]);
+  /** Only for the processes that the name may stand for. */
+  private StepColumn everyState(Scalar.OfState read, StateFunction function) {
+    int[] wanted = read.state().name().processes();
     StepColumn.Builder builder = new StepColumn.Builder(origins, 0);
     for (int process = 0; process < processes; process++) {
-      for (int state = 0; state <= trace.events().countOf(process); state++) {
+      int last = Arrays.binarySearch(wanted, process) < 0 ? 0 : trace.events().countOf(process);
+      meter.charge(last + 1);
+      for (int state = 0; state <= last; state++) {
         builder.set(origins[process] + state, function.valueAt(process, state));
       }
     }

@@ -21,13 +21,14 @@ public final class CutBounds {
   private static final int EVENTS_PER_REQUEST = 128;
 
   private static final int STEPS_PER_NARROWING = 4;
+  private static final int STEPS_PER_MISS = 256;
 
   /** Often the last receipts say enough, and the timeline is only asked while they don't. */
   private static final int ROWS_WITH_TICKS_PER_MISS = 512;
 
   private final EventOrder order;
   private final Events events;
-  private final ClusterClocks clusters;
+  private final ClusterClocks allClusters;
   private final Meter meter;
   private final int[] least;
   private final int[] greatest;
@@ -36,6 +37,7 @@ public final class CutBounds {
   private final ReceiptTrail trail;
   private long requestsForTicks;
   private long rowsWithTicks;
+  private long misses;
   private final int[][] scratch = new int[2][Batch.CAPACITY];
 
   /** By row, after {@link #findTicks}: every cut of the case has a tick in this range. */
@@ -47,7 +49,7 @@ public final class CutBounds {
   public CutBounds(EventOrder order, RunIndexes indexes, int[] least, int[] greatest, Meter meter) {
     this.order = order;
     this.events = order.events();
-    this.clusters = indexes.clusters();
+    this.allClusters = indexes.clusters();
     this.trail = new ReceiptTrail(order, indexes);
     this.meter = meter;
     this.least = least;
@@ -82,9 +84,16 @@ public final class CutBounds {
   }
 
   /** Gives each row's process all the states that it has in any case. */
-  public void allStates(int[] process, int[] from, int[] to, int size) {
+  private void allStates(int[] process, int[] from, int[] to, int size) {
     Batch.gather(least, process, size, from);
     Batch.gather(greatest, process, size, to);
+  }
+
+  /** Adds a window that excludes nothing yet, on the processes that are in its first slot. */
+  public void openWindow(Batch batch, int window) {
+    allStates(
+        batch.column(window), batch.column(window + 1), batch.column(window + 2), batch.size());
+    batch.addWindow(window);
   }
 
   /** Finds the states that each row's process may be in. If a case has no cut, any will do. */
@@ -122,6 +131,7 @@ public final class CutBounds {
     int[] other = batch.column(window);
     int[] otherFrom = batch.column(window + 1);
     int[] otherTo = batch.column(window + 2);
+    ClusterClocks clusters = clusters();
     GroupClocks group = null;
     int owner = -1;
     for (int row = 0; row < size; row++) {
@@ -147,11 +157,16 @@ public final class CutBounds {
     return byClocks;
   }
 
+  public ClusterClocks clusters() {
+    return allClusters.worth(STEPS_PER_MISS * misses);
+  }
+
   /** Notes a case for which these bounds were too wide. After many they are made sharper. */
   public void countMiss() {
     if (rowsWithTicks > 0) {
       trail.countMiss();
     }
+    misses++;
     rowsWithTicks += ROWS_WITH_TICKS_PER_MISS;
   }
 

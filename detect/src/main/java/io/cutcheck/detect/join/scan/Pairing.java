@@ -4,13 +4,11 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.join.interval.WithinRowNode;
-import io.cutcheck.trace.Events;
-import io.cutcheck.trace.Messages;
 import java.util.List;
 
 /**
  * Collects pairs of a case and a table's row, and pushes them on as new cases, in which the table's
- * names are bound. A name of the join itself also narrows the cuts to those that have its member.
+ * names are bound. A state of the join itself also narrows the cuts to those that have it.
  */
 final class Pairing {
   private static final int STEPS_PER_PAIR = 3;
@@ -20,8 +18,7 @@ final class Pairing {
   private final Table table;
   private final List<BoundName> binds;
   private final Stage next;
-  private final int sendWindow;
-  private final int receiveWindow;
+
   private final Batch pairs = new Batch();
   private final int[] cases = new int[Batch.CAPACITY];
   private final int[] rows = new int[Batch.CAPACITY];
@@ -33,8 +30,6 @@ final class Pairing {
     this.table = path.table();
     this.binds = path.binds();
     this.next = next;
-    this.sendWindow = scope.context.newWindow(JoinContext.Window.MESSAGE);
-    this.receiveWindow = scope.context.newWindow(JoinContext.Window.MESSAGE);
   }
 
   /** Whether that filled the batch, so that the later stages have run. */
@@ -84,12 +79,7 @@ final class Pairing {
         pairs.addWindow(slot);
       } else if (narrows) {
         System.arraycopy(member, 0, pairs.column(slot + 3), 0, size);
-        openWindow(slot + 3);
-      }
-    } else if (name.isMessage() && narrows) {
-      requireSend(member);
-      if (name.sort() != BoundName.Sort.SENT_MESSAGE) {
-        boundReceiver(member, name.sort() == BoundName.Sort.RECEIVED_MESSAGE);
+        bounds.openWindow(pairs, slot + 3);
       }
     }
   }
@@ -98,48 +88,5 @@ final class Pairing {
     int[] column = pairs.column(scope.slotOf(name) + ownOffset);
     Batch.gather(table.column(table.scope.slotOf(name) + offset), rows, size, column);
     return column;
-  }
-
-  private void requireSend(int[] message) {
-    Messages messages = scope.context.trace.messages();
-    Events events = scope.context.trace.events();
-    int[] process = pairs.column(sendWindow);
-    for (int row = 0; row < size; row++) {
-      process[row] = events.processOf(messages.sendEvent(message[row]));
-    }
-    openWindow(sendWindow);
-    int[] from = pairs.column(sendWindow + 1);
-    for (int row = 0; row < size; row++) {
-      int sent = messages.sendEvent(message[row]) - events.first(process[row]) + 1;
-      from[row] = Math.max(from[row], sent);
-    }
-  }
-
-  private void boundReceiver(int[] message, boolean received) {
-    Messages messages = scope.context.trace.messages();
-    Events events = scope.context.trace.events();
-    int[] process = pairs.column(receiveWindow);
-    for (int row = 0; row < size; row++) {
-      process[row] = messages.destination(message[row]);
-    }
-    openWindow(receiveWindow);
-    int[] from = pairs.column(receiveWindow + 1);
-    int[] to = pairs.column(receiveWindow + 2);
-    for (int row = 0; row < size; row++) {
-      int receive = messages.receiveEvent(message[row]);
-      int before = receive - events.first(process[row]);
-      if (received) {
-        from[row] = Math.max(from[row], before + 1);
-      } else if (receive != Messages.LOST) {
-        to[row] = Math.min(to[row], before);
-      }
-    }
-  }
-
-  /** Adds a window that excludes nothing yet, on the processes that are in its first slot. */
-  private void openWindow(int window) {
-    bounds.allStates(
-        pairs.column(window), pairs.column(window + 1), pairs.column(window + 2), size);
-    pairs.addWindow(window);
   }
 }

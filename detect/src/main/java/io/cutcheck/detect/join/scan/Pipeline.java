@@ -96,6 +96,11 @@ final class Pipeline {
               place == paths.size() - 1
                   ? then(ofRanges::applyIfUseful, stage)
                   : ofRanges.before(stage));
+      for (BoundName name : paths.get(place).binds()) {
+        if (name.isMessage() && !scope.context.bounds.isSingleCut()) {
+          stage = then(new MessageWindows(scope, name), stage);
+        }
+      }
       stage = new Filter(scope, Lists.filter(completedBy(place), this::isExact)).before(stage);
       stage =
           place == 0 && paths.getFirst().links().isEmpty()

@@ -81,7 +81,7 @@ final class Probe implements Stage {
    */
   IntPredicate rowsThatMayMatch(Table first) {
     makeIndex();
-    summaries = new ZoneFilter(scope, path);
+    summaries = new ZoneFilter(scope, path, false);
     Node test = summaries.testWithin(first);
     index.summarise(table, summaries);
     boolean[] admitted = new boolean[index.bucketCount()];
@@ -157,7 +157,7 @@ final class Probe implements Stage {
         && 2L * table.size() > 3L * index.bucketCount()
         && pairs * ROWS_PER_PAIR > table.size()
         && (batch.size() > 1 || pairs > table.size())) {
-      summaries = new ZoneFilter(scope, path);
+      summaries = new ZoneFilter(scope, path, false);
       index.summarise(table, summaries);
     }
     return summaries != null;

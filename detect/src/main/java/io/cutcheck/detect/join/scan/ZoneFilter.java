@@ -78,13 +78,16 @@ final class ZoneFilter {
   private final Map<Object, Summary> summaries = new LinkedHashMap<>();
   private final List<Node> ofCases = new ArrayList<>();
   private final Batch meetings = new Batch();
+  private final boolean confirms;
   private final Node test;
   private final int cost;
   private int[] caseOfRow;
   private int[] zones;
   private int zoneCount;
 
-  ZoneFilter(Scope outer, AccessPath path) {
+  /** Only if it {@code confirms} does it take any trouble over {@link #admitsAll}. */
+  ZoneFilter(Scope outer, AccessPath path, boolean confirms) {
+    this.confirms = confirms;
     this.outer = outer;
     this.table = path.table();
     this.path = path;
@@ -187,9 +190,15 @@ final class ZoneFilter {
 
   /** False unless their ranks are in order, and then true if the timeline parts the two. */
   private Node before(Scalar.HappensBefore it, Table cases) {
-    Node apart = compile(less(it, StateAttribute.LAST_TICK, StateAttribute.FIRST_TICK), cases);
+    Node apart =
+        confirms
+            ? compile(less(it, StateAttribute.LAST_TICK, StateAttribute.FIRST_TICK), cases)
+            : null;
     Node inOrder = compile(less(it, StateAttribute.RANK, StateAttribute.RANK), cases);
-    Node ifInOrder = new OperatorNode(ScalarOperator.OR, List.of(apart, Node.fixed(0, 1)));
+    Node ifInOrder =
+        apart == null
+            ? Node.fixed(0, 1)
+            : new OperatorNode(ScalarOperator.OR, List.of(apart, Node.fixed(0, 1)));
     return new OperatorNode(ScalarOperator.AND, List.of(inOrder, ifInOrder));
   }
 

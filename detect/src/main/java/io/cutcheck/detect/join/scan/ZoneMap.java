@@ -78,10 +78,6 @@ final class ZoneMap {
     return firstZone + node;
   }
 
-  boolean isLeaf(int node) {
-    return node >= leaves;
-  }
-
   /** A leaf's first place in the index. The next leaf's gives the end. */
   int firstPlace(int leaf) {
     return Math.min(end, start + (leaf - leaves) * LEAF_ROWS);
@@ -90,7 +86,7 @@ final class ZoneMap {
   /** The next node that is not below this one. */
   static int skip(int node) {
     int above = node >>> Integer.numberOfTrailingZeros(~node);
-    return above == 0 ? END : above + 1;
+    return above + Integer.signum(above); // at the end there is none above
   }
 
   /** From this node on, the first with a row at these ticks and states of the busiest process. */
@@ -141,7 +137,7 @@ final class ZoneMap {
   }
 
   private void addStates(int leaf, int opening, int closing) {
-    ClusterClocks clusters = context.clusters;
+    ClusterClocks clusters = context.bounds.clusters();
     include(
         4 * leaf + 2,
         opening == NO_EVENT

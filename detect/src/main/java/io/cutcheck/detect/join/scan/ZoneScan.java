@@ -22,6 +22,7 @@ final class ZoneScan {
   private final Batch cases = new Batch();
 
   // By case.
+  private final ZoneMap[] mapOfCase = new ZoneMap[Batch.CAPACITY];
   private final int[] nodeOfCase = new int[Batch.CAPACITY];
   private final int[] firstTicks = new int[Batch.CAPACITY];
   private final int[] lastTicks = new int[Batch.CAPACITY];
@@ -41,7 +42,7 @@ final class ZoneScan {
     this.nest = nest;
     this.table = path.table();
     this.index = index;
-    this.filter = new ZoneFilter(scope, path);
+    this.filter = new ZoneFilter(scope, path, nest.overWholeZones().isPresent());
     this.pairing = pairing;
     this.maps = new ZoneMap[index.bucketCount()];
     this.totals = new ZoneTotals[maps.length];
@@ -68,6 +69,7 @@ final class ZoneScan {
         maps[buckets[i]] = new ZoneMap(table, index, buckets[i], filter);
       }
       active[i] = i;
+      mapOfCase[i] = maps[buckets[i]];
       nodeOfCase[i] = ZoneMap.ROOT;
       scratch[i] = maps[buckets[i]].busiestProcess();
     }
@@ -81,29 +83,38 @@ final class ZoneScan {
 
   /** Also drops the cases that have come to their end. False if none is left. */
   private boolean skipByTime(Batch batch) {
+    for (int at = 0; at < activeCount && nest.stopsEarly(); at++) {
+      int i = active[at];
+      lastTicks[i] = nest.needsSureMember(batch, rowOfCase[i]) ? firstTicks[i] : lastTicks[i];
+      nodeOfCase[i] = nest.isSettled(batch, rowOfCase[i]) ? ZoneMap.END : nodeOfCase[i];
+    }
     int kept = 0;
     for (int at = 0; at < activeCount; at++) {
       int i = active[at];
-      lastTicks[i] = nest.needsSureMember(batch, rowOfCase[i]) ? firstTicks[i] : lastTicks[i];
-      nodeOfCase[i] =
-          maps[bucketOfCase[i]].firstDuring(
+      int node =
+          mapOfCase[i].firstDuring(
               nodeOfCase[i], firstTicks[i], lastTicks[i], firstStates[i], lastStates[i]);
+      nodeOfCase[i] = node;
       active[kept] = i;
-      scratch[kept] = maps[bucketOfCase[i]].zoneOf(nodeOfCase[i]);
-      kept += nodeOfCase[i] == ZoneMap.END || nest.isSettled(batch, rowOfCase[i]) ? 0 : 1;
+      scratch[kept] = mapOfCase[i].zoneOf(node);
+      kept += Integer.signum(node - ZoneMap.END);
     }
     activeCount = kept;
     return kept > 0;
   }
 
+  /** Which way a case goes is hard to guess, so that takes no branch. */
   private void descend(Batch batch, long[] admitted) {
+    boolean mayAddWhole = nest.overWholeZones().isPresent();
     for (int at = 0; at < activeCount; at++) {
       int i = active[at];
-      ZoneMap map = maps[bucketOfCase[i]];
+      ZoneMap map = mapOfCase[i];
       int node = nodeOfCase[i];
-      boolean enters = admitted[at] != 0 && !(filter.admitsAll(at) && addsWhole(batch, i));
-      nodeOfCase[i] = enters && !map.isLeaf(node) ? 2 * node : ZoneMap.skip(node);
-      if (enters && map.isLeaf(node)) {
+      int enters =
+          mayAddWhole && filter.admitsAll(at) && addsWhole(batch, i) ? 0 : (int) -admitted[at];
+      int isInner = node - map.leaves() >> 31;
+      nodeOfCase[i] = 2 * node & enters & isInner | ZoneMap.skip(node) & ~(enters & isInner);
+      if ((enters & ~isInner) != 0) {
         for (int place = map.firstPlace(node); place < map.firstPlace(node + 1); place++) {
           pairing.add(batch, rowOfCase[i], index.rows[place]);
         }
