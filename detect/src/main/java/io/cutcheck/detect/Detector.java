@@ -19,6 +19,7 @@ import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Tabular;
@@ -27,11 +28,11 @@ import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -82,7 +83,7 @@ public final class Detector {
   }
 
   public Decision decide(Query query, Budget budget, Workers workers) {
-    return query.predicate().hasTabularForm()
+    return query.hasTabularForm()
         ? GraphSolver.decide(query, contextOf(budget, workers.spill()))
         : byRules(query, budget, workers);
   }
@@ -186,7 +187,7 @@ public final class Detector {
   }
 
   private static String describe(Plan plan, Function<RuleEntry<?>, String> words, String between) {
-    return plan.methods().stream().map(words).distinct().collect(Collectors.joining(between));
+    return String.join(between, new LinkedHashSet<>(Lists.map(plan.methods(), words)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.cutcheck.query;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -14,8 +15,8 @@ public final class Lists {
   private Lists() {}
 
   public static <T> boolean any(List<T> list, Predicate<? super T> test) {
-    for (int at = 0, size = list.size(); at < size; at++) {
-      if (test.test(list.get(at))) {
+    for (T member : copy(list)) {
+      if (test.test(member)) {
         return true;
       }
     }
@@ -27,8 +28,8 @@ public final class Lists {
   }
 
   public static <T> boolean all(List<T> list, Predicate<? super T> test) {
-    for (int at = 0, size = list.size(); at < size; at++) {
-      if (!test.test(list.get(at))) {
+    for (T member : copy(list)) {
+      if (!test.test(member)) {
         return false;
       }
     }
@@ -36,47 +37,46 @@ public final class Lists {
   }
 
   public static <T, R> List<R> map(List<T> list, Function<? super T, ? extends R> change) {
-    Object[] changed = new Object[list.size()];
+    T[] members = copy(list);
+    Object[] changed = new Object[members.length];
     for (int at = 0; at < changed.length; at++) {
-      changed[at] = change.apply(list.get(at));
+      changed[at] = change.apply(members[at]);
     }
     return of(changed, changed.length);
   }
 
   public static <T> List<T> filter(List<T> list, Predicate<? super T> test) {
-    Object[] kept = new Object[list.size()];
+    T[] members = copy(list);
     int count = 0;
-    for (int at = 0; at < kept.length; at++) {
-      T member = list.get(at);
+    for (T member : members) {
       if (test.test(member)) {
-        kept[count++] = member;
+        members[count++] = member;
       }
     }
-    return of(kept, count);
+    return of(members, count);
   }
 
   public static <T, R> List<R> flatMap(
       List<T> list, Function<? super T, ? extends List<? extends R>> parts) {
-    Object[] all = new Object[list.size()];
-    int count = 0;
-    for (int at = 0, size = list.size(); at < size; at++) {
-      List<? extends R> some = parts.apply(list.get(at));
-      int more = some.size();
-      all = count + more > all.length ? Arrays.copyOf(all, 2 * count + more) : all;
-      for (int inner = 0; inner < more; inner++) {
-        all[count++] = some.get(inner);
-      }
+    var all = new ArrayList<R>();
+    for (T member : copy(list)) {
+      all.addAll(parts.apply(member));
     }
-    return of(all, count);
+    return of(all.toArray(), all.size());
   }
 
   public static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
-    int middle = first.size();
-    Object[] both = new Object[middle + second.size()];
-    for (int at = 0; at < both.length; at++) {
-      both[at] = at < middle ? first.get(at) : second.get(at - middle);
-    }
+    Object[] start = first.toArray();
+    Object[] end = second.toArray();
+    Object[] both = Arrays.copyOf(start, start.length + end.length);
+    System.arraycopy(end, 0, both, start.length, end.length);
     return of(both, both.length);
+  }
+
+  /** Lists of many classes pass through here, so each call on one costs more than this copy. */
+  @SuppressWarnings("unchecked")
+  private static <T> T[] copy(List<T> list) {
+    return (T[]) list.toArray();
   }
 
   @SuppressWarnings("unchecked")

@@ -19,6 +19,13 @@ public record Query(
     SourceMap source,
     SelfContradictions contradictions,
     PreparedForms prepared) {
+  private static final PreparedForms.Form<Boolean> IS_TABULAR = Expr::hasTabularForm;
+
+  /** That of its predicate, which is looked for once. */
+  public boolean hasTabularForm() {
+    return prepared.get(IS_TABULAR, predicate);
+  }
+
   public String written() {
     return source.written();
   }

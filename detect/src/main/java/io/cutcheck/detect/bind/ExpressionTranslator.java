@@ -7,6 +7,7 @@ import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.normal.Connectives;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Renaming;
 import io.cutcheck.query.fit.RunSchema;
@@ -125,7 +126,7 @@ final class ExpressionTranslator {
   private <T> Supplier<T> shared(Expr expr, Supplier<T> plain) {
     List<Supplier<Term>> outerReads =
         expr instanceof Expr.Aggregate || expr instanceof Expr.Comparison
-            ? OuterReads.of(expr).stream().map(it -> metered(translateTerm(it))).toList()
+            ? Lists.map(OuterReads.of(expr), it -> metered(translateTerm(it)))
             : List.of();
     if (outerReads.isEmpty()) {
       return plain;
@@ -224,7 +225,7 @@ final class ExpressionTranslator {
   }
 
   private Supplier<Formula> junction(boolean all, List<Expr> operands) {
-    List<Supplier<Formula>> parts = operands.stream().map(this::formula).toList();
+    List<Supplier<Formula>> parts = Lists.map(operands, this::formula);
     return () -> {
       List<Formula> bound = new ArrayList<>(parts.size());
       for (Supplier<Formula> part : parts) {
@@ -247,14 +248,14 @@ final class ExpressionTranslator {
               .toList());
     }
     Supplier<Term> value = term(membership.value());
-    List<Term> literals = membership.literals().stream().map(item -> term(item).get()).toList();
+    List<Term> literals = Lists.map(membership.literals(), item -> term(item).get());
     Relation relation = membership.negated() ? Relation.NOT_EQUAL : Relation.EQUAL;
     return () -> {
       Term bound = value.get();
       formulas.meter().charge(literals.size());
       return formulas.join(
           membership.negated(),
-          literals.stream().map(literal -> formulas.compare(relation, bound, literal)).toList());
+          Lists.map(literals, literal -> formulas.compare(relation, bound, literal)));
     };
   }
 
@@ -285,13 +286,11 @@ final class ExpressionTranslator {
         yield () -> terms.abs(operand.get());
       }
       case Expr.Extreme extreme -> {
-        List<Supplier<Term>> operands = extreme.operands().stream().map(this::term).toList();
+        List<Supplier<Term>> operands = Lists.map(extreme.operands(), this::term);
         yield () ->
             terms.extreme(
                 extreme.greatest(),
-                operands.stream()
-                    .map(value -> new Term.Option(Formula.TRUE, value.get()))
-                    .toList());
+                Lists.map(operands, value -> new Term.Option(Formula.TRUE, value.get())));
       }
       case Expr.Conditional conditional -> {
         Supplier<Formula> condition = formula(conditional.condition());

@@ -3,6 +3,7 @@ package io.cutcheck.query.fit;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.StateRef;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.BitSet;
@@ -11,7 +12,6 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds the processes on which a query reads a variable that has no value. It respects the filters
@@ -80,10 +80,9 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
     if (around.isEmpty()) {
       return Reached.surely(new BitSet());
     }
-    List<Guard> relevant =
-        around.get().stream().filter(part -> part.reads().containsKey(chooser)).toList();
+    List<Guard> relevant = Lists.filter(around.get(), part -> part.reads().containsKey(chooser));
     // The guards on this name alone are exact, and leave fewer processes to combine with others.
-    List<Guard> own = relevant.stream().filter(part -> part.reads().size() == 1).toList();
+    List<Guard> own = Lists.filter(relevant, part -> part.reads().size() == 1);
     BitSet reached = passing(own, lacking, read, scope);
     if (!evaluator.isExhausted() && !reached.isEmpty() && own.size() < relevant.size()) {
       lacking = reached;
@@ -98,9 +97,7 @@ record UnsetReads(RunSchema schema, Trace trace, IntervalEvaluator evaluator) {
             .toList();
     var isLacking =
         new Expr.InList(new Expr.NameOf(read.state(), read.span()), names, false, read.span());
-    return new Reached(
-        lacking,
-        Stream.concat(relevant.stream(), Stream.of(new Guard(isLacking, true, scope))).toList());
+    return new Reached(lacking, Lists.concat(relevant, List.of(new Guard(isLacking, true, scope))));
   }
 
   private BitSet passing(

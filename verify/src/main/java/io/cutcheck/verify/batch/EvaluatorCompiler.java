@@ -1,5 +1,6 @@
 package io.cutcheck.verify.batch;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Apply;
@@ -61,7 +62,7 @@ public record EvaluatorCompiler(BlockContext context, Function<JoinFormula, Eval
   private Evaluator operation(Operator operator, List<JoinFormula> operands) {
     if (operands.size() <= 2 || operator == Operator.CHOICE) {
       return new OperationEvaluator(
-          context, operator, operands.stream().map(this::compile).toArray(Evaluator[]::new));
+          context, operator, Lists.map(operands, this::compile).toArray(new Evaluator[0]));
     }
     int half = operands.size() / 2;
     return new OperationEvaluator(

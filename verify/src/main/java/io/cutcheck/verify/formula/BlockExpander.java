@@ -128,6 +128,6 @@ public record BlockExpander(Meter meter) {
   }
 
   private static List<Block> product(List<Block> left, List<Block> right) {
-    return left.stream().flatMap(one -> right.stream().map(one::and)).toList();
+    return Lists.flatMap(left, one -> Lists.map(right, one::and));
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.formula;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
@@ -34,20 +35,19 @@ final class ConditionForms {
   /** The conjuncts of a condition. Those that all sides of an {@code or} have come out of it. */
   static List<JoinFormula> factored(JoinFormula condition) {
     List<List<JoinFormula>> sides =
-        condition.parts(Operator.OR).stream().map(it -> it.parts(Operator.AND)).toList();
+        Lists.map(condition.parts(Operator.OR), it -> it.parts(Operator.AND));
     if (sides.size() < 2 || sides.getFirst().size() > MOST_COMPARED) {
       return List.of(condition);
     }
     List<JoinFormula> shared = new ArrayList<>(sides.getFirst());
     sides.forEach(shared::retainAll);
-    JoinFormula rest =
-        either(sides.stream().map(it -> both(NameMatch.except(it, shared))).toList());
+    JoinFormula rest = either(Lists.map(sides, it -> both(NameMatch.except(it, shared))));
     shared.addAll(rest.parts(Operator.AND));
     return shared;
   }
 
   static JoinFormula either(List<JoinFormula> options) {
-    return both(options.stream().map(JoinFormula::negated).toList()).negated();
+    return both(Lists.map(options, JoinFormula::negated)).negated();
   }
 
   /** A conjunction, in which each two that bound one thing from both sides are one equation. */

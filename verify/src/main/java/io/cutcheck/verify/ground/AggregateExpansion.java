@@ -1,5 +1,6 @@
 package io.cutcheck.verify.ground;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
@@ -76,13 +77,13 @@ final class AggregateExpansion {
       loops.add(new Loop(grounding, aggregate, name, ready, Set.copyOf(scope), unbound.isEmpty()));
     }
     boolean isWeighed =
-        aggregate.members().names().stream().anyMatch(it -> MemberGroups.weighs(aggregate, it));
+        Lists.any(aggregate.members().names(), it -> MemberGroups.weighs(aggregate, it));
     value = isWeighed ? () -> Constant.ONE : grounding.compile(aggregate.value(), scope);
   }
 
   private static List<JoinFormula> takeReady(List<JoinFormula> untested, List<Name> unbound) {
     List<JoinFormula> ready =
-        untested.stream().filter(it -> Collections.disjoint(it.names(), unbound)).toList();
+        Lists.filter(untested, it -> Collections.disjoint(it.names(), unbound));
     untested.removeAll(ready);
     return ready;
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.Evaluator;
@@ -30,8 +31,7 @@ final class AggregateEvaluator extends Evaluator {
     // It does not matter to "any" how often a member is found.
     Block members = aggregate.members();
     boolean expands =
-        aggregate.fold() == Fold.ANY
-            && members.conjuncts().stream().noneMatch(JoinFormula::hasAggregate);
+        aggregate.fold() == Fold.ANY && Lists.none(members.conjuncts(), JoinFormula::hasAggregate);
     this.nests =
         (expands ? new BlockExpander(context.meter).of(members) : List.of(members))
             .stream()

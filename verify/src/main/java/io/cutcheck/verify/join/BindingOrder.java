@@ -1,12 +1,12 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -21,17 +21,22 @@ final class BindingOrder {
    */
   static List<Name> of(Block block, JoinPlan plan) {
     List<Name> order = new ArrayList<>();
-    for (JoinPlan.Name planned : plan.loops().stream().flatMap(List::stream).distinct().toList()) {
-      block.names().stream().filter(name -> planned.equals(name.written())).forEach(order::add);
+    for (JoinPlan.Name planned : Lists.flatMap(plan.loops(), loop -> loop)) {
+      for (Name name : block.names()) {
+        if (planned.equals(name.written()) && !order.contains(name)) {
+          order.add(name);
+        }
+      }
     }
     for (Name name : block.names()) {
+      if (order.contains(name)) {
+        continue;
+      }
       int place = 0;
       while (place < order.size() && neededEntry(order.get(place), name, block).isEmpty()) {
         place++;
       }
-      if (!order.contains(name)) {
-        order.add(Math.min(place + 1, order.size()), name);
-      }
+      order.add(Math.min(place + 1, order.size()), name);
     }
     return order;
   }
@@ -63,9 +68,15 @@ final class BindingOrder {
 
   /** Of the conjuncts that are a map's entry and pass the test, the one with the fewest holders. */
   static Optional<Read> rarestEntry(Block block, Predicate<Read> test) {
-    return block.conjuncts().stream()
-        .filter(it -> it instanceof Read read && read.isEntry() && test.test(read))
-        .map(Read.class::cast)
-        .min(Comparator.comparingInt(it -> it.table().processes.length));
+    Read rarest = null;
+    for (JoinFormula conjunct : block.conjuncts()) {
+      if (conjunct instanceof Read read
+          && read.isEntry()
+          && test.test(read)
+          && (rarest == null || read.table().processes.length < rarest.table().processes.length)) {
+        rarest = read;
+      }
+    }
+    return Optional.ofNullable(rarest);
   }
 }

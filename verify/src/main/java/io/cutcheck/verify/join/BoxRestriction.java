@@ -1,5 +1,6 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.Evaluator;
 import io.cutcheck.verify.batch.EvaluatorCompiler;
@@ -49,7 +50,7 @@ final class BoxRestriction {
           && members.names().getFirst() instanceof Name.States name
           && name.isCurrent()
           && conjunct.names().isEmpty()
-          && members.conjuncts().stream().noneMatch(JoinFormula::hasAggregate)) {
+          && Lists.none(members.conjuncts(), JoinFormula::hasAggregate)) {
         JoinFormula condition = JoinFormula.junction(Operator.AND, members.conjuncts()).negated();
         new BoxRestriction(context, name, condition).restrict(lower, upper);
       }

@@ -17,7 +17,11 @@ import java.util.Optional;
  */
 record Conjunct(JoinFormula formula, int bit) {
   static int mask(List<Conjunct> conjuncts) {
-    return conjuncts.stream().mapToInt(Conjunct::bit).reduce(0, (a, b) -> a | b);
+    int mask = 0;
+    for (Conjunct conjunct : conjuncts) {
+      mask |= conjunct.bit;
+    }
+    return mask;
   }
 
   /** Whether it asks about the order of events, for which the run's clocks must be built. */

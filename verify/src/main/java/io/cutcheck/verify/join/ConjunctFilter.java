@@ -30,7 +30,8 @@ final class ConjunctFilter implements Consumer<RowBatch> {
       List<Conjunct> conjuncts,
       Function<JoinFormula, Evaluator> compiler) {
     this.slot = slot;
-    this.bits = conjuncts.stream().mapToInt(Conjunct::bit).toArray();
+    this.bits = new int[conjuncts.size()];
+    Arrays.setAll(bits, at -> conjuncts.get(at).bit());
     this.evaluators = Lists.map(conjuncts, it -> Lazy.of(() -> compiler.apply(it.formula())));
     this.kept = new int[context.sizes.batch()];
     this.hints = new long[kept.length];

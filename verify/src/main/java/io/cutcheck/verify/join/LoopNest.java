@@ -146,9 +146,8 @@ abstract class LoopNest {
   }
 
   private static List<Conjunct> takeReady(List<Conjunct> waiting, List<Name> unbound) {
-    Predicate<Conjunct> isReady = it -> Collections.disjoint(it.formula().names(), unbound);
-    List<Conjunct> ready = Lists.filter(waiting, isReady);
-    waiting.removeIf(isReady);
+    List<Conjunct> ready = new ArrayList<>();
+    waiting.removeIf(it -> Collections.disjoint(it.formula().names(), unbound) && ready.add(it));
     return ready;
   }
 

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.jobs;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Question;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class QuestionMemory {
 
   /** For the edges or operations that any one of these lists, on a run with so many events. */
   public static long ofRows(List<Question> questions, long events) {
-    return questions.stream().anyMatch(it -> it.query().predicate().hasTabularForm())
+    return Lists.any(questions, it -> it.query().hasTabularForm())
         ? ROW_BYTES_AN_EVENT * events
         : 0;
   }
@@ -42,7 +43,10 @@ public final class QuestionMemory {
 
   /** How many ways there are to bind its names of processes. */
   private static double cases(Expr expr, int processes) {
-    double cases = expr.children().stream().mapToDouble(child -> cases(child, processes)).sum();
+    double cases = 0;
+    for (Expr child : expr.children()) {
+      cases += cases(child, processes);
+    }
     if (expr instanceof Expr.Aggregate aggregate) {
       for (Expr.Clause clause : aggregate.clauses()) {
         if (clause.domain() instanceof Expr.Domain.Processes

@@ -61,6 +61,9 @@ final class ScalarComparisons {
 
   /** Outermost first. */
   private static List<Scalar> aggregatesIn(Scalar left, Scalar right) {
+    if (!Scalars.hasAggregate(left) && !Scalars.hasAggregate(right)) {
+      return List.of();
+    }
     return Stream.concat(Scalars.parts(left), Scalars.parts(right))
         .filter(Scalar.Reduce.class::isInstance)
         .toList();

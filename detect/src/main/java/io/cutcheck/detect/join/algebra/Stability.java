@@ -41,11 +41,11 @@ public final class Stability {
   }
 
   public static boolean onlyAccumulate(List<BoundName> names) {
-    return names.stream()
-        .map(BoundName::sort)
-        .noneMatch(
-            sort ->
-                sort == BoundName.Sort.CURRENT_STATE || sort == BoundName.Sort.IN_FLIGHT_MESSAGE);
+    return Lists.none(
+        names,
+        it ->
+            it.sort() == BoundName.Sort.CURRENT_STATE
+                || it.sort() == BoundName.Sort.IN_FLIGHT_MESSAGE);
   }
 
   private static boolean isNeverNegative(Scalar body) {

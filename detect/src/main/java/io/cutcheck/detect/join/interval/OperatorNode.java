@@ -2,6 +2,7 @@ package io.cutcheck.detect.join.interval;
 
 import io.cutcheck.detect.join.algebra.ScalarOperator;
 import io.cutcheck.detect.range.Saturating;
+import io.cutcheck.query.Lists;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,7 +14,7 @@ public final class OperatorNode extends Node {
   private final Node right;
 
   public OperatorNode(ScalarOperator operator, List<Node> operands) {
-    super(operands.stream().allMatch(Node::isExact));
+    super(Lists.all(operands, Node::isExact));
     this.operator = operator;
     this.operands = operands.toArray(Node[]::new);
     this.left = operands.getFirst();

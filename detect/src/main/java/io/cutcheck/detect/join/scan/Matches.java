@@ -3,6 +3,7 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.JoinPlan;
 import java.util.Arrays;
@@ -153,7 +154,7 @@ final class Matches {
       greatest[process] = Math.min(greatest[process], batch.column(window + 2)[row]);
     }
     context.meter.poll(processes);
-    List<Binding> tuple = names.stream().map(name -> bindingOf(name, batch, row)).toList();
+    List<Binding> tuple = Lists.map(names, name -> bindingOf(name, batch, row));
     return () ->
         new JoinResult.Match(context.order.nearestCut(true, least), least, greatest, tuple);
   }

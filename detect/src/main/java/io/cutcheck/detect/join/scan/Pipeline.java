@@ -26,7 +26,6 @@ final class Pipeline {
   private final Scope scope;
   private final List<BoundName> names;
   private final List<AccessPath> paths;
-  private final double expectedTuples;
   private final List<Scalar> conditions;
 
   /** Each of {@code needed} is 0 for all members that don't count. */
@@ -34,15 +33,13 @@ final class Pipeline {
     this.scope = scope;
     this.names = names;
     this.paths = new JoinOrder(scope, names, conditions, needed).choose();
-    List<JoinPlan.Name> written =
-        paths.stream()
-            .flatMap(path -> path.binds().stream())
-            .flatMap(name -> name.asWritten().stream())
-            .toList();
+    List<JoinPlan.Name> written = new ArrayList<>();
+    for (BoundName name : Lists.flatMap(paths, AccessPath::binds)) {
+      name.asWritten().ifPresent(written::add);
+    }
     if (!written.isEmpty()) {
       scope.context.loops.add(written);
     }
-    this.expectedTuples = paths.stream().mapToDouble(AccessPath::fanOut).reduce(1, (a, b) -> a * b);
     this.conditions =
         Lists.filter(
             conditions, condition -> Lists.none(paths, path -> path.guarantees(condition)));
@@ -50,7 +47,11 @@ final class Pipeline {
 
   /** About how many tuples the probes make of each row. */
   double expectedTuples() {
-    return expectedTuples;
+    double tuples = 1;
+    for (AccessPath path : paths) {
+      tuples *= path.fanOut();
+    }
+    return tuples;
   }
 
   /** Whether it has one name, whose members stay in the cut, and a zone sees all its conditions. */

@@ -20,11 +20,10 @@ import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Fills a {@link Table}. A process gets a row for each stretch of its states in which its own
@@ -79,17 +78,8 @@ final class TableBuilder {
 
   /** Fills the table, unless another has the rows that these conditions and scalars would give. */
   private Table once(List<Scalar> scalars, boolean oneRowEach, Runnable filling) {
-    Object recipe =
-        Arrays.asList(
-            name.isState()
-                ? Arrays.stream(name.processes()).map(this::firstState).boxed().toList()
-                : name.sort(),
-            IntArrayList.wrap(name.processes()),
-            table.key().map(),
-            conditions.stream().map(table::shapeOf).collect(Collectors.toSet()),
-            Lists.map(Lists.filter(scalars, table::determines), table::shapeOf));
     // An index merges the rows of a table that must have one for each process.
-    Table known = oneRowEach ? null : context.tables.putIfAbsent(recipe, table);
+    Table known = oneRowEach ? null : context.tables.putIfAbsent(recipeOf(scalars), table);
     if (oneRowEach) {
       table.requireOneRowEach();
     }
@@ -99,6 +89,19 @@ final class TableBuilder {
       table.shareRowsOf(known);
     }
     return table;
+  }
+
+  private Object recipeOf(List<Scalar> scalars) {
+    int[] starts = new int[name.isState() ? name.processes().length : 0];
+    for (int at = 0; at < starts.length; at++) {
+      starts[at] = firstState(name.processes()[at]);
+    }
+    return Arrays.asList(
+        name.isState() ? IntArrayList.wrap(starts) : name.sort(),
+        IntArrayList.wrap(name.processes()),
+        table.key().map(),
+        new HashSet<>(Lists.map(conditions, table::shapeOf)),
+        Lists.map(Lists.filter(scalars, table::determines), table::shapeOf));
   }
 
   private void fillStates(boolean oneRowEach, List<Scalar> sides) {
@@ -174,9 +177,11 @@ final class TableBuilder {
     filter = new Filter(scope, conditions);
     source.run();
     flush();
-    IntStream.range(0, conditions.size())
-        .filter(filter::wasAlwaysSure)
-        .forEach(i -> table.markAsMet(conditions.get(i)));
+    for (int at = 0; at < conditions.size(); at++) {
+      if (filter.wasAlwaysSure(at)) {
+        table.markAsMet(conditions.get(at));
+      }
+    }
   }
 
   private void addKeys() {

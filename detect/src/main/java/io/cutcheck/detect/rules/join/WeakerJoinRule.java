@@ -11,7 +11,6 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Joins only the part of a predicate that is about pairs. The rest may depend on too much of the
@@ -32,16 +31,21 @@ public enum WeakerJoinRule implements Rule<SymbolicGoal> {
     }
     List<Expr> conjuncts =
         goal.predicate() instanceof Expr.And and && this == OTHERWISE ? and.operands() : List.of();
-    return Stream.concat(
-            conjuncts.stream().flatMap(it -> JoinQuery.of(it, context.trace()).stream()),
-            query.withoutTotals(this == OTHERWISE).stream())
-        .filter(JoinQuery::isAboutPairs)
-        .flatMap(weaker -> settle(query, weaker, context).stream())
-        .findFirst();
+    for (Expr conjunct : conjuncts) {
+      Optional<Conclusion> conclusion =
+          JoinQuery.of(conjunct, context.trace()).flatMap(it -> settle(query, it, context));
+      if (conclusion.isPresent()) {
+        return conclusion;
+      }
+    }
+    return query.withoutTotals(this == OTHERWISE).flatMap(it -> settle(query, it, context));
   }
 
   private static Optional<Conclusion> settle(
       JoinQuery query, JoinQuery weaker, PlanningContext context) {
+    if (!weaker.isAboutPairs()) {
+      return Optional.empty();
+    }
     PlanningContext nested = context.nested(context.stepsOfPasses(EngineLimits.JOIN_PASSES));
     Conclusion conclusion =
         nested.solve(new JoinGoal(Modality.POSSIBLY, weaker, context.wholeRun()));
