@@ -45,6 +45,7 @@ public final class Diagnoser {
 
   private static final long STEPS = 50_000_000;
   private static final long STEPS_PER_EVENT = 1_000;
+  private static final long STEPS_AT_THE_END = 8 * STEPS;
 
   private final Trace trace;
   private final Checker checker;
@@ -166,8 +167,7 @@ public final class Diagnoser {
   /** Nothing, unless the answer is the same however equal timestamps are ordered. */
   private Optional<Boolean> happened(Question question, Meter meter, List<String> sentences) {
     Schedule schedule = timestampOrder.schedule();
-    Optional<int[]> cut =
-        evaluator.trueCutOn(question.query().predicate(), question.skew(), schedule, meter);
+    Optional<int[]> cut = trueCutOn(schedule, question, meter);
     boolean certain;
     if (cut.isPresent()) {
       int size = Arrays.stream(cut.get()).sum();
@@ -195,6 +195,27 @@ public final class Diagnoser {
                 : "By the timestamps it did not happen, but it could have: in their order it is"
                     + " never true.");
     return Optional.of(cut.isPresent()).filter(_ -> certain);
+  }
+
+  /**
+   * A law is dear to follow along a schedule, but one that is broken mostly stays so to the end.
+   */
+  private Optional<int[]> trueCutOn(Schedule schedule, Question question, Meter meter) {
+    Expr predicate = question.query().predicate();
+    try {
+      return evaluator.trueCutOn(
+          predicate, question.skew(), schedule, Meter.of(STEPS, options.safePoint()));
+    } catch (OutOfSteps _) {
+      int[] end = trace.events().fullCut();
+      var atEnd =
+          new CutEvaluator(
+              new Run(trace),
+              end,
+              question.skew(),
+              Meter.of(STEPS_AT_THE_END, options.safePoint()));
+      return withinLimits(() -> Optional.of(end).filter(_ -> atEnd.isTrue(predicate)))
+          .or(() -> evaluator.trueCutOn(predicate, question.skew(), schedule, meter));
+    }
   }
 
   private Optional<Diagnosis.NearMiss> amongAllCuts(Question question, List<String> sentences) {
