@@ -26,6 +26,17 @@ Lowering the limit on multiplying would have been one line. But the cases are ex
 
 Tollgate, the queue, the quorum store and fulfilment on 24 processes, and all five systems with fine timestamps and a skew for every question, had no further cliff, and every verdict was confirmed.
 
+## The other commands
+
+On a buggy payments run, `check` took 12 s with `--json`, 14 with its diagnoses and 16 with `--html`, and `inspect` took 7. Two stood out:
+
+| | cause | cure | before | after |
+| --- | --- | --- | --- | --- |
+| the report with `--proofs` | a witness's schedule changed process at nearly each event | a process goes on while it can | 1.19 GB | 0.48, still without the one question with a skew |
+| the diagnoses of a buggy Tollgate run | two broken laws were followed along the timestamps by a join, until its 10 s were over | after a short try, the run's end is tested | 23 s, and no answer for those | 7 s |
+
+The schedule's format is the contract's, so it stays large. `verify` took 47 s and 5 GiB for the larger report.
+
 ## Left
 
 Where nearly every event has a time of its own, a skew has about as many ticks as the run has events. Building that order takes both sides 1.5 s together, nearly all in scattered loads,
