@@ -1,6 +1,7 @@
 package io.cutcheck.verify.batch;
 
 import io.cutcheck.verify.formula.JoinFormula.Before;
+import java.util.Arrays;
 
 /**
  * {@code before(a, b)}. It can only turn false as a gets later, and only true as b does, so two
@@ -24,6 +25,10 @@ final class BeforeEvaluator extends Evaluator {
     if (earlier.locate(batch) | later.locate(batch)) {
       earlier.date(batch);
       later.date(batch);
+    } else if (Arrays.equals(
+        earlier.process().low, 0, batch.size, later.process().low, 0, batch.size)) {
+      compareNumbers(earlier.state(), later.state(), batch.size);
+      return;
     }
     context.charge((long) STEPS_PER_ROW * batch.size);
     for (int row = 0; row < batch.size; row++) {
@@ -32,6 +37,16 @@ final class BeforeEvaluator extends Evaluator {
       } else {
         compareTimes(row);
       }
+    }
+  }
+
+  /** Along one process. */
+  private void compareNumbers(Evaluator early, Evaluator late, int count) {
+    context.charge(count);
+    for (int row = 0; row < count; row++) {
+      low[row] = early.high[row] - late.low[row] >>> 63;
+      high[row] = early.low[row] - late.high[row] >>> 63;
+      hints[row] = Math.max(early.hints[row], late.hints[row]) & low[row] - high[row];
     }
   }
 

@@ -120,7 +120,7 @@ final class OperationEvaluator extends Evaluator {
   private void divide(Evaluator a, long divisor, int count) {
     for (int i = 0; i < count; i++) {
       long least = Math.floorDiv(a.low[i], divisor);
-      long greatest = Math.floorDiv(a.high[i], divisor);
+      long greatest = a.high[i] == a.low[i] ? least : Math.floorDiv(a.high[i], divisor);
       if (operator == Operator.DIVIDE) {
         set(i, least, greatest, a.hints[i]);
       } else if (least == greatest) {

@@ -194,15 +194,14 @@ final class AddendExpansion {
     own.states = IntArrays.grow(own.states, own.last + 2);
     own.states[++own.last] = event - run.first(own.process) + 1;
     past[own.index] = own.last;
-    enterBox(MOST_OPEN, previous);
+    if (events.size() > MOST_OPEN) {
+      askAll(MOST_OPEN, previous);
+    }
     long before = value;
-    boolean isSteady = effect.isSteady(addend.term(), own.process);
+    boolean isSteady = isSteadyInBox();
     value = effect.top();
     boolean asks = !isSteady && ++credit > 0;
-    isSteady =
-        isSteady
-            || enterBox(asks ? 0 : FEW_OPEN, previous)
-            || effect.isSteady(addend.term(), own.process);
+    isSteady = isSteady || askAll(asks ? 0 : FEW_OPEN, previous) || isSteadyInBox();
     credit = Math.min(MOST_CREDIT, credit + (!asks ? 0 : isSteady ? STAKE : -STAKE));
     if (!isSteady) {
       partsLeft = CheckerLimits.MOST_PARTS_OF_A_BOX;
@@ -212,30 +211,33 @@ final class AddendExpansion {
     }
   }
 
-  /**
-   * First asks the order about each track that has more open events than allowed. That of the
-   * previous event comes first, since it may bring the others along.
-   *
-   * @return whether the box is a single point
-   */
-  private boolean enterBox(int allowed, Track previous) {
-    ask(previous, allowed);
-    boolean isPoint = true;
-    for (int i = 0; i < width; i++) {
-      ask(tracks[i], allowed);
-    }
+  private boolean isSteadyInBox() {
     for (int i = 0; i < width; i++) {
       setRange(tracks[i], past[i], tracks[i].last);
-      isPoint &= past[i] == tracks[i].last;
+    }
+    return effect.isSteady(addend.term(), own.process);
+  }
+
+  /**
+   * Asks the order about each track that has more open events than allowed. That of the previous
+   * event comes first, since it may bring the others along.
+   *
+   * @return true only if the box is then a single point
+   */
+  private boolean askAll(int allowed, Track previous) {
+    boolean isPoint = true;
+    for (int i = -1; i < width; i++) {
+      Track track = i < 0 ? previous : tracks[i];
+      if (track.last - past[track.index] > allowed) {
+        ask(track);
+      }
+      isPoint &= past[track.index] == track.last;
     }
     return isPoint;
   }
 
-  private void ask(Track track, int allowed) {
+  private void ask(Track track) {
     int index = track.index;
-    if (track.last - past[index] <= allowed) {
-      return;
-    }
     for (int end = track.last; past[index] < end; ) {
       int middle = (past[index] + end + 1) >>> 1;
       meter.charge(20);

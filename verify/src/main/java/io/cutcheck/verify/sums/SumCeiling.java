@@ -84,13 +84,18 @@ final class SumCeiling {
     long[][] weights = new long[order.processes()][];
     Arrays.setAll(weights, process -> new long[cuts.width(process) + 1]);
     Inequality.partsOf(sum).forEach(part -> spread(part, cuts, weights));
-    for (int arc = 0; arc < flow.arcs(); arc++) {
-      long amount = flow.amounts()[arc];
-      if (amount > 0 && arcs.isImplied(flow.from()[arc], flow.to()[arc])) {
-        add(flow.from()[arc], -amount, cuts, weights);
-        add(flow.to()[arc], amount, cuts, weights);
+    long[] amounts = flow.amounts().clone();
+    for (int arc = 0; arc < amounts.length; arc++) {
+      if (amounts[arc] <= 0 || !arcs.isImplied(flow.from()[arc], flow.to()[arc])) {
+        amounts[arc] = 0;
       }
     }
+    // In a loop of their own, these cache misses overlap.
+    for (int arc = 0; arc < amounts.length; arc++) {
+      add(flow.from()[arc], -amounts[arc], cuts, weights);
+      add(flow.to()[arc], amounts[arc], cuts, weights);
+    }
+
     long ceiling = Inequality.constantOf(sum);
     for (int process = 0; process < weights.length; process++) {
       ceiling =

@@ -195,13 +195,19 @@ record ExprCompiler(
     return CompiledExpr.memberOf(scope.get(name));
   }
 
+  /** The map whose keys the name stands for, or null if the run lacks it. */
+  private MapChanges mapOf(String name) {
+    Domain domain = scope.get(name).domain;
+    return run.map(
+            domain instanceof Domain.PresentKeys it
+                ? it.map().map()
+                : ((Domain.AllKeys) domain).map())
+        .orElse(null);
+  }
+
   /** A key is an integer if all keys of its map are, unless its text is asked for. */
   private CompiledExpr key(String name, boolean asText) {
-    String mapName =
-        scope.get(name).domain instanceof Domain.PresentKeys present
-            ? present.map().map()
-            : ((Domain.AllKeys) scope.get(name).domain).map();
-    MapChanges map = run.map(mapName).orElse(null);
+    MapChanges map = mapOf(name);
     if (map == null) {
       return constant(0); // never evaluated, since the name has no members
     }
@@ -218,7 +224,11 @@ record ExprCompiler(
     }
     CompiledExpr key = compile(keyExpr);
     CompiledExpr slot =
-        of(() -> key.isText() ? map.keyOfCode(key.value()) : map.keyOfInteger(key.value()), key);
+        keyExpr instanceof Expr.KeyName it && mapOf(it.name()) == map
+            ? member(it.name())
+            : of(
+                () -> key.isText() ? map.keyOfCode(key.value()) : map.keyOfInteger(key.value()),
+                key);
     CompiledExpr state = state(reference.state()).forMap(map, new CompiledExpr.MapKey(map, slot));
     return of(
             () -> {
