@@ -101,6 +101,9 @@ final class DiskSweeper {
     for (int from = 0; from < files.size(); from += Strays.PAGE) {
       Strays strays = strays(files.subList(from, Math.min(files.size(), from + Strays.PAGE)));
       for (FileName file : strays.files()) {
+        if (disk.uncheckedPart(file).isEmpty()) {
+          continue; // It has been named, replaced and removed since it was listed.
+        }
         try {
           if (disk.putAside(file, strays.fence(), strays.clock())) {
             LOG.info("the catalog does not know {} on this node; it is set aside", file);
