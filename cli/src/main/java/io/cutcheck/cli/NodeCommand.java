@@ -105,7 +105,7 @@ final class NodeCommand implements Callable<Integer> {
       description =
           "What a busy node sends and receives a second, for each core, to restore copies"
               + DEFAULT)
-  private long repairMib = 6;
+  private long repairMib = 12;
 
   @Option(
       names = "--disk-reserve",

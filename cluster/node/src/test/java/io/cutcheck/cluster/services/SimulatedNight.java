@@ -46,7 +46,7 @@ final class SimulatedNight implements AutoCloseable {
   private static final Duration COPYING = Duration.ofMillis(500);
 
   /** The default of --repair-rate, in runs of 70 MiB a second. */
-  private static final double REPAIR_RATE = 6 / 70.0;
+  private static final double REPAIR_RATE = 12 / 70.0;
 
   private static final double LEAST_SLOWNESS = 0.8;
   static final double MOST_SLOWNESS = 1.6;

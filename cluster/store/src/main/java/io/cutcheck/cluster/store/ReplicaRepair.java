@@ -13,11 +13,13 @@ import io.cutcheck.cluster.store.Hold.Mode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +32,12 @@ import org.slf4j.LoggerFactory;
  * <p>{@link AlikeFiles} go as one file, which a node has only if it has them all.
  */
 record ReplicaRepair(
-    Catalog catalog, Holders holders, ClusterTerms terms, FileLoss loss, Duration grace) {
+    Catalog catalog,
+    Holders holders,
+    ClusterTerms terms,
+    FileLoss loss,
+    Duration grace,
+    AtomicInteger turns) {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
   private static final int MOST_STEPS = 12;
   private static final int MOST_STAMPS = 3;
@@ -254,10 +261,11 @@ record ReplicaRepair(
 
     private Hold request() {
       boolean paced = caller == Caller.BACKGROUND && !isLastCopy();
+      // Sources take turns, or a node that is first for most files spends its share on them all.
+      var sound = new ArrayList<>(probe.sound());
+      Collections.rotate(sound, paced ? turns.getAndIncrement() : 0);
       List<String> from =
-          Stream.concat(probe.sound().stream().map(Member::id), sources.stream())
-              .distinct()
-              .toList();
+          Stream.concat(sound.stream().map(Member::id), sources.stream()).distinct().toList();
       long stamp = Math.max(view.stamp(), catalog.position());
       return Hold.of(rows, stamp, from, paced ? Mode.PACED_REPAIR : Mode.REPAIR);
     }

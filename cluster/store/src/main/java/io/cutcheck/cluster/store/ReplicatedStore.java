@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -68,7 +69,9 @@ final class ReplicatedStore implements RunStore {
     survey = new Survey(catalog, peers, disk, terms, repairs, settings, clock);
     var loss =
         new FileLoss(catalog, holders, repairs, new Repacker(catalog, this, peers, tasks), tasks);
-    var repair = new ReplicaRepair(catalog, holders, terms, loss, settings.repairAfter());
+    var repair =
+        new ReplicaRepair(
+            catalog, holders, terms, loss, settings.repairAfter(), new AtomicInteger());
     maintenance = new StoreMaintenance(views, survey, repair, tasks);
     sweeper = new DiskSweeper(catalog, views, fence, self, disk, tasks);
   }
