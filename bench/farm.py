@@ -1,19 +1,23 @@
 #!/usr/bin/env python3
 """Measures a farm's night of small runs on three one-core nodes, and checks every verdict against its planted truth.
 
-  bench/farm.py FOLDER [--runs N] [--launcher CUTCHECK] [--port P] [--flags "NODE FLAGS"] [STEP...]
+  bench/farm.py FOLDER [--runs N] [--launcher CUTCHECK] [--port P] [--flags "NODE FLAGS"] [--reuse] [--bucket MS] [STEP...]
 
   submit   the night through `cutcheck submit FOLDER --wait`
   put      the night with one PUT and one waiting GET for each run, 64 at once, two in three to one node
-  list     the first page of the last batch's runs
+  fill     stops the cluster, and adds --stored runs to its rows through the catalog's commands, with tiny files
+  list     the first page of the last batch's runs, of all runs by a prefix, a tag and their pins, and of the batches
   restart  kills a node, and times it until it is ready
   repair   the same with its store emptied, until no copy is missing
-  delete   deletes the last batch while uploads go on
+  wipe     the same with its whole folder emptied
+  delete   deletes the last batch, or else --batch, while uploads go on
 
 Runs have a median of 1,000 events and 11 questions; each has bytes of its own. A reader asks for the batch's
 summary all the while. FOLDER keeps the runs for the next time, and needs 0.1 GB for each 1,000. Needs four cores.
+With --reuse the cluster goes on from what it had stored. --bucket stores in MinIO, with that delay for each request.
 """
 import argparse
+import contextlib
 import http.client
 import io
 import json
@@ -29,6 +33,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from slow_bucket import slow_bucket
+
+ROOT = Path(__file__).resolve().parents[1]
+FILL = "io/cutcheck/cluster/keeper/FarmFill"
 TEMPLATES = 48
 CORES = sorted(os.sched_getaffinity(0))
 
@@ -42,8 +50,15 @@ class Cluster:
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.connections = threading.local()
         self.urls = ",".join(f"http://127.0.0.1:{args.port + node}" for node in range(3))
-        shutil.rmtree(self.home, ignore_errors=True)
-        self.home.mkdir()
+        if not args.reuse:
+            shutil.rmtree(self.home, ignore_errors=True)
+            self.home.mkdir()
+
+    def start_all(self) -> None:
+        for node in range(3):
+            self.start(node)
+        for node in range(3):
+            self.call(node, "GET", "/readyz?warm=true")
 
     def start(self, node: int) -> None:
         keepers = [self.args.port + 10 + 4 * each for each in range(3)]
@@ -57,6 +72,10 @@ class Cluster:
     def kill(self, node: int) -> None:
         self.nodes[node].kill()
         self.nodes.pop(node).wait()
+
+    def kill_all(self) -> None:
+        for node in list(self.nodes):
+            self.kill(node)
 
     def cpu_seconds(self) -> float:
         fields = [Path(f"/proc/{node.pid}/stat").read_text().rsplit(")", 1)[1].split() for node in self.nodes.values()]
@@ -128,7 +147,7 @@ class Steps:
     """Each returns its figures."""
 
     def __init__(self, args: argparse.Namespace, night: Night, cluster: Cluster) -> None:
-        self.args, self.night, self.cluster, self.batch = args, night, cluster, "none"
+        self.args, self.night, self.cluster, self.batch = args, night, cluster, args.batch
 
     def _loaded(self, send: Callable[[], object]) -> dict[str, float]:
         self.batch = f"night-{time.time_ns()}"
@@ -164,28 +183,54 @@ class Steps:
         with ThreadPoolExecutor(64) as clients:
             return self._loaded(lambda: list(clients.map(lambda number: self._put(number, self.batch), range(self.args.runs))))
 
-    def list(self) -> dict[str, float]:
-        began = time.monotonic()
-        assert self.cluster.call(0, "GET", f"/v1/runs?batch={self.batch}&limit=100")["count"] == self.args.runs + 1
-        return {"seconds": time.monotonic() - began}
+    def fill(self) -> dict[str, float]:
+        began, home = time.monotonic(), self.cluster.home
+        self.cluster.call(0, "PUT", "/v1/suites/suite", self.night.suite.read_bytes())
+        self._put(0, "first")
+        for node in range(3):
+            self.cluster.nodes[node].terminate()
+            self.cluster.nodes.pop(node).wait()
+        jar, jdk = (subprocess.check_output(self.args.launcher, env={**os.environ, "CUTCHECK_PRINT": what}, text=True).strip()
+                    for what in ("jar", "jdk"))
+        subprocess.run([f"{jdk}/bin/javac", "-cp", jar, "-d", home, ROOT / f"cluster/keeper/src/test/java/{FILL}.java"], check=True)
+        subprocess.run(["taskset", "-c", ",".join(map(str, CORES)), f"{jdk}/bin/java", "-Xmx1g", "--enable-native-access=ALL-UNNAMED",
+                        "-cp", f"{jar}:{home}", FILL.replace("/", "."), home, str(self.args.stored // 100_000)], check=True)
+        for node in (1, 2):
+            shutil.rmtree(home / f"n{node}/rows")
+            shutil.copytree(home / "n0/rows", home / f"n{node}/rows",
+                            copy_function=lambda old, new: os.link(old, new) if old.endswith(".sst") else shutil.copy(old, new))
+        self.cluster.start_all()
+        return {"seconds": time.monotonic() - began, "runs": self.cluster.call(0, "GET", "/v1/runs?limit=1")["count"]}
 
-    def restart(self, emptied: bool = False) -> dict[str, float]:
+    def list(self) -> dict[str, float]:
+        seconds = {}
+        for path in (f"runs?batch={self.batch}&", "runs?", "runs?prefix=seed-&", "runs?tag=branch=main&", "runs?pinned=false&", "batches?"):
+            began = time.monotonic()
+            answer = self.cluster.call(0, "GET", f"/v1/{path}limit=100")
+            seconds[f"{path[:-1]} ({answer.get('count')})"] = time.monotonic() - began
+        return seconds
+
+    def restart(self, emptied: str = "") -> dict[str, float]:
         self.cluster.kill(1)
         if emptied:
-            shutil.rmtree(self.cluster.home / "n1/store/runs")
+            shutil.rmtree(self.cluster.home / emptied)
         began = time.monotonic()
         self.cluster.start(1)
         self.cluster.call(1, "GET", "/readyz")
         return {"seconds": time.monotonic() - began}
 
-    def repair(self) -> dict[str, float]:
-        began = -self.restart(emptied=True)["seconds"] + time.monotonic()
+    def repair(self, emptied: str = "n1/store/runs") -> dict[str, float]:
+        began = -self.restart(emptied)["seconds"] + time.monotonic()
         while (cluster := self.cluster.call(0, "GET", "/v1/cluster"))["replicas"]["under_replicated"]:
             time.sleep(0.2)
         seconds = time.monotonic() - began
         return {"seconds": seconds, "runs a second": cluster["runs"] / seconds, "MB a second": cluster["nodes"][1]["bytes"] / 1e6 / seconds}
 
+    def wipe(self) -> dict[str, float]:
+        return self.repair("n1")
+
     def delete(self) -> dict[str, float]:
+        runs = self.cluster.call(0, "GET", f"/v1/runs?batch={self.batch}&limit=1")["count"]
         with ThreadPoolExecutor() as threads:
             began, waits = time.monotonic(), [0.0]
             deletion = threads.submit(lambda: (self.cluster.call(0, "DELETE", f"/v1/batches/{self.batch}"), time.monotonic() - began))
@@ -194,7 +239,7 @@ class Steps:
                 self._put(len(waits), self.batch + "-meanwhile")
                 waits.append(time.monotonic() - sent)
             answer, seconds = deletion.result()
-        assert answer["deleted"] == self.args.runs + 1, answer
+        assert answer["deleted"] == runs, answer
         return {"seconds": seconds, "runs checked meanwhile": len(waits) - 1, "their longest wait": max(waits)}
 
 
@@ -203,23 +248,24 @@ def main() -> None:
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("steps", nargs="*", default=["submit", "list", "restart", "repair", "delete"])
     parser.add_argument("--runs", type=int, default=100_000)
-    parser.add_argument("--launcher", default=str(Path(__file__).resolve().parents[1] / "cutcheck"))
+    parser.add_argument("--launcher", default=str(ROOT / "cutcheck"))
     parser.add_argument("--port", type=int, default=21500)
     parser.add_argument("--flags", default="")
+    parser.add_argument("--stored", type=int, default=6_000_000)
+    parser.add_argument("--batch", default="old-1")
+    parser.add_argument("--reuse", action="store_true")
+    parser.add_argument("--bucket", type=float)
     args = parser.parse_intermixed_args()
     night, cluster = Night(args), Cluster(args)
     os.sched_setaffinity(0, CORES[3:])
-    try:
-        for node in range(3):
-            cluster.start(node)
-        for node in range(3):
-            cluster.call(node, "GET", "/readyz?warm=true")
+    with contextlib.ExitStack() as stack:
+        if args.bucket is not None:
+            args.flags += " " + stack.enter_context(slow_bucket(cluster.home / "bucket", args.port + 30, args.bucket / 1000))
+        stack.callback(cluster.kill_all)
+        cluster.start_all()
         steps = Steps(args, night, cluster)
         for step in args.steps:
             print(f"{step}:", ", ".join(f"{name} {value:.2f}" for name, value in getattr(steps, step)().items()), flush=True)
-    finally:
-        for node in list(cluster.nodes):
-            cluster.kill(node)
 
 
 if __name__ == "__main__":

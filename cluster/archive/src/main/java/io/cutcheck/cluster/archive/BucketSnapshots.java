@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.archive;
 
+import io.cutcheck.cluster.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.cluster.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

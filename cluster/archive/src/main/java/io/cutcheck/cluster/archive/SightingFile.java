@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

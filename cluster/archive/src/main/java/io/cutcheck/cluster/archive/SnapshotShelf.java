@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -4,6 +4,7 @@ import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
@@ -16,12 +17,14 @@ import org.rocksdb.TablePropertiesCollectorFactory;
 final class RocksTuning {
   private static final long CACHE_BYTES = 128 << 20;
   private static final long WRITE_BUFFER_BYTES = 32 << 20;
+  private static final int BLOCK_BYTES = 16 << 10;
   private static final int OPEN_FILES = 256;
 
   /** All databases of the process share these, for as long as it runs. */
   private static final Cache CACHE = new LRUCache(CACHE_BYTES, 2, false, 0.5);
 
   private static final Filter FILTER = new BloomFilter(10);
+  private static final CompressionOptions FASTEST = new CompressionOptions().setLevel(1);
 
   /** Jobs and expiry are queues, and a scan from a queue's start passes every deleted row. */
   private static final TablePropertiesCollectorFactory AGAINST_TOMBSTONES =
@@ -34,6 +37,7 @@ final class RocksTuning {
     var tables =
         new BlockBasedTableConfig()
             .setBlockCache(CACHE)
+            .setBlockSize(BLOCK_BYTES)
             .setFilterPolicy(FILTER)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
@@ -44,7 +48,9 @@ final class RocksTuning {
     options.setTablePropertiesCollectorFactory(List.of(AGAINST_TOMBSTONES));
     return options
         .setTableFormatConfig(tables)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Most of a row's entropy is in hexadecimal hashes, which LZ4 can't shorten.
+        .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+        .setCompressionOptions(FASTEST)
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setMaxWriteBufferNumber(2)
         .setMemtablePrefixBloomSizeRatio(0.05)

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ final class DiskMark implements ViewReader.Owner {
         if (Files.notExists(mark)) {
           Files.createFile(mark);
         }
-        DurableFiles.sync(store);
+        DurableFiles.syncFolder(store);
         marked = storeId;
       }
     } finally {

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
-import static io.cutcheck.cluster.store.DurableFiles.sync;
+import static io.cutcheck.cluster.common.DurableFiles.sync;
+import static io.cutcheck.cluster.common.DurableFiles.syncFolder;
 
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
@@ -258,8 +259,8 @@ final class LocalReplicas implements Collector.Place {
 
   private void syncFolders(Set<FileName> files) throws IOException {
     for (FileName file : files) {
-      sync(folders.path(file).getParent());
+      syncFolder(folders.path(file).getParent());
     }
-    sync(folders.root());
+    syncFolder(folders.root());
   }
 }

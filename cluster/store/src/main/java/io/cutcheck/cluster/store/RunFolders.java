@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
@@ -42,8 +43,8 @@ final class RunFolders {
     root = Files.createDirectories(store.resolve(FileName.RUNS));
     Path shouted = store.resolve("RUNS");
     ignoresCase = Files.exists(shouted) && Files.isSameFile(shouted, root);
-    DurableFiles.sync(store);
-    DurableFiles.sync(store.toAbsolutePath().getParent());
+    DurableFiles.syncFolder(store);
+    DurableFiles.syncFolder(store.toAbsolutePath().getParent());
     recount();
   }
 

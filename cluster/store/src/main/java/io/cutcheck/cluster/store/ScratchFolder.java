@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.Closeable;

@@ -13,6 +13,7 @@ import io.cutcheck.cluster.catalog.cluster.Tick;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.simulation.MemoryBucket;

@@ -12,6 +12,7 @@ import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedNode;
